@@ -121,7 +121,11 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 			defer giveUp()
 			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
 			charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
-				giveUp()
+				if i%5 == 0 { // The read takes a write, so it would never come first by itself.
+					defer giveUp()
+				} else {
+					giveUp()
+				}
 				time.Sleep(time.Duration(i%4) * 20 * time.Microsecond)
 				if _, err := g.ReadToken(); err != nil {
 					return nil, err

@@ -85,6 +85,7 @@ test("partitions that cannot answer are named, and the queue is not called empty
   await page.getByLabel("Find a task").fill("trip-1");
   await page.keyboard.press("Enter");
   await sees(page, "no majority of partition");
+  await page.getByRole("button", { name: "Try again" }).click({ trial: true });
 
   signalAll(others, "SIGCONT");
   for (let tries = 0; !(await page.getByText("Open claims").count()); tries++) {
