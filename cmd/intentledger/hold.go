@@ -32,7 +32,18 @@ func runReleaseHold(ctx context.Context, args []string) error {
 		return err
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		held, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: *accept})
+		// Leaders often change just after a recovery. A try that failed may have released some, so they are listed first.
+		var held *v1.ReleaseHoldResponse
+		err := apiclient.Retry(ctx, func() (err error) {
+			held, err = client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{})
+			return err
+		})
+		if err == nil && *accept && len(held.Partitions) > 0 {
+			err = apiclient.Retry(ctx, func() error {
+				_, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: true})
+				return err
+			})
+		}
 		switch {
 		case err != nil:
 			return err
