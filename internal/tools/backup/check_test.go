@@ -2,7 +2,9 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,16 +38,17 @@ func TestACheckReadsEachHistoryAsARestoreWould(t *testing.T) {
 	for name, test := range map[string]struct {
 		end  facts.Change
 		want error
+		says string
 	}{
-		"whole":                    {finish, nil},
-		"a gap":                    {late, ErrDamaged},
-		"part of a fact":           {cut, ErrDamaged},
-		"facts of another history": {foreign, ErrDamaged},
+		"whole":                    {finish, nil, ""},
+		"a gap":                    {late, ErrDamaged, "no file has bytes"},
+		"part of a fact":           {cut, ErrDamaged, ""},
+		"facts of another history": {foreign, ErrDamaged, ""},
 	} {
 		f := newFolder(t)
 		addFile(t, f, history)
 		addFile(t, f, test.end)
-		if err := f.Check(t.Context(), &Progress{}); !errors.Is(err, test.want) {
+		if err := f.Check(t.Context(), &Progress{}); !errors.Is(err, test.want) || !strings.Contains(fmt.Sprint(err), test.says) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
