@@ -1,9 +1,10 @@
 # A9: polls shut out health checks
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it in d979f05. Polls over HTTP/2 can use up the connections that health checks need.
+An independent tester (a model) found it in d979f05. Workers that waited in unary calls over HTTP/2 took every connection, so a liveness probe would kill a sound node.
 
-The cause, as the tester read it there: unary calls over HTTP/2 skip the check for room. No fix has been tried yet.
+Those calls skipped the check for room, because many can share a connection. Now any request that would make an idle connection busy is checked, in the step that
+marks it busy ([J23](J23-strangers-use-up-connections.md)).
 
-Test: `test/known/run.py A9`.
+Test: `TestCallsOverHTTP2LeaveAConnectionForHealthChecks` in `internal/server/frontend`.

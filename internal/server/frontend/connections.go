@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -14,7 +15,8 @@ import (
 )
 
 // connections bounds a server's open connections. At the limit a new one takes the place of the one
-// that has been idle for longest, so any number of keep-alive clients are served in turn.
+// that has been idle for longest, so any number of keep-alive clients are served in turn. A connection
+// counts as idle until a request on it has passed the door, so strangers cannot keep their places.
 type connections struct {
 	limit int64
 	full  *v1.Error
@@ -30,9 +32,9 @@ type connections struct {
 type connection struct {
 	*socket.Conn
 	chain.Link[connection]
-	of           *connections
-	hasTurn      atomic.Bool
-	busy, closed bool // Under connections.mu.
+	of                       *connections
+	hasTurn                  atomic.Bool
+	hasRequest, busy, closed bool // Under connections.mu.
 }
 
 func newConnections(limit int64) *connections {
@@ -58,16 +60,33 @@ func (cs *connections) add(conn net.Conn) *connection {
 	return c
 }
 
-// follow is the server's ConnState hook.
-func (cs *connections) follow(conn net.Conn, state http.ConnState) {
+func connectionOf(conn net.Conn) *connection {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c, busy := conn.(*connection), state == http.StateActive || state == http.StateHijacked
+	return conn.(*connection)
+}
+
+type connectionKey struct{}
+
+// withConnection is the server's ConnContext hook.
+func withConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connectionOf(conn))
+}
+
+// follow is the server's ConnState hook.
+func (cs *connections) follow(conn net.Conn, state http.ConnState) {
+	c := connectionOf(conn)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if !c.closed {
-		c.setBusy(busy)
+	if c.closed {
+		return
+	}
+	if c.hasRequest = state == http.StateActive || state == http.StateHijacked; !c.hasRequest {
+		c.setBusy(false)
+	} else if !c.busy { // A health check's is then the last to be closed.
+		cs.idle.Remove(c)
+		cs.idle.Push(c)
 	}
 }
 
@@ -83,14 +102,23 @@ func (c *connection) setBusy(busy bool) {
 	c.busy = busy
 }
 
-// mayStayBusy refuses a request that would keep its connection from being idle, while too many
-// others do. A sixteenth of the places are thus always to be had, by health checks and operators.
-func (cs *connections) mayStayBusy(p budget.Priority) *v1.Error {
+// keep makes a request's connection busy until it has no request left, unless too many others are.
+// A sixteenth of the places are thus always to be had, by health checks and operators.
+func (cs *connections) keep(r *http.Request, p budget.Priority) *v1.Error {
+	return cs.keepWithin(r, max(p.Of(cs.limit*15/16), 1))
+}
+
+func (cs *connections) keepWithin(r *http.Request, mostBusy int64) *v1.Error {
+	c := r.Context().Value(connectionKey{}).(*connection)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if others := cs.busy - 1; others >= max(p.Of(cs.limit*15/16), 1) {
+	if c.busy || c.closed || !c.hasRequest { // Over HTTP/2 a request can end before its handler begins.
+		return nil
+	}
+	if cs.busy >= mostBusy {
 		return cs.full
 	}
+	c.setBusy(true)
 	return nil
 }
 

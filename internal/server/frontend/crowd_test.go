@@ -111,8 +111,12 @@ func (f *fixture) idleStreams(n int) {
 }
 
 func goroutinesIn(function string) int {
+	return goroutinesThatCall(fmt.Sprintf("frontend.(*exchange).%s(", function))
+}
+
+func goroutinesThatCall(function string) int {
 	stacks := make([]byte, 16*mib)
-	return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), fmt.Sprintf("frontend.(*exchange).%s(", function))
+	return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), function)
 }
 
 func TestAnIdleStreamKeepsOnlyItsReaderAndWakesAgain(t *testing.T) {

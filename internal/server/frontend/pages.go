@@ -36,7 +36,7 @@ func (s *Server) keyed(serve func(http.ResponseWriter, *http.Request, *identity)
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, err := s.keys.authenticate(r)
 		if err == nil {
-			err = connectError(s.monitors.Take(budget.Plain, 1, budget.Urgent))
+			err = connectError(s.takeMonitorsPlace(r))
 		}
 		if err != nil {
 			s.refuseAtDoor(w, r, err)

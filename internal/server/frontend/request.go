@@ -71,18 +71,24 @@ func (s *Server) door(next http.Handler) http.Handler {
 // takePlace counts an open request, and returns the quota that is owed.
 func (s *Server) takePlace(r *http.Request, share *share) (*budget.Budget, *v1.Error) {
 	if r.URL.Path == ledgerv1connect.AdminStatusProcedure {
-		return s.monitors, s.monitors.Take(budget.Plain, 1, budget.Urgent)
+		return s.monitors, s.takeMonitorsPlace(r)
 	}
 	p := requestPriority(r.URL.Path)
 	if share.requests.Light(budget.Plain) {
 		p = budget.Urgent
 	}
-	if holdsConnection := r.ProtoMajor == 1 || r.URL.Path == ledgerv1connect.StreamExchangeProcedure; holdsConnection {
-		if full := s.connections.mayStayBusy(p); full != nil {
-			return nil, full
-		}
+	if full := s.connections.keep(r, p); full != nil {
+		return nil, full
 	}
 	return share.requests, share.requests.Take(budget.Plain, 1, p)
+}
+
+// takeMonitorsPlace counts a request for status or metrics, which may have any connection.
+func (s *Server) takeMonitorsPlace(r *http.Request) *v1.Error {
+	if full := s.connections.keepWithin(r, s.connections.limit); full != nil {
+		return full
+	}
+	return s.monitors.Take(budget.Plain, 1, budget.Urgent)
 }
 
 func (s *Server) refuseAtDoor(w http.ResponseWriter, r *http.Request, err error) {

@@ -150,6 +150,7 @@ func newServer(c Config, l limits) *Server {
 		Protocols:         &protocols,
 		TLSConfig:         s.tls,
 		BaseContext:       func(net.Listener) context.Context { return s.life },
+		ConnContext:       withConnection,
 		ConnState:         s.connections.follow,
 		ErrorLog:          log.New(&httpLog{log: c.Log, noise: rate.Sometimes{Interval: time.Second}}, "", 0),
 		MaxHeaderBytes:    maxHeaderBytes,
