@@ -137,16 +137,24 @@ func (w *world) spoilAnotherEntry(m *machine, group uint32, spoiled []storage.Po
 
 // droppedInDoubt follows a machine's word that it is dropping an entry that may have been committed. No peer may have
 // a copy, and one must have lost data, or be unsure of the end of its log. Only then does an operator come to end the hold.
-func (m *machine) droppedInDoubt(group uint32) {
+func (m *machine) droppedInDoubt(group uint32, index uint64) {
+	v := m.process.view(group)
+	term, _ := v.log.Term(index)
+	entry := storage.Point{Index: index, Term: term}
 	peers := slices.DeleteFunc(m.w.others(m.original()), func(peer *machine) bool { return peer.process != nil && peer.process.view(group) == nil })
 	mayHaveHeldIt := func(peer *machine) bool {
 		return peer.suspect || peer.lostRecordsAt > 0 && (peer.process == nil || !peer.process.view(group).InGoodStanding())
 	}
-	hasNoCopy := func(entry storage.Point) bool {
-		return !slices.ContainsFunc(peers, func(peer *machine) bool { return peer.process != nil && peer.process.view(group).log.Has(entry) })
+	hasCopy := func(peer *machine) bool {
+		p := peer.process
+		if p == nil && !peer.suspect {
+			p = peer.lastProcess
+		}
+		return p != nil && p.view(group) != nil && p.view(group).log.Has(entry)
 	}
-	if !slices.ContainsFunc(peers, mayHaveHeldIt) || !slices.ContainsFunc(m.process.view(group).log.Missing(), hasNoCopy) {
-		m.w.fail(checkDurable, "%v doubts an entry of group %d that a peer has, or that none can have lost", m, group)
+	isLost := index > v.Applied().Index && slices.Contains(v.log.Missing(), entry)
+	if !isLost || slices.ContainsFunc(peers, hasCopy) || !slices.ContainsFunc(peers, mayHaveHeldIt) {
+		m.w.fail(checkDurable, "%v doubts entry %v of group %d, which it or a peer has, or which none can have lost", m, entry, group)
 	}
 	m.w.releaseHolds()
 }

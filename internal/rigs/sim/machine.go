@@ -29,6 +29,7 @@ type machine struct {
 	eraseWithin time.Duration
 	release     build    // what its next process runs
 	process     *process // nil while none runs
+	lastProcess *process // the last that has ended
 	dark        bool     // it has no power, so its port refuses nothing
 
 	memoryShort    bool
@@ -176,7 +177,7 @@ func (m *machine) died(err error) {
 // end stops the process, if there is one. loss says what that does to the disk.
 func (m *machine) end(loss func(*rand.Rand)) {
 	if p := m.process; p != nil {
-		m.process, p.ended = nil, true
+		m.process, m.lastProcess, p.ended = nil, p, true
 		if !m.dark {
 			m.w.hangUp(m)
 		}

@@ -126,16 +126,19 @@ func (h *logHandler) Handle(_ context.Context, r slog.Record) error {
 		w.count("replica: rewound")
 	}
 	if r.Message == refetch.DroppedInDoubt {
-		group := slices.IndexFunc(h.attrs, func(a slog.Attr) bool { return a.Key == "group" })
-		h.m.droppedInDoubt(uint32(h.attrs[group].Value.Uint64()))
+		h.m.droppedInDoubt(uint32(h.number(r, "group")), h.number(r, "entry"))
 	}
 	if w.Trace != nil {
-		attrs := slices.Clone(h.attrs)
-		r.Attrs(func(a slog.Attr) bool {
-			attrs = append(attrs, a)
-			return true
-		})
-		w.tracef(h.m, "logs: %s %v", r.Message, attrs)
+		w.tracef(h.m, "logs: %s %v", r.Message, h.attrsWith(r))
 	}
 	return nil
+}
+
+func (h *logHandler) attrsWith(r slog.Record) []slog.Attr {
+	return slices.AppendSeq(slices.Clone(h.attrs), r.Attrs)
+}
+
+func (h *logHandler) number(r slog.Record, key string) uint64 {
+	attrs := h.attrsWith(r)
+	return attrs[slices.IndexFunc(attrs, func(a slog.Attr) bool { return a.Key == key })].Value.Uint64()
 }

@@ -218,7 +218,7 @@ func (s *Search) carryOut(v verdict) (ended bool) {
 	case wait:
 		return false
 	case dropAndHold:
-		s.logger.Warn(DroppedInDoubt)
+		s.logger.Warn(DroppedInDoubt, "entry", s.sought.Index)
 		s.replica.RequireHold()
 		news = "dropped a lost entry"
 	case drop:
