@@ -48,7 +48,7 @@ A node that knows a higher level than the cluster's tells the directory's leader
 A stored announcement would outlive a rollback. Each entry and each stored state carry their level too, since a node's copy of the
 directory can be behind its partitions. The directory logs differences, and copies fields without naming them, so none can be forgotten.
 
-A node that is rolled back within 1.5 s of the last upgrade can find the level risen. It then stops with a message and harms nothing.
+Every member must have spoken since the last one began to. So a node that went down before the last upgrade keeps the level where it is.
 
 ## Format 2
 

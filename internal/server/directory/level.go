@@ -17,8 +17,8 @@ const (
 )
 
 type knownLevel struct {
-	level uint32
-	at    time.Duration
+	level     uint32
+	since, at time.Duration // The first and the last time of an unbroken run of saying so.
 }
 
 // LevelOf is the cluster's level.
@@ -26,7 +26,11 @@ func LevelOf(d *wire.Directory) uint32 { return max(d.Level, release.FirstLevel)
 
 func (m *Machine) noteLevel(q *call.Request) {
 	told := q.Command.GetKnownLevel()
-	m.known[told.Member] = knownLevel{told.Level, m.host.Now()}
+	known, now := m.known[told.Member], m.host.Now()
+	if known.level != told.Level || now-known.at > levelKnownFor {
+		known.since = now
+	}
+	m.known[told.Member] = knownLevel{told.Level, known.since, now}
 	if m.commonLevel(m.judged) > LevelOf(m.judged) {
 		m.replica.Propose(q) // Judge raises it.
 		return
@@ -36,17 +40,18 @@ func (m *Machine) noteLevel(q *call.Request) {
 
 func (m *Machine) raiseLevel(d *wire.Directory) { d.Level = max(d.Level, m.commonLevel(d)) }
 
-// commonLevel is the highest that every member has lately said that it knows, or 0.
+// commonLevel is the highest that every member has lately said that it knows, or 0. Each must have said it
+// since the last of them began to, or it may have gone down before that, to be rolled back.
 func (m *Machine) commonLevel(d *wire.Directory) uint32 {
-	common := uint32(math.MaxUint32)
+	now := m.host.Now()
+	all := knownLevel{level: math.MaxUint32, at: now}
 	for _, member := range d.Members {
-		switch known := m.known[member.Id]; {
-		case member.Removed:
-		case m.host.Now()-known.at > levelKnownFor:
-			return 0
-		default:
-			common = min(common, known.level)
+		if known := m.known[member.Id]; !member.Removed {
+			all = knownLevel{min(all.level, known.level), max(all.since, known.since), min(all.at, known.at)}
 		}
 	}
-	return common
+	if all.at < all.since || now-all.at > levelKnownFor {
+		return 0
+	}
+	return all.level
 }
