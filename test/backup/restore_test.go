@@ -159,6 +159,11 @@ func TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing(t *testing.T
 	must(t, err)
 	refunded, err := old.book(t.Context(), "refunded", "hotel", nil)
 	must(t, err)
+	paidAttempt, paid, err := old.claim("paid")
+	must(t, err)
+	landed := &v1.CommitRequest{Attempt: paidAttempt, Token: paid.Token}
+	_, err = old.api.Ledger.Commit(t.Context(), landed)
+	must(t, err)
 	old.backUp(dir)
 	lostAttempt, lost, err := old.claim("lost")
 	must(t, err)
@@ -174,6 +179,12 @@ func TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing(t *testing.T
 		Attempt: openAttempt, ClaimId: "c2", Intent: &v1.Intent{Kind: "tip"}, Provider: "hotel",
 	}); err == nil {
 		t.Fatal("an attempt from before the restore was granted a claim")
+	}
+	if _, err := restored.api.Ledger.Commit(t.Context(), &v1.CommitRequest{Attempt: openAttempt, Token: open.Token}); err == nil {
+		t.Fatal("an attempt from before the restore could commit")
+	}
+	if again, err := restored.api.Ledger.Commit(t.Context(), landed); again.GetClaim().GetState() != v1.ClaimState_CLAIM_STATE_COMMITTED {
+		t.Fatalf("the repeat of a commit that had landed got %v, %v", again, err)
 	}
 	task, err := restored.ledger.GetTask(t.Context(), "open")
 	must(t, err)

@@ -13,10 +13,12 @@ type hindsight struct {
 	finished map[attempt]bool
 	// neverLanded has each Fail of which a copy was FENCED. The repeat of one that has landed succeeds.
 	neverLanded map[string]bool
+	// cutShort says that the task never ended, so a claim may have been granted that no answer shows.
+	cutShort bool
 }
 
 func lookBack(events []event) *hindsight {
-	h := &hindsight{map[string]bool{}, map[string]bool{}, map[attempt]string{}, map[attempt]time.Duration{}, map[attempt]bool{}, map[string]bool{}}
+	h := &hindsight{map[string]bool{}, map[string]bool{}, map[attempt]string{}, map[attempt]time.Duration{}, map[attempt]bool{}, map[string]bool{}, false}
 	for _, e := range events {
 		for _, c := range e.Reply.everyClaim() {
 			h.granted[nameOf(*c)] = true
@@ -25,6 +27,8 @@ func lookBack(events []event) *hindsight {
 			}
 		}
 		switch by := e.Request.Attempt; {
+		case e.Method == taskNeverEnded:
+			h.cutShort = true
 		case e.Outcome == "FENCED" && e.Method == "Fail":
 			h.neverLanded[sameRequestKey(&e)] = true
 		case e.Outcome == unknown || e.Outcome == "FENCED":
@@ -41,11 +45,11 @@ func lookBack(events []event) *hindsight {
 
 // rulesOut reports whether some answer contradicts this change by a request with no answer.
 func (h *hindsight) rulesOut(name string, before, after *task) bool {
-	if n := len(before.slots); len(after.slots) > n && !h.granted[nameOf(after.slots[n].shown())] {
+	if n := len(before.slots); len(after.slots) > n && !h.cutShort && !h.granted[nameOf(after.slots[n].shown())] {
 		return true // It would have fallen in doubt, and come up as a chore.
 	}
 	for i, was := range before.slots {
-		if !was.read && after.slots[i].read && !h.unvoided[nameOf(was.shown())] {
+		if !was.read && after.slots[i].read && !h.cutShort && !h.unvoided[nameOf(was.shown())] {
 			return true // Likewise. Only a token that is still unread goes straight to VOID.
 		}
 	}
