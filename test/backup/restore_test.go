@@ -159,6 +159,8 @@ func TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing(t *testing.T
 	must(t, err)
 	refunded, err := old.book(t.Context(), "refunded", "hotel", nil)
 	must(t, err)
+	lateAttempt, late, err := old.claim("late")
+	must(t, err)
 	paidAttempt, paid, err := old.claim("paid")
 	must(t, err)
 	landed := &v1.CommitRequest{Attempt: paidAttempt, Token: paid.Token}
@@ -180,8 +182,11 @@ func TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing(t *testing.T
 	}); err == nil {
 		t.Fatal("an attempt from before the restore was granted a claim")
 	}
-	if _, err := restored.api.Ledger.Commit(t.Context(), &v1.CommitRequest{Attempt: openAttempt, Token: open.Token}); err == nil {
+	if _, err := restored.api.Ledger.Commit(t.Context(), &v1.CommitRequest{Attempt: lateAttempt, Token: late.Token}); err == nil {
 		t.Fatal("an attempt from before the restore could commit")
+	}
+	if effects, err := restored.api.Ledger.ListEffects(t.Context(), &v1.ListEffectsRequest{Task: "late"}); err != nil || len(effects.Effects) > 0 {
+		t.Fatalf("its task lists %v, %v", effects, err)
 	}
 	if again, err := restored.api.Ledger.Commit(t.Context(), landed); again.GetClaim().GetState() != v1.ClaimState_CLAIM_STATE_COMMITTED {
 		t.Fatalf("the repeat of a commit that had landed got %v, %v", again, err)
