@@ -958,9 +958,11 @@ type Claim struct {
 	Refunded       int64      `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`                                                         // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
 	// Names the claim's present state and loose ends, for Finding.version. Only in GetTask and
 	// ListWaiting, and 0 below cluster level 2.
-	Version       uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
+	// The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
+	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -1236,6 +1238,13 @@ func (x *Claim) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Claim) GetPayloadsLeftOut() bool {
+	if x != nil {
+		return x.PayloadsLeftOut
+	}
+	return false
 }
 
 // The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
@@ -5316,7 +5325,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe2\b\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x8e\t\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -5358,7 +5367,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\vwritten_off\x18! \x01(\bR\n" +
 	"writtenOff\x12\x1a\n" +
 	"\brefunded\x18\" \x01(\x03R\brefunded\x12\x18\n" +
-	"\aversion\x18# \x01(\x04R\aversionB\x0e\n" +
+	"\aversion\x18# \x01(\x04R\aversion\x12*\n" +
+	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOutB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +

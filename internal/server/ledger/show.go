@@ -88,6 +88,7 @@ func (t presenter) showWithin(claims []*claim, room, reads int) []*v1.Claim {
 		}
 		if room < 0 {
 			shown = t.showBare(c)
+			shown.PayloadsLeftOut = true
 		}
 		list = append(list, shown)
 	}

@@ -96,7 +96,7 @@ func (s *Shard) settle(c *Call, request *v1.SettleRequest) {
 func fitSettlement(settlement *wire.Settlement, reply *wire.Reply) {
 	for _, claim := range reply.GetResult().GetSettle().GetClaims() {
 		if limit := int(settlement.GetAnswerBytes()); limit > 0 && claim.SizeVT() > limit {
-			claim.Request, claim.Receipt, claim.Amended = nil, nil, nil
+			claim.Request, claim.Receipt, claim.Amended, claim.PayloadsLeftOut = nil, nil, nil, true
 		}
 	}
 }

@@ -502,6 +502,7 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.LastRecheck = m.LastRecheck
 	r.WaitedMs = m.WaitedMs
 	r.NoCancel = m.NoCancel
+	r.MayBeCancelled = m.MayBeCancelled
 	r.AnswerBytes = m.AnswerBytes
 	if rhs := m.Finding; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Finding }); ok {
@@ -1703,6 +1704,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if this.NoCancel != that.NoCancel {
+		return false
+	}
+	if this.MayBeCancelled != that.MayBeCancelled {
 		return false
 	}
 	if this.AnswerBytes != that.AnswerBytes {
@@ -3279,6 +3283,16 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MayBeCancelled {
+		i--
+		if m.MayBeCancelled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.NoCancel {
 		i--
 		if m.NoCancel {
@@ -4465,6 +4479,9 @@ func (m *Settlement) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedMs))
 	}
 	if m.NoCancel {
+		n += 2
+	}
+	if m.MayBeCancelled {
 		n += 2
 	}
 	if m.AnswerBytes != 0 {
@@ -7161,6 +7178,26 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoCancel = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeCancelled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeCancelled = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnswerBytes", wireType)
@@ -10765,6 +10802,26 @@ func (m *Settlement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoCancel = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeCancelled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeCancelled = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnswerBytes", wireType)
