@@ -6,7 +6,7 @@ import "runtime/debug"
 // Level numbers what this build can read of other nodes: kinds of fact, operations and fields of
 // the directory. A release that adds one raises it, and names the new level in wire.Command.Level
 // or tests ledger.Env.Level. A cluster uses a level only once every member knows it.
-const Level = 2
+const Level = 3
 
 // FirstLevel is that of a cluster which was made before there were levels.
 const FirstLevel = 1

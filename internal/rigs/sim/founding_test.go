@@ -107,7 +107,7 @@ func TestAtLevelOneNoClaimIsVoidedWithoutTheDirectory(t *testing.T) {
 				m.start()
 			}
 		}
-		runAll(levelBefore)
+		runAll(firstLevel)
 		s.initNodes()
 		p := s.provider("lookup")
 		s.do(p.settings)

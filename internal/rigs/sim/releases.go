@@ -15,9 +15,9 @@ import (
 type build int8
 
 const (
-	levelBefore build = iota - 1 // This release's code, at the level before its own. Only scenarios run it.
-	thisRelease
-	nextRelease
+	firstLevel  build = release.FirstLevel - release.Level // This release's code, at that level. Only scenarios run it.
+	thisRelease build = 0
+	nextRelease build = 1
 )
 
 func (b build) level() uint32 { return uint32(release.Level + b) }

@@ -33,7 +33,7 @@ def swap(c, node, binary, by=signal.SIGTERM):
 
 def await_level(c, level=2):
     for n in c.nodes:
-        until(lambda: c.call("Admin/Status", at=n).get("level") == level, f"level {level}")
+        until(lambda: c.call("Admin/Status", at=n).get("level", 0) >= level, f"level {level}")
 
 
 def roll(c, binary):
