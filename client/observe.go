@@ -1,12 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,20 +24,24 @@ const (
 	settingsQueue = ""
 	// jobTimeout bounds one job of the backlog.
 	jobTimeout = 30 * time.Second
+	// firstVersion is that of a task's first settings.
+	firstVersion = 1
 )
 
+// The ledger names the other verdicts.
 const (
-	verdictGranted  = "granted"
-	verdictRepeat   = "repeat"
-	verdictDiffers  = "differs"
-	verdictConflict = "conflict"
-	verdictUnjudged = "unjudged"
+	verdictGranted    = "granted"
+	verdictTaskClosed = "task_closed"
+	verdictUnjudged   = "unjudged"
 )
 
-var errBacklogFull = errors.New("too many calls are waiting to be recorded")
+var (
+	errBacklogFull = errors.New("too many calls are waiting to be recorded")
+	errNoVerdict   = errors.New("the call's leader is of a release that gives no verdicts: upgrade all nodes")
+)
 
-// Observed counts the calls of a client that is in observe-only mode, by what they met in their slots:
-// "granted" (nothing), "repeat", "differs" or "conflict", or "unjudged" if the ledger could not tell.
+// Observed counts the calls of a client that is in observe-only mode, by what protection would have done:
+// "granted", "repeat", a refusal such as "differs" or "over_budget", or "unjudged" if the ledger could not tell.
 // A call is counted a moment after it has ended.
 func (c *Client) Observed() map[string]int {
 	if c.observer == nil {
@@ -52,16 +56,21 @@ func (c *Client) Observed() map[string]int {
 type observer struct {
 	ledger   *Client // An ordinary client.
 	complain rate.Sometimes
+	levelOK  atomic.Bool
 
 	mu      sync.Mutex
 	last    map[string]chan struct{} // By task. Each is closed when the task's latest job has ended.
 	backlog int
 	counts  map[string]int
+	refused map[string]error // By task: why its first settings were not taken, until a caller has been told.
 }
 
 func newObserver(ledger *Client) *observer {
 	ledger.log.Warn(observeOnlyWarning)
-	return &observer{ledger: ledger, complain: rate.Sometimes{Interval: time.Second}, last: map[string]chan struct{}{}, counts: map[string]int{}}
+	return &observer{
+		ledger: ledger, complain: rate.Sometimes{Interval: time.Second},
+		last: map[string]chan struct{}{}, counts: map[string]int{}, refused: map[string]error{},
+	}
 }
 
 // later runs a job in the background, after the task's earlier ones. It reports whether there was room.
@@ -134,6 +143,9 @@ func (o *observer) standing(ctx context.Context, task string, need *Need) (effec
 	if err := o.caughtUp(ctx, task); err != nil {
 		return nil, err
 	}
+	if err := o.checkLevel(ctx, task); err != nil {
+		return nil, err
+	}
 	all, _, err := o.ledger.readStanding(ctx, task, need.Intent)
 	if err != nil {
 		return nil, err
@@ -146,41 +158,81 @@ func (o *observer) standing(ctx context.Context, task string, need *Need) (effec
 	return effects, nil
 }
 
+// setTask sends a task's first settings in the background.
+func (o *observer) setTask(task string, s TaskSettings) {
+	o.later(task, func(ctx context.Context) error {
+		_, err := o.ledger.SetTask(ctx, task, s)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if errors.Is(err, ErrConflict) && len(o.refused) < maxBacklog {
+			o.refused[task] = err
+		}
+		return err
+	})
+}
+
+// awaitSettings comes before a read or a change of a task's settings, and waits for those that are on their way.
+// If they were refused, the version that their caller holds is that of someone else's settings.
+func (o *observer) awaitSettings(ctx context.Context, task string) (refusal, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, jobTimeout, ErrUnavailable)
+	defer cancel()
+	if err := o.caughtUp(ctx, task); err != nil {
+		return nil, err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	defer delete(o.refused, task)
+	return o.refused[task], nil
+}
+
+// checkLevel keeps an observer from a cluster that would drop parts of its imports and reads. Only one
+// at level 2 or later knows CheckTurn, and so can say that an attempt which was never begun is fenced.
+func (o *observer) checkLevel(ctx context.Context, task string) error {
+	if o.levelOK.Load() {
+		return nil
+	}
+	probe := &v1.CheckTurnRequest{Attempt: &v1.Attempt{Task: task, Step: "intentledger/observer", Epoch: 1}}
+	_, err := o.ledger.Do(ctx, &v1.Op{Request: &v1.Op_CheckTurn{CheckTurn: probe}})
+	if err != nil && !errors.Is(err, ErrFenced) && !errors.Is(err, ErrTaskClosed) {
+		return fmt.Errorf("no cluster at level 2 or later has answered: %w", err)
+	}
+	o.levelOK.Store(true)
+	return nil
+}
+
 // record imports a call into its task, where a protected worker will find it, and counts the verdict.
 func (o *observer) record(call *v1.ImportRequest) {
 	queued := o.later(call.Task, func(ctx context.Context) error {
-		_ = o.caughtUp(ctx, settingsQueue) // Its provider must have been set. If ctx has ended, the import fails.
-		err := o.ledger.review(ctx, call.Task, func(ctx context.Context, review ledgerv1connect.ReviewClient) error {
-			_, err := review.Import(ctx, call)
-			return err
-		})
-		switch {
-		case err == nil:
-			o.count(verdictGranted)
-		case errors.Is(err, ErrConflict):
-			verdict := verdictOn(call, InTheWay(err))
+		verdict, err := o.importCall(ctx, call)
+		if err != nil {
+			verdict = verdictUnjudged
+		} else if verdict != verdictGranted {
 			o.ledger.log.Warn("intentledger: a call went out UNPROTECTED, and protection would have stepped in",
 				"verdict", verdict, "task", call.Task, "step", call.Step, "kind", call.Intent.GetKind(), "provider", call.Provider)
-			o.count(verdict)
-		default:
-			o.count(verdictUnjudged)
-			return err
 		}
-		return nil
+		o.count(verdict)
+		return err
 	})
 	if !queued {
 		o.count(verdictUnjudged)
 	}
 }
 
-// verdictOn compares a call with the effects that overlap its slot.
-func verdictOn(call *v1.ImportRequest, holders []*Claim) string {
-	i := slices.IndexFunc(holders, func(c *Claim) bool { return c.Intent.GetSpan().EqualVT(call.Intent.GetSpan()) })
-	switch {
-	case i < 0:
-		return verdictConflict
-	case holders[i].Provider == call.Provider && bytes.Equal(holders[i].Request, call.Request):
-		return verdictRepeat
+func (o *observer) importCall(ctx context.Context, call *v1.ImportRequest) (verdict string, err error) {
+	_ = o.caughtUp(ctx, settingsQueue) // Its provider must have been set. If ctx has ended, the import fails.
+	if err := o.checkLevel(ctx, call.Task); err != nil {
+		return "", err
 	}
-	return verdictDiffers
+	err = o.ledger.review(ctx, call.Task, func(ctx context.Context, review ledgerv1connect.ReviewClient) error {
+		answer, err := review.Import(ctx, call)
+		verdict = answer.GetVerdict()
+		return err
+	})
+	switch {
+	case errors.Is(err, ErrTaskClosed):
+		return verdictTaskClosed, nil
+	case err == nil && verdict == "":
+		return "", errNoVerdict
+	}
+	return verdict, err
 }

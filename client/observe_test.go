@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -10,6 +11,9 @@ import (
 	"sync"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
@@ -65,5 +69,75 @@ func TestAnObserverBoundsItsBacklogWhileTheLedgerIsSilent(t *testing.T) {
 	}
 	if dropped := observer.Observed()["unjudged"]; dropped < 2*(steps-stepsThatFit)-8 {
 		t.Errorf("%d calls were dropped", dropped)
+	}
+}
+
+// observing returns an observer and a protected client of a new cluster, which has the provider "hotels".
+func observing(t *testing.T) (observer, protected *client.Client) {
+	addrs := clustertest.Start(t, 1).Addrs()
+	protected = connectTo(t, client.Options{Addrs: addrs})
+	must(t, protected.SetProvider(t.Context(), client.Provider{Name: "hotels"}))
+	return connectTo(t, client.Options{Addrs: addrs, ObserveOnly: true}), protected
+}
+
+func TestAnObserversChangeOfABudgetLandsOrFails(t *testing.T) {
+	observer, protected := observing(t)
+	set := func(c *client.Client, task string, limit int64, version uint64) (uint64, error) {
+		return c.SetTask(t.Context(), task, client.TaskSettings{Budgets: map[string]int64{"travel": limit}, Version: version})
+	}
+	_, err := set(protected, "theirs", 200, 0)
+	must(t, err)
+	for task, want := range map[string]int64{"own": 400, "theirs": 200} {
+		version, err := set(observer, task, 1000, 0)
+		must(t, err)
+		_, err = set(observer, task, 400, version)
+		equal(t, "the change was refused", errors.Is(err, client.ErrConflict), task == "theirs")
+		now, err := observer.GetTask(t.Context(), task)
+		must(t, err)
+		equal(t, "the limit of "+task, now.Budgets[0].Limit, want)
+	}
+}
+
+func TestAnObservedCallInAClosedTaskHasThatVerdict(t *testing.T) {
+	observer, protected := observing(t)
+	_, err := protected.CloseTask(t.Context(), "trip", client.Closing{})
+	must(t, err)
+	bookTwice(t, observer, "trip")
+	eventually(t, "both verdicts", func() bool { return observer.Observed()["task_closed"]+observer.Observed()["unjudged"] == 2 })
+	equal(t, "task_closed", observer.Observed()["task_closed"], 2)
+}
+
+func TestAnObservedCallWhoseReceiptIsTooLargeIsOnRecord(t *testing.T) {
+	observer, protected := observing(t)
+	a, err := observer.Begin(t.Context(), client.Step{Task: "trip", Name: "hotel"})
+	must(t, err)
+	call := func(context.Context, *client.Grant) ([]byte, error) { return make([]byte, 2<<20), nil }
+	done, err := a.Perform(t.Context(), client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Amount: 300, Call: call})
+	must(t, err)
+	equal(t, "the caller's receipt", len(done.Receipt), 2<<20)
+	eventually(t, "its verdict", func() bool { return len(observer.Observed()) > 0 })
+	standing, err := protected.Standing(t.Context(), "trip")
+	must(t, err)
+	equal(t, "the total", standing.Totals["lodging"], 300)
+}
+
+// Such a node ignores which intent a read asks for, so a charge would be priced on the whole task.
+func TestAnObserverTakesNothingFromAClusterBelowLevel2(t *testing.T) {
+	old := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+		if op.GetGetStanding() == nil {
+			return &v1.Result{Response: &v1.Result_Error{Error: &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "unknown operation"}}}
+		}
+		flight := &v1.StandingEffect{Claim: &client.Claim{Token: "T", Intent: &client.Intent{Kind: "flight"}, Amount: 900}}
+		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: &v1.GetStandingResponse{Effects: []*v1.StandingEffect{flight}}}}
+	}, "a")
+	a, err := connectTo(t, client.Options{Addrs: []string{old[0].addr}, ObserveOnly: true}).Begin(t.Context(), client.Step{Task: "trip", Name: "pay"})
+	must(t, err)
+	_, err = a.Perform(t.Context(), client.Effect{
+		Intent: &client.Intent{Kind: "payment"}, Provider: "bank", Needs: []*client.Need{client.NeedIntent(&client.Intent{Kind: "lodging"})},
+		Price: func(client.Basis) ([]byte, int64, error) { return nil, 900, nil },
+		Call:  func(context.Context, *client.Grant) ([]byte, error) { return nil, nil },
+	})
+	if err == nil || !strings.Contains(err.Error(), "level 2") {
+		t.Errorf("the charge ended with %v", err)
 	}
 }

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect/v2"
@@ -79,6 +81,7 @@ func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimRespo
 	call := &v1.ImportRequest{
 		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: rand.Text()[:tokenLength], Observed: true, Note: "made in observe-only mode",
 		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs, CancelOnLoss: r.CancelOnLoss,
+		ClaimedAmount: new(r.Amount),
 	}
 	answer := &v1.ClaimResponse{Granted: true, Claim: &Claim{Token: call.Token}}
 	for _, need := range r.Needs {
@@ -111,7 +114,10 @@ func (s *standIn) refuseChange(ctx context.Context, r *v1.ClaimRequest, call *v1
 		return nil
 	}
 	holders, err := s.observer.standing(ctx, call.Task, NeedIntent(call.Intent))
-	if err == nil && len(holders) > 0 && verdictOn(call, holders) != verdictRepeat {
+	differs := func(c *Claim) bool {
+		return !c.Intent.GetSpan().EqualVT(call.Intent.GetSpan()) || c.Provider != call.Provider || !bytes.Equal(c.Request, call.Request)
+	}
+	if slices.ContainsFunc(holders, differs) {
 		return errObservedChange
 	}
 	return err
@@ -123,7 +129,11 @@ func (s *standIn) commit(r *v1.CommitRequest) *Claim {
 	if r.Amount != nil {
 		call.Amount = *r.Amount
 	}
-	s.observer.record(call.CloneVT())
+	recorded := call.CloneVT()
+	if len(recorded.Receipt) > maxPayload { // The ledger would refuse the whole record.
+		recorded.Receipt = nil
+	}
+	s.observer.record(recorded)
 	return &Claim{
 		Token: call.Token, Task: call.Task, Step: call.Step, State: committed, Intent: call.Intent, Provider: call.Provider,
 		Request: call.Request, Receipt: call.Receipt, Budget: call.Budget, Amount: call.Amount, Pending: r.Pending,

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -29,11 +30,12 @@ type TaskSettings struct {
 func (c *Client) SetTask(ctx context.Context, task string, s TaskSettings) (version uint64, err error) {
 	if o := c.observer; o != nil && s.Version == 0 {
 		s.Budgets = maps.Clone(s.Budgets)
-		o.later(task, func(ctx context.Context) error {
-			_, err := o.ledger.SetTask(ctx, task, s)
-			return err
-		})
-		return 0, nil
+		o.setTask(task, s)
+		return firstVersion, nil
+	} else if o != nil {
+		if refusal, err := o.awaitSettings(ctx, task); refusal != nil || err != nil {
+			return 0, cmp.Or(refusal, err)
+		}
 	}
 	req := &v1.SetTaskRequest{Task: task, Budgets: s.Budgets, Gate: s.Gate, SettingsVersion: s.Version}
 	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_SetTask{SetTask: req}})
@@ -42,6 +44,11 @@ func (c *Client) SetTask(ctx context.Context, task string, s TaskSettings) (vers
 
 // GetTask returns a task's budgets, and the claims that are open or listed for a person. An unknown task is empty.
 func (c *Client) GetTask(ctx context.Context, task string) (*v1.GetTaskResponse, error) {
+	if c.observer != nil {
+		if _, err := c.observer.awaitSettings(ctx, task); err != nil {
+			return nil, err
+		}
+	}
 	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_GetTask{GetTask: &v1.GetTaskRequest{Task: task}}})
 	return res.GetGetTask(), err
 }

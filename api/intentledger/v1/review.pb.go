@@ -1815,8 +1815,10 @@ type ImportRequest struct {
 	RequestUnknown bool     `protobuf:"varint,15,opt,name=request_unknown,json=requestUnknown,proto3" json:"request_unknown,omitempty"` // No claim for its slot then replaces or swaps it.
 	Observed       bool     `protobuf:"varint,16,opt,name=observed,proto3" json:"observed,omitempty"`                                   // From an observe-only worker. An agent's key will do, and the step may be live or finished.
 	Pending        bool     `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`                                     // As in a Commit: the provider has accepted the call, and its result is still to come.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With observed and a token, asks for a verdict. It is the amount that the call would have claimed.
+	ClaimedAmount *int64 `protobuf:"varint,18,opt,name=claimed_amount,json=claimedAmount,proto3,oneof" json:"claimed_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -1968,10 +1970,20 @@ func (x *ImportRequest) GetPending() bool {
 	return false
 }
 
+func (x *ImportRequest) GetClaimedAmount() int64 {
+	if x != nil && x.ClaimedAmount != nil {
+		return *x.ClaimedAmount
+	}
+	return 0
+}
+
 type ImportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // As it is now.
-	Imported      bool                   `protobuf:"varint,2,opt,name=imported,proto3" json:"imported,omitempty"` // False if the ledger had it already.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Claim    *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // As it is now.
+	Imported bool                   `protobuf:"varint,2,opt,name=imported,proto3" json:"imported,omitempty"` // False if the ledger had it already.
+	// If one was asked for: what protection would have done, as docs/observe-only.md lists. A held slot is then
+	// no CONFLICT: nothing is recorded, and claim is the holder. It is empty from a leader of an earlier release.
+	Verdict       string `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2018,6 +2030,13 @@ func (x *ImportResponse) GetImported() bool {
 		return x.Imported
 	}
 	return false
+}
+
+func (x *ImportResponse) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
 }
 
 // It succeeds too if the attempt has ended already.
@@ -2235,7 +2254,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\fshrunk_at_ms\x18\r \x01(\x03R\n" +
 	"shrunkAtMs\x12\x1d\n" +
 	"\n" +
-	"for_person\x18\x0e \x01(\x04R\tforPerson\"\x9f\x04\n" +
+	"for_person\x18\x0e \x01(\x04R\tforPerson\"\xde\x04\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +
@@ -2254,10 +2273,13 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x0eamount_unknown\x18\x0e \x01(\bR\ramountUnknown\x12'\n" +
 	"\x0frequest_unknown\x18\x0f \x01(\bR\x0erequestUnknown\x12\x1a\n" +
 	"\bobserved\x18\x10 \x01(\bR\bobserved\x12\x18\n" +
-	"\apending\x18\x11 \x01(\bR\apending\"Z\n" +
+	"\apending\x18\x11 \x01(\bR\apending\x12*\n" +
+	"\x0eclaimed_amount\x18\x12 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n" +
+	"\x0f_claimed_amount\"t\n" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
-	"\bimported\x18\x02 \x01(\bR\bimported\"]\n" +
+	"\bimported\x18\x02 \x01(\bR\bimported\x12\x18\n" +
+	"\averdict\x18\x03 \x01(\tR\averdict\"]\n" +
 	"\x13FenceAttemptRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"\x16\n" +
@@ -2440,6 +2462,7 @@ func file_intentledger_v1_review_proto_init() {
 		return
 	}
 	file_intentledger_v1_ledger_proto_init()
+	file_intentledger_v1_review_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

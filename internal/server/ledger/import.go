@@ -26,6 +26,9 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if !ok {
 		return x.errorf(connect.CodeInvalidArgument, "token must be %d of A-Z and 2-7; leave it out if the call carried none", tokenLength)
 	}
+	if x.answer && r.Observed && r.Token != "" && r.ClaimedAmount != nil {
+		x.verdict = x.verdictOnObserved(r, wanted, x.findClaim(k))
+	}
 	if c := x.findClaim(k); c != nil {
 		if !c.isOnRecord() || !x.isImportOf(c, r, wanted) {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "the ledger knows this token: %v; settle that claim instead", c)
@@ -42,7 +45,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	}
 	holders := slices.DeleteFunc(x.holders(&wanted), func(c *claim) bool { return base != nil && c.at == base.at })
 	if len(holders) > 0 {
-		if c := holders[0]; c.state == committed && r.Token == "" && x.isImportOf(c, r, wanted) {
+		if c := holders[0]; x.verdict != "" || c.state == committed && r.Token == "" && x.isImportOf(c, r, wanted) {
 			return x.imported(c) // With no wait for the search of a big task.
 		}
 		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; if the effect changed that one, say what it amends or replaces", holders[0])

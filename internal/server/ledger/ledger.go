@@ -153,6 +153,7 @@ type Outcome struct {
 	Result  *v1.Result
 	Blocked bool // The command was refused for a reason that its wait_ms asks to wait out.
 	Changed bool
+	Verdict string // On an observed import that asks for one.
 	// NeedsUpkeep asks for an upkeep command. Other changes to a Stalled task do not ask again, or a
 	// busy task would soon have all its upkeep in one round.
 	NeedsUpkeep bool

@@ -147,6 +147,7 @@ type call struct {
 	waitable      bool // It was refused for a reason that may pass.
 	stepFinished  bool
 	moved         []movedClaim
+	verdict       string
 	told          int // Dependents that it has told of a lost base.
 }
 
@@ -173,7 +174,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	t.archivist().evictSome(evictedPerFact * (t.facts - factsBefore))
 	changed := t.history.End() != before
 	return Outcome{
-		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed,
+		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed, Verdict: x.verdict,
 		NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
 	}
 }

@@ -184,7 +184,7 @@ func importReply(outcome ledger.Outcome) *wire.Reply {
 	if outcome.Result.GetError() != nil {
 		return &wire.Reply{Result: outcome.Result}
 	}
-	response := &v1.ImportResponse{Claim: outcome.Result.GetResolve().Claim, Imported: outcome.Changed}
+	response := &v1.ImportResponse{Claim: outcome.Result.GetResolve().Claim, Imported: outcome.Changed, Verdict: outcome.Verdict}
 	return &wire.Reply{Review: &wire.ReviewReply{Import: response}, Unchanged: !outcome.Changed}
 }
 

@@ -74,9 +74,9 @@ export class Bridge {
     return errorOf(this.codec, result.response.value, named.attempt ?? named);
   }
 
-  /** Records an effect that was made unprotected, in the background. It returns the token under which that is on record, or nothing if its slot is taken. */
+  /** Records an effect that was made unprotected, in the background. It returns the verdict, if the ledger gave one. */
   async import(effect: ImportRequest): Promise<string | undefined> {
-    return (await this.#ask({ kind: "import", id: ++this.#lastId, effect }, { idle: true })).imported?.token;
+    return (await this.#ask({ kind: "import", id: ++this.#lastId, effect }, { idle: true })).verdict;
   }
 
   /** Reserves an id for a lease. `onFenced` runs whenever a renewal is refused, until the lease is dropped. */
@@ -139,7 +139,7 @@ export class Bridge {
     const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id: request.id }));
     const reply = await (idle ? replied : this.holding(replied));
     unwatch();
-    if (reply.result ?? reply.freshMs ?? reply.imported) return reply;
+    if ((reply.result ?? reply.freshMs ?? reply.verdict) !== undefined) return reply;
     // A caller whose time ran out during an outage is better told of the outage.
     if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
     throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});

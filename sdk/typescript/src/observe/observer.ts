@@ -1,15 +1,16 @@
 // docs/observe-only.md describes what every SDK does in observe-only mode.
 import { create } from "@bufbuild/protobuf";
 import type { Bridge } from "../bridge.js";
-import { LedgerError, messageOf } from "../errors.js";
+import { isCode, LedgerError, messageOf } from "../errors.js";
 import type { Claim, ClaimRequest, Intent } from "../gen/intentledger/v1/ledger_pb.js";
-import { type ImportRequest, ImportRequestSchema } from "../gen/intentledger/v1/review_pb.js";
+import { ImportRequestSchema } from "../gen/intentledger/v1/review_pb.js";
 import { readPages } from "../reads.js";
 import { abortable, GRACE_MS, ignore, now, onAbort, type Signal, sleep, within } from "../signals.js";
 
 const WARNING = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: calls go out unchecked, duplicates included";
 /** Bounds the memory that a slow ledger can cost. */
 const MAX_BACKLOG = 10_000;
+const SETTINGS_WAIT_MS = 30_000;
 const WARN_EVERY_MS = 1_000;
 const DRAIN_POLL_MS = 5;
 
@@ -18,6 +19,9 @@ export class Observer {
   readonly counts: Record<string, number> = {};
   /** By task, the end of its last job. Providers' settings are queued under the empty name. */
   readonly #queues = new Map<string, Promise<void>>();
+  /** By task: why its first settings were not taken, until a caller has been told. */
+  readonly #refused = new Map<string, LedgerError>();
+  #levelOk = false;
   #backlog = 0;
   #warnedAt = -Infinity;
   #drainUntil = 0;
@@ -52,10 +56,12 @@ export class Observer {
   record(asked: ClaimRequest, made: Claim): void {
     const { task, step, intent, provider, token, request, receipt, budget, amountUnknown, pending } = made;
     const amount = amountUnknown ? 0n : made.amount;
-    const { needs, cancelOnLoss } = asked;
-    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, observed: true });
+    const { needs, cancelOnLoss, amount: claimedAmount } = asked;
+    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, observed: true });
     const job = async () => {
-      const verdict = await this.#import(effect);
+      await this.#checkLevel(task);
+      const verdict = await this.bridge.import(effect);
+      if (!verdict) throw new Error("the call's leader is of a release that gives no verdicts: upgrade all nodes");
       this.#count(verdict);
       const entry = JSON.stringify({ task, step, kind: intent?.kind, provider });
       if (verdict !== "granted") this.report(`intentledger: a call went out UNPROTECTED, and protection would have stepped in: ${verdict} ${entry}`);
@@ -63,20 +69,39 @@ export class Observer {
     this.later(task, job, () => this.#count("unjudged"));
   }
 
-  async #import(effect: ImportRequest): Promise<string> {
-    const token = await this.bridge.import(effect);
-    if (token) return token === effect.token ? "granted" : "repeat";
-    const holders = await this.#read(effect.task, effect.intent);
-    if (holders.some((holder) => isRepeat(effect, holder))) return "repeat";
-    return holders.some((holder) => sameSpan(effect, holder)) ? "differs" : "conflict";
+  /** Sends a task's first settings in the background, and returns the version that first settings have. */
+  setTask(task: string, send: () => Promise<unknown>): number {
+    this.later(task, () =>
+      send().catch((error: unknown) => {
+        if (isCode(error, "conflict") && this.#refused.size < MAX_BACKLOG) this.#refused.set(task, error);
+        throw error;
+      }),
+    );
+    return 1;
+  }
+
+  /**
+   * Comes before a read or a change of a task's settings, and waits for those that are on their way.
+   * If it returns their refusal, the version that their caller holds is that of someone else's settings.
+   */
+  async awaitSettings(task: string, given: Signal | undefined): Promise<LedgerError | undefined> {
+    await this.bridge.holding(within(SETTINGS_WAIT_MS, given, (signal) => this.#caughtUp(task, signal))).catch((cause: unknown) => {
+      given?.throwIfAborted();
+      throw new LedgerError("unavailable", `observe-only mode could not send what it has of ${task} within ${SETTINGS_WAIT_MS} ms`, { cause });
+    });
+    const refusal = this.#refused.get(task);
+    this.#refused.delete(task);
+    return refusal;
   }
 
   /** What stands in a task, once this client's own calls are on record. It waits only briefly. */
   async standing(task: string, overlapping: Intent | undefined): Promise<Claim[]> {
     await this.bridge.holding(new Promise<void>((resolve) => onAbort(this.bridge.started, resolve))); // That is not the ledger's delay.
     return within(GRACE_MS, undefined, async (signal) => {
-      await abortable(this.#queues.get(task) ?? Promise.resolve(), signal);
-      return this.#read(task, overlapping, signal);
+      await this.#caughtUp(task, signal);
+      await this.#checkLevel(task, signal);
+      const pages = await readPages(this.bridge, { task, overlapping }, { signal, idle: true });
+      return pages.flatMap(({ effects }) => effects.flatMap(({ claim }) => claim ?? []));
     }).catch((cause: unknown) => {
       throw new LedgerError("unavailable", `observe-only mode could not read what stands: ${messageOf(cause)}`, { cause });
     });
@@ -89,9 +114,19 @@ export class Observer {
     return this.#draining;
   }
 
-  async #read(task: string, overlapping: Intent | undefined, signal?: Signal): Promise<Claim[]> {
-    const pages = await readPages(this.bridge, { task, overlapping }, { signal, idle: true });
-    return pages.flatMap(({ effects }) => effects.flatMap(({ claim }) => claim ?? []));
+  #caughtUp(task: string, signal: Signal): Promise<void> {
+    return abortable(this.#queues.get(task) ?? Promise.resolve(), signal);
+  }
+
+  /**
+   * Keeps an observer from a cluster that would drop parts of its imports and reads. Only one at
+   * level 2 or later knows CheckTurn, and so can say that an attempt which was never begun is fenced.
+   */
+  async #checkLevel(task: string, signal?: Signal): Promise<void> {
+    if (this.#levelOk) return;
+    const answer = await this.bridge.send("checkTurn", { attempt: { task, step: "intentledger/observer", epoch: 1n } }, { signal, idle: true });
+    if (answer instanceof LedgerError && !["fenced", "task_closed"].includes(answer.code)) throw new Error(`no cluster at level 2 or later has answered: ${answer.message}`);
+    this.#levelOk = true;
   }
 
   async #drain(): Promise<void> {
@@ -108,15 +143,4 @@ export class Observer {
     this.#warnedAt = now();
     this.report(`intentledger: observe-only mode could not use the ledger: ${messageOf(error)}`);
   }
-}
-
-type Call = Pick<Claim, "intent" | "provider" | "request">;
-
-/** Compares a call with an effect that the ledger says overlaps it. */
-export function isRepeat(call: Call, holder: Call): boolean {
-  return sameSpan(call, holder) && call.provider === holder.provider && Buffer.from(call.request).equals(holder.request);
-}
-
-function sameSpan({ intent: a }: Call, { intent: b }: Call): boolean {
-  return a?.span?.from === b?.span?.from && a?.span?.to === b?.span?.to;
 }

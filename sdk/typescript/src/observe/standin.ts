@@ -4,7 +4,7 @@ import type { Bridge, Channel, Method, RequestOf, ResponseOf } from "../bridge.j
 import { invalid, LedgerError } from "../errors.js";
 import * as v1 from "../gen/intentledger/v1/ledger_pb.js";
 import { type Op, OpSchema, ResultSchema } from "../gen/intentledger/v1/stream_pb.js";
-import { isRepeat, type Observer } from "./observer.js";
+import type { Observer } from "./observer.js";
 
 const TOKEN_ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
 const TOKEN_LENGTH = 20;
@@ -106,6 +106,12 @@ export class StandIn implements Channel {
     if (decision && !this.#decisions.has(decision.key)) this.#decisions.set(decision.key, decision);
     return { decision: decision && this.#decisions.get(decision.key) };
   }
+}
+
+/** Compares a call with an effect that the ledger says overlaps it. */
+function isRepeat(call: v1.ClaimRequest, holder: v1.Claim): boolean {
+  const [a, b] = [call.intent?.span, holder.intent?.span];
+  return a?.from === b?.from && a?.to === b?.to && call.provider === holder.provider && Buffer.from(call.request).equals(holder.request);
 }
 
 function changeRefused(): LedgerError {

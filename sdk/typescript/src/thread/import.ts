@@ -10,14 +10,14 @@ const RETRY_EVERY_MS = 100;
 const FINAL = [CODES.invalid_argument, CODES.not_found, CODES.failed_precondition, CODES.permission_denied];
 
 /** Sends an Import until it has a final answer. The stream does not carry imports, so each is a call of its own. */
-export async function importEffect(cluster: Cluster, { retryMs }: Settings, effect: ImportRequest): Promise<Pick<Reply, "imported" | "failure">> {
+export async function importEffect(cluster: Cluster, { retryMs }: Settings, effect: ImportRequest): Promise<Pick<Reply, "verdict" | "failure">> {
   let message = "no node answered";
   for (let tries = 0, until = now() + retryMs; now() < until; tries++) {
     if (tries > 0) await sleep(RETRY_EVERY_MS);
     const answer = await cluster.pick(effect.task, tries)?.call(Review.method.import, effect);
-    if (isMessage(answer, ImportResponseSchema)) return { imported: { token: answer.claim?.token } };
+    if (isMessage(answer, ImportResponseSchema)) return { verdict: answer.verdict };
     if (!isMessage(answer, ErrorSchema)) continue;
-    if (answer.refusal?.reason === Reason.CONFLICT) return { imported: {} };
+    if (answer.refusal?.reason === Reason.CLOSED) return { verdict: "task_closed" };
     message = answer.message;
     if (FINAL.includes(answer.code)) return { failure: { code: "invalid", message } };
   }

@@ -43,8 +43,8 @@ export interface Reply {
   result?: Result;
   /** The answer to a `confirm`: how much longer the lease is fresh. */
   freshMs?: number;
-  /** The answer to an `import`. It has no token if the slot is taken. */
-  imported?: { token?: string };
+  /** The answer to an `import`. It is empty from a leader of an earlier release. */
+  verdict?: string;
   /** Why there is no answer. An abandoned request may have no failure either. */
   failure?: { code: ErrorCode; message: string };
 }

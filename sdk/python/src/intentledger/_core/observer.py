@@ -13,8 +13,7 @@ from contextlib import suppress
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import review_pb
-from .._model import Claim, intent_from
-from ..errors import Conflict, LedgerError, Refused, TaskClosed, Unavailable, name_of
+from ..errors import Conflict, Fenced, LedgerError, TaskClosed, Unavailable
 from . import task as tasks
 from .cluster import Cluster
 from .scope import GRACE, spawn
@@ -23,6 +22,7 @@ _log = logging.getLogger("intentledger")
 
 WARNING = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: calls go out unchecked, duplicates included"
 _MAX_BACKLOG = 10_000
+_SETTINGS_WAIT = 30
 
 Job = Callable[[], Awaitable[object]]
 
@@ -34,6 +34,9 @@ class Observer:
         """By task: its jobs, of which the first is running, and what runs them."""
         self._backlog = 0
         self._warned = -math.inf
+        self._level_ok = False
+        self._refused: dict[str, Conflict] = {}
+        """By task: why its first settings were not taken, until a caller has been told."""
 
     def later(self, task: str, job: Job) -> bool:
         """Runs a job after the task's earlier ones. False if too many are waiting."""
@@ -66,10 +69,62 @@ class Observer:
         """For each intent, the effects that overlap it, once this client's calls are on record. It waits briefly."""
         with suppress(TimeoutError):
             async with asyncio.timeout(GRACE):
-                if task in self._queues:
-                    await asyncio.wait([self._queues[task][1]])
+                await self._caught_up(task)
+                await self._check_level(task)
                 return [await tasks.overlapping(self._cluster, task, intent) for intent in intents]
         raise Unavailable(f"observe-only mode could not read what stands within {GRACE} s")
+
+    def set_task(self, task: str, send: Job) -> int:
+        """Sends a task's first settings in the background, and returns the version that first settings have."""
+
+        async def job() -> None:
+            try:
+                await send()
+            except Conflict as refusal:
+                if len(self._refused) < _MAX_BACKLOG:
+                    self._refused[task] = refusal
+                raise
+
+        self.later(task, job)
+        return 1
+
+    async def await_settings(self, task: str) -> Conflict | None:
+        """Comes before a read or a change of a task's settings, and waits for those that are on their way.
+
+        If it returns their refusal, the version that their caller holds is that of someone else's settings.
+        """
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_SETTINGS_WAIT):
+                await self._caught_up(task)
+                return self._refused.pop(task, None)
+        raise Unavailable(f"observe-only mode could not send what it has of {task} within {_SETTINGS_WAIT} s")
+
+    async def _caught_up(self, task: str) -> None:
+        """Waits for the jobs that the task has now, and not for those that keep coming."""
+        if task in self._queues:
+            done = asyncio.Event()
+
+            async def mark() -> None:
+                done.set()
+
+            self._backlog += 1
+            self._queues[task][0].append(mark)
+            await done.wait()
+
+    async def _check_level(self, task: str) -> None:
+        """Keeps an observer from a cluster that would drop parts of its imports and reads.
+
+        Only one at level 2 or later knows CheckTurn, and so can say that an attempt which was never begun is fenced.
+        """
+        if self._level_ok:
+            return
+        probe = pb.CheckTurnRequest(attempt=pb.Attempt(task=task, step="intentledger/observer", epoch=1))
+        try:
+            with suppress(Fenced, TaskClosed):
+                await self._cluster.do(probe, pb.CheckTurnResponse)
+        except LedgerError as error:
+            raise Unavailable(f"no cluster at level 2 or later has answered: {error}") from error
+        self._level_ok = True
 
     def record(self, call: review_pb.ImportRequest) -> None:
         if not self.later(call.task, lambda: self._import(call)):
@@ -77,13 +132,15 @@ class Observer:
 
     async def _import(self, call: review_pb.ImportRequest) -> None:
         assert call.intent is not None
-        verdict = "granted"
         try:
-            await self._cluster.do(call, review_pb.ImportResponse)
-        except Conflict as refusal:
-            verdict = _verdict(call, refusal.claims)
-        except (Refused, TaskClosed) as refusal:
-            verdict = name_of(refusal)
+            if call.task:  # Its provider must have been set. Providers' settings are queued under the empty name.
+                await self._caught_up("")
+            await self._check_level(call.task)
+            verdict = (await self._cluster.do(call, review_pb.ImportResponse)).verdict
+            if not verdict:
+                raise LedgerError("the call's leader is of a release that gives no verdicts: upgrade all nodes")
+        except TaskClosed:
+            verdict = "task_closed"
         except LedgerError:
             self._counts["unjudged"] += 1
             raise
@@ -98,15 +155,3 @@ class Observer:
         if time.monotonic() - self._warned >= 1:
             self._warned = time.monotonic()
             _log.warning("intentledger: observe-only mode could not use the ledger: %r", error)
-
-
-def repeats(call: review_pb.ImportRequest | pb.ClaimRequest, held: Claim) -> bool:
-    same_call = (call.provider, call.request) == (held.provider, held.raw_request)
-    return same_call and (held.amount_unknown or call.amount in (0, held.amount)) and not held.unfounded
-
-
-def _verdict(call: review_pb.ImportRequest, holders: list[Claim]) -> str:
-    assert call.intent is not None
-    if len(holders) != 1 or holders[0].intent.span != intent_from(call.intent).span:
-        return "conflict"
-    return "repeat" if repeats(call, holders[0]) else "differs"

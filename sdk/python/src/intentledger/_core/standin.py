@@ -18,7 +18,7 @@ from . import step as steps
 from .attempt import AttemptState, Step
 from .cluster import Cluster, R
 from .leases import Lease
-from .observer import Observer, repeats
+from .observer import Observer
 from .scope import Scope
 
 _TOKEN_LENGTH = 20
@@ -35,6 +35,11 @@ async def begin_observed(observer: Observer, scope: Scope, step: Step) -> Attemp
     a = await steps.begin(stand_in, hold_for_ever, scope, replace(step, allow_undone=True))
     a.observed = True
     return a
+
+
+def _repeats(call: pb.ClaimRequest, held: Claim) -> bool:
+    same_call = (call.provider, call.request) == (held.provider, held.raw_request)
+    return same_call and (held.amount_unknown or call.amount in (0, held.amount)) and not held.unfounded
 
 
 class _StandIn:
@@ -93,7 +98,7 @@ class _StandIn:
             raise Invalid(_NO_CHANGES)
         if r.if_differs not in (pb.IfDiffers.REFUSE, pb.IfDiffers.KEEP):
             (holders,) = await self._observer.standing(self._task, [r.intent])
-            if not all(repeats(r, Claim(held)) for held in holders):
+            if not all(_repeats(r, Claim(held)) for held in holders):
                 raise Invalid(_NO_CHANGES)
 
     async def _needs(self, r: pb.ClaimRequest) -> list[pb.Claim]:
@@ -128,7 +133,7 @@ class _StandIn:
         call.intent, call.provider, call.request = asked.intent, asked.provider, asked.request
         call.receipt, call.budget, call.amount = claim.receipt, claim.budget, 0 if unclear else claim.amount
         call.amount_unknown, call.pending = unclear, claim.pending
-        call.needs, call.cancel_on_loss = asked.needs, asked.cancel_on_loss
+        call.needs, call.cancel_on_loss, call.claimed_amount = asked.needs, asked.cancel_on_loss, asked.amount
         self._observer.record(call)
 
     def _resolve(self, r: pb.ResolveRequest) -> pb.Claim:
