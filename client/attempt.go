@@ -54,6 +54,8 @@ type flight struct {
 	cancel  context.CancelCauseFunc
 	seen    string // The attempt's view when it was made. A refusal that its caller gets meanwhile does not renew it.
 	calling bool   // It holds a grant, so Release must wait for it. Under Attempt.mu.
+
+	cancelled atomic.Pointer[Claim] // The effect that its claim has begun to cancel, to make room.
 }
 
 func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *Attempt {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -56,7 +55,7 @@ func (a *Attempt) decline(ctx context.Context, granted *v1.ClaimResponse) {
 	}
 }
 
-// recordAbandoned ends a claim whose Call panicked, or whose commit was bad input.
+// recordAbandoned ends a claim whose Call panicked.
 func (a *Attempt) recordAbandoned(s *sending) {
 	if !s.recorded {
 		a.loose.Store(true)
@@ -68,11 +67,18 @@ func (a *Attempt) recordAbandoned(s *sending) {
 func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 	g := s.grant
 	if s.callErr == nil {
-		g.leaveUnread(tokenRead) // The provider has acted, with the token or without.
+		// The provider has acted, with the token or without.
+		withoutToken := g.leaveUnread(tokenRead) && g.needed
 		req := &v1.CommitRequest{Attempt: a.ref, Token: g.token, Receipt: s.receipt, Amount: g.charged.Load(), Pending: g.pending, Seen: g.seen}
+		if withoutToken && len(s.receipt) > maxPayload { // No check could find this effect.
+			req.Receipt, finish = nil, nil
+		}
 		s.claim, s.ledgerErr = a.commit(g.ctx, req, finish)
-		s.recorded = !errors.Is(s.ledgerErr, ErrInvalid)
-		return
+		if s.recorded = !errors.Is(s.ledgerErr, ErrInvalid); s.recorded {
+			return
+		}
+		// Its check will bring another receipt. ErrInvalid is only text here, since it would say that nothing changed.
+		s.callErr = errors.New("its answer cannot be stored: " + s.ledgerErr.Error())
 	}
 	if refusal, refused := errors.AsType[*declined](s.callErr); refused {
 		s.callErr, s.refused = refusal.reason(), true
@@ -88,7 +94,10 @@ func (a *Attempt) conclude(s *sending) (*Claim, error) {
 		return nil, s.callErr // Nobody checks, so it is not known to have had no effect.
 	}
 	claim, err := s.claim, s.ledgerErr
-	unclear := s.callErr != nil && err == nil && claim.State != void
+	if held := InTheWay(err); errors.Is(err, ErrConflict) && len(held) == 1 && held[0].Token == s.grant.token {
+		claim, err = held[0], nil // A provider's report or a person came first.
+	}
+	unclear := err == nil && claim.State != void && !claim.Ended && (s.callErr != nil || s.ledgerErr != nil)
 	pendingSwap := s.callErr == nil && errors.Is(err, ErrUnresolved)
 	switch {
 	case unclear, pendingSwap:
@@ -97,10 +106,8 @@ func (a *Attempt) conclude(s *sending) (*Claim, error) {
 		if claim.GetState() == committed {
 			return claim, nil
 		}
-	case errors.Is(err, ErrConflict) && slices.ContainsFunc(InTheWay(err), (*Claim).GetEnded):
-		err = nil // A report came first.
-	case s.callErr == nil:
-		return claim, err
+	case s.callErr == nil && s.ledgerErr == nil:
+		return claim, nil
 	}
 	return nil, s.failure(err)
 }

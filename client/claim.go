@@ -40,9 +40,10 @@ func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
 			}
 			op := a.claimOp(f, o, name.id, name.notes, waitMs)
 			res, err := a.do(ctx, op)
+			f.noteCancelled(res, err)
 			if cut, ok := errors.AsType[*interrupted](err); ok && (cut.sent || reused) {
 				a.noteUnheard(o.effects[0], name)
-				a.withdraw(op, name.notes)
+				a.withdraw(f, op, name.notes)
 			}
 			if slices.ContainsFunc(claimAnswers(res), (*v1.ClaimResponse).GetGranted) {
 				a.journaled(name.notes...)
@@ -131,7 +132,7 @@ func claimAnswers(res *v1.Result) []*v1.ClaimResponse {
 // withdraw makes sure that a Claim whose caller stopped waiting holds no slot. The only
 // way to learn its token is to repeat it. The caller waits for that only briefly, but it goes
 // on for as long as the attempt does: other steps may want the slot meanwhile.
-func (a *Attempt) withdraw(op *v1.Op, notes []*v1.Decision) {
+func (a *Attempt) withdraw(f *flight, op *v1.Op, notes []*v1.Decision) {
 	a.loose.Store(true)
 	if a.over.Load() {
 		return
@@ -146,7 +147,8 @@ func (a *Attempt) withdraw(op *v1.Op, notes []*v1.Decision) {
 	lasting, withdrawn := linger(a.ctx)
 	go func() {
 		defer withdrawn()
-		res, _ := a.do(lasting, repeat)
+		res, err := a.do(lasting, repeat)
+		f.noteCancelled(res, err)
 		for _, answer := range claimAnswers(res) {
 			if token := answer.GetClaim().GetToken(); answer.Granted && a.disown(token) {
 				a.journaled(notes...)

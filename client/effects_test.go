@@ -275,7 +275,7 @@ func badInputChangesNothing(t *trip) {
 		_, err := t.a.book(ctx, g)
 		return make([]byte, 1<<20+1), err
 	}
-	_, err = a.Perform(t.ctx, e)
-	wantErr(t, err, client.ErrInvalid)
+	done := t.perform(a, e)
+	equal(t, "its check's receipt", string(done.Receipt), "room "+done.Token)
 	equal(t, "existed", t.perform(a, t.a.stay(3, 6)).Existed, true)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,17 @@ func (e *Effect) follows() *v1.Follows {
 	return &v1.Follows{Token: e.Replaces, How: replacing}
 }
 
+// noteCancelled remembers the effect that an answer to f's claim shows to have made room for it.
+func (f *flight) noteCancelled(res *v1.Result, err error) {
+	old := res.GetClaim().GetCancelled()
+	if refusal := refusalOf(err); refusal != nil {
+		old = refusal.details.GetCancelled()
+	}
+	if old != nil {
+		f.cancelled.Store(old)
+	}
+}
+
 // giveUpReplacing takes the error of a claim that was not granted. If that was to cancel an effect first, a
 // late copy of it still could. An adoption with a higher seq prevents that, and shows whether the effect has gone.
 func (a *Attempt) giveUpReplacing(f *flight, e *Effect, err error) error {
@@ -75,16 +87,19 @@ func (a *Attempt) giveUpReplacing(f *flight, e *Effect, err error) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), grace)
 	defer cancel()
-	token := e.Replaces
+	token := cmp.Or(e.Replaces, f.cancelled.Load().GetToken())
 	if token == "" {
 		token = a.tokenInSlot(ctx, e.Intent)
 	}
 	if token == "" {
 		return err
 	}
-	base, _ := a.resolve(ctx, new(wait), a.holding(token))
-	if refusal != nil { // It would have named an effect that this step had cancelled.
+	base, holdErr := a.resolve(ctx, new(wait), a.holding(token))
+	if _, cut := errors.AsType[*interrupted](err); refusal != nil && !cut { // It would have named an effect that this step had cancelled.
 		return err
+	}
+	if held := InTheWay(holdErr); len(held) == 1 && held[0].Token == token && held[0].State == cancelling {
+		return fmt.Errorf("%w (%s is being cancelled, and nothing has replaced it)", err, describeClaim(held[0]))
 	}
 	return afterCancelling(base, err)
 }

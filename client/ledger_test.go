@@ -40,7 +40,8 @@ func TestOnACluster(t *testing.T) {
 		aLateCopyOfARefusedReplacementCancelsNothing, whatStandsIsAddedUpOverPages,
 		aTurnStopsAtItsFirstFailure, aTurnSendsNothingUnlessAllOfItPasses, aTurnPaysAfterItHasBooked,
 		aModelsFailedChangeIsNotMadeGoodByTheOldEffect, anOldApprovalPaysForNoOtherRoom, aPriceThatMovesAfterItsApprovalIsRefused,
-		aNewChargeLeavesARefundWithTheCustomer, adviceQuotesOnlyADeclinesWords, aModelMakesGoodItsBadArguments, aPersonAcceptsALoss)
+		aNewChargeLeavesARefundWithTheCustomer, adviceQuotesOnlyADeclinesWords, aModelMakesGoodItsBadArguments, aPersonAcceptsALoss,
+		aReplacementThatIsCutOffSaysWhatIsBeingCancelled, anOversizedReceiptWithNoTokenIsNotVoided)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -79,7 +79,7 @@ func (w *providers) asked(p *process, r *request, q fields) {
 // call needs w.mu.
 func (w *providers) call(r *request, q fields, how string) {
 	token := q.text("token")
-	acts := how == "" || how == "ok" || how == "lost" || how == "act-hang" || how == "pending"
+	acts := how == "" || how == "ok" || how == "lost" || how == "act-hang" || how == "pending" || how == "oversized"
 	if acts {
 		w.book(short(r.args.text("provider")), token)
 	}
@@ -88,8 +88,10 @@ func (w *providers) call(r *request, q fields, how string) {
 		r.hanged <- q
 	case how == "error" || how == "lost":
 		r.to.answer(q, fields{"error": "timed out"})
-	case b == nil:
+	case b == nil || how == "late-decline":
 		r.to.answer(q, fields{"declined": true})
+	case how == "oversized":
+		r.to.answer(q, fields{"receipt": strings.Repeat("x", 1<<20+1)})
 	case how == "pending":
 		b.pending = true
 		r.to.answer(q, fields{"receipt": b.receipt, "pending": true})

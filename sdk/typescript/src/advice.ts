@@ -6,6 +6,7 @@ const CHARACTERS_SHOWN = 160;
 export const ADVICE = {
   notPerformed: "Not done: the provider did not carry it out. It is safe to try again, here or elsewhere.",
   parked: "Nobody can tell yet whether the actions below happened. Do not try an alternative; tell the user.",
+  made: "Before that failure, what is below was done, and it stands. Do not try an alternative; ask for the same again, or tell the user.",
   swapKept: "The new one was made, but the provider will not undo the old one, so both stand. Tell the user.",
   swapUnresolved: "The new one was made, and the old one, below, is still being cancelled. Do not book again.",
   withheld: "Not done: another action of this turn was refused. Deal with that first, then ask again if need be.",

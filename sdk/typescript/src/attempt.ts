@@ -15,7 +15,7 @@ import { Performer } from "./performer.js";
 import { Precedence, Rank } from "./precedence.js";
 import type { AnyProvider, ProviderKind } from "./provider.js";
 import { type Rebase, Resolver } from "./resolver.js";
-import { follow, ignore, type Signal } from "./signals.js";
+import { ignore, onAbort, type Signal } from "./signals.js";
 import { traced } from "./tracing.js";
 
 export interface CallOptions {
@@ -230,15 +230,17 @@ export class Attempt {
   #resolve(token: string, how: "keep" | "cancel", signal: AbortSignal | undefined, rebase?: Rebase): Promise<Claim> {
     return this.#fly(signal, async (flight) => {
       await toolCallOf(this.#life)?.admit({ [how]: token }, flight);
+      flight.timeOut = ignore; // A cancel goes on once it is sent.
       return this.#precedence.inOrder(Promise.resolve(Rank.Accounting), flight, () => this.#resolver.resolve(this.#life.wait(flight), token, how, rebase));
     });
   }
 
-  /** Admits a call that a model may have asked for. The framework's signal, which carries a tool's timeout, aborts it too. */
+  /** Admits a call that a model may have asked for. The framework's signal, which carries a tool's timeout, reaches it too. */
   #fly<T>(signal: AbortSignal | undefined, work: (flight: Flight) => Promise<T>): Promise<T> {
     return this.#life.fly(signal, (flight) => {
-      const unfollow = follow(flight, toolCallOf(this.#life)?.signal);
-      return work(flight).finally(unfollow);
+      const timeout = toolCallOf(this.#life)?.signal;
+      const unwatch = onAbort(timeout, () => flight.timeOut(timeout?.reason));
+      return work(flight).finally(unwatch);
     });
   }
 

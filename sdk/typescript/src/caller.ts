@@ -1,12 +1,14 @@
-import { ADVICE, data } from "./advice.js";
+import { ADVICE, data, listing } from "./advice.js";
+import { toolCallOf } from "./agent/call.js";
 import { type Claim, claimOf } from "./claim.js";
 import type { Granted } from "./claimer.js";
 import { decodeReceipt, encode } from "./codec.js";
 import type { Grant } from "./effect.js";
-import { Declined, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
+import { Declined, hasAdvice, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
+import { ClaimState } from "./gen/intentledger/v1/ledger_pb.js";
 import { GrantState } from "./grant.js";
 import type { Flight, Life } from "./life.js";
-import { type Accepted, unwrap } from "./pending.js";
+import { type Accepted, Pending, unwrap } from "./pending.js";
 import type { PassPoint } from "./probe.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
@@ -91,20 +93,21 @@ export class Caller {
   }
 
   async #recordReceipt(flight: Flight, granted: Granted, accepted: Accepted<unknown>, state: GrantState, lastWord?: LastWord): Promise<Rest> {
-    const { token } = granted.claim;
     try {
-      const claim = await this.#commit(flight, granted, accepted, state.chargedFor(token), lastWord);
+      const claim = await this.#commit(flight, granted, accepted, state.chargedFor(granted.claim.token), lastWord);
       this.resolver.note(claim);
       return () => Promise.resolve(claim);
     } catch (error) {
-      if (hasEnded(error)) throw ended(error.claims);
-      // A pending swap commits only once its provider confirms it, so that the old effect stays meanwhile.
-      if (isCode(error, "unresolved")) return () => this.#adopt(flight, token, (claim) => ended([claim]));
       if (isCode(error, "invalid")) {
-        // The provider has acted, but this receipt cannot be stored. Its check will bring one.
-        this.resolver.loose = true;
-        await this.life.report("fail", { token, declined: false }, flight).catch(ignore);
+        // The provider has acted, but this receipt cannot be stored. Its check will bring one, if it has a token to go by.
+        const { receipt, pending } = unwrap(accepted);
+        if (!state.withoutToken || receipt === undefined) return this.#recordFailure(flight, granted, error, false);
+        return this.#recordReceipt(flight, granted, pending ? new Pending(undefined) : undefined, state);
       }
+      const overtaken = ownClaimIn(error, granted);
+      if (overtaken?.ended) throw ended([overtaken]);
+      // A pending swap commits only once its provider confirms it, so that the old effect stays meanwhile.
+      if (overtaken ?? isCode(error, "unresolved")) return () => this.#adopt(flight, granted.claim, (claim) => ended([claim]));
       throw error;
     }
   }
@@ -123,8 +126,8 @@ export class Caller {
     return claimOf(codec, claim && { ...claim, ...granted.payloads, receipt });
   }
 
-  /** The rest is to wait for the call's check, unless it is known that nothing happened. */
-  async #recordFailure(flight: Flight, { claim: { token } }: Granted, cause: unknown, declined: boolean): Promise<Rest> {
+  /** The rest is to wait for the call's check, unless the ledger's record says that nothing happened. */
+  async #recordFailure(flight: Flight, granted: Granted, cause: unknown, declined: boolean): Promise<Rest> {
     const unsent = declined && !(cause instanceof Declined);
     const pauses = isControlFlow(cause);
     const explain = (error: unknown): never => {
@@ -132,16 +135,22 @@ export class Caller {
       if (!(error instanceof LedgerError) || error.code === "not_performed") throw error;
       throw error.saying(`${error.message} (the call failed: ${messageOf(cause)})`, { cause });
     };
-    await this.life.report("fail", { token, declined }, flight).then(must).catch(explain);
+    const answer = await this.life.report("fail", { token: granted.claim.token, declined }, flight).catch(explain);
+    // Even a decline voids nothing if the provider has confirmed the effect meanwhile.
+    const isVoid = answer instanceof LedgerError ? (ownClaimIn(answer, granted) ?? explain(answer)).state === "void" : !answer.claim || answer.claim.state === ClaimState.VOID;
     if (pauses) this.resolver.loose = true; // Nobody waits for its check.
-    if (unsent || pauses) throw cause;
-    if (declined) throw notPerformed(cause);
+    if (pauses || (unsent && isVoid)) throw cause;
+    if (declined && isVoid) throw notPerformed(cause);
     if (this.life.observed) throw cause; // Nobody checks, so it is not known to have had no effect.
-    return () => this.#adopt(flight, token, () => notPerformed(cause)).catch(explain);
+    return () => this.#adopt(flight, granted.claim, () => notPerformed(cause)).catch(explain);
   }
 
-  async #adopt(flight: Flight, token: string, failure: (claim: Claim) => LedgerError): Promise<Claim> {
-    const claim = await this.resolver.resolve(this.life.wait(flight), token, "keep");
+  async #adopt(flight: Flight, open: Claim, failure: (claim: Claim) => LedgerError): Promise<Claim> {
+    const claim = await this.resolver.resolve(this.life.wait(flight), open.token, "keep").catch((error: unknown) => {
+      this.resolver.loose = true;
+      if (!hasAdvice(error)) toolCallOf(this.life)?.mention(listing(ADVICE.parked, [open]));
+      throw error;
+    });
     if (claim.state !== "committed") throw failure(claim);
     return claim;
   }
@@ -153,9 +162,9 @@ export function notPerformed(cause: unknown): LedgerError {
   return new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause, advice: ADVICE.notPerformed + reason });
 }
 
-/** Whether a Commit was refused because a report had already ended its claim. */
-function hasEnded(error: unknown): error is LedgerError {
-  return isCode(error, "conflict") && error.claims.some((claim) => claim.ended);
+/** The claim as it is, if its Commit or Fail was refused because a provider's report or a person came first. */
+function ownClaimIn(refusal: unknown, { claim: { token } }: Granted): Claim | undefined {
+  return isCode(refusal, "conflict") ? refusal.claims.find((claim) => claim.token === token) : undefined;
 }
 
 function ended(claims: readonly Claim[]): LedgerError {

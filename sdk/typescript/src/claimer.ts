@@ -36,8 +36,6 @@ export interface Answer {
   needs: Claim[];
   /** What stands in the claim's place, if that has since been amended. */
   amendedTo: Claim | undefined;
-  /** What was cancelled to make room for it. */
-  cancelled: Claim | undefined;
   /** What to tell a model, if it differs. */
   advice: string;
   /** What the answer to a Commit leaves out. */
@@ -150,11 +148,11 @@ export class Claimer {
     }
   }
 
-  #answerOf({ granted, differs, needsToken, unread, claim, needs, amendedTo, cancelled, advice }: ClaimResponse, slot: Slot | undefined): Answer {
+  #answerOf({ granted, differs, needsToken, unread, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot | undefined): Answer {
     const { codec } = this.life.bridge;
     const payloads = { request: slot?.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
     const read = (wire?: WireClaim) => claimOf(codec, wire);
-    return { granted, differs, needsToken, unread, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo), cancelled: cancelled && read(cancelled) };
+    return { granted, differs, needsToken, unread, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
   }
 
   /**
@@ -181,7 +179,7 @@ export class Claimer {
     return moved;
   }
 
-  async #ask({ members, grouped, waitMs }: Request, signal: Signal): Promise<ClaimResponse[] | LedgerError> {
+  async #ask({ members, grouped, waitMs }: Request, flight: Flight, signal: Signal): Promise<ClaimResponse[] | LedgerError> {
     const seq = this.resolver.nextSeq();
     const common = { attempt: this.life.ref, strict: true, seq, standsAlone: this.life.standsAlone, workerTimeMs: BigInt(Math.floor(Date.now())) };
     const claims = members.map((member) => ({ ...member, ...common, follows: member.follows && { ...member.follows, seq } }));
@@ -190,19 +188,21 @@ export class Claimer {
       return answer instanceof LedgerError ? answer : answer.claims;
     }
     const answer = await this.life.send("claim", { ...claims[0], waitMs }, signal);
+    if (!(answer instanceof LedgerError)) flight.cancelled = answer.cancelled && claimOf(this.life.bridge.codec, answer.cancelled);
+    else flight.cancelled = answer.cancelled ?? (flight.cancelled?.state === "compensated" ? flight.cancelled : undefined);
     return answer instanceof LedgerError ? answer : [answer];
   }
 
-  async #send(request: Request, signal: Signal) {
-    signal.throwIfAborted();
+  async #send(request: Request, flight: Flight) {
+    flight.throwIfAborted();
     try {
-      return await this.#ask(request, signal);
+      return await this.#ask(request, flight, flight);
     } catch (error) {
       this.resolver.loose = true;
       const [first] = request.members;
       if (first?.follows?.how === Succession.AMEND) this.#unheard.set(amendmentOf(first), first.claimId);
       if (!this.life.signal.aborted && !isCode(error, "invalid")) {
-        await within(GRACE_MS, undefined, (late) => this.#withdraw(request, late)).catch(ignore);
+        await within(GRACE_MS, undefined, (late) => this.#withdraw(request, flight, late)).catch(ignore);
       }
       throw error;
     }
@@ -212,11 +212,11 @@ export class Claimer {
    * Makes sure that a Claim whose caller stopped waiting holds no slot. The only way to
    * learn its token is to repeat it. If that fails, `clear` declines the grant later.
    */
-  async #withdraw(request: Request, signal: Signal): Promise<void> {
+  async #withdraw(request: Request, flight: Flight, signal: Signal): Promise<void> {
     const decisions = request.members[0]?.decisions ?? [];
     // The repeat must not itself begin a cancellation that the caller no longer wants.
     const members = request.members.map((member) => ({ ...member, follows: member.follows?.how === Succession.AMEND ? member.follows : undefined, ifDiffers: IfDiffers.REFUSE }));
-    const answers = must(await this.#ask({ ...request, members, waitMs: 0 }, signal));
+    const answers = must(await this.#ask({ ...request, members, waitMs: 0 }, flight, signal));
     const unused = answers.flatMap(({ granted, claim }) => (granted && claim && this.#disown(claim.token) ? [claim.token] : []));
     if (unused.length > 0) this.journal.journaled(decisions);
     await Promise.all(unused.map((token) => this.life.send("fail", { token, declined: true }, signal)));

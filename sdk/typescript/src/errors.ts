@@ -57,7 +57,7 @@ interface Details extends ErrorOptions {
   view?: string;
 }
 
-/** Every failure that the SDK reports, except that an aborted call throws its signal's reason. */
+/** Every failure that the SDK reports, except that an aborted call throws its signal's reason, or a copy that says how far a change got. */
 export class LedgerError extends Error {
   override readonly name = "LedgerError";
   /** The claims in the way. */
@@ -145,9 +145,13 @@ export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerEr
   return value instanceof LedgerError && codes.includes(value.code);
 }
 
+export function hasAdvice(error: unknown): boolean {
+  return error instanceof LedgerError && error.advice !== undefined;
+}
+
 /** Whether a failure is about the call, so that a model may mend it. All others end its run. */
 export function isForTheModel(error: unknown): error is LedgerError {
-  return error instanceof LedgerError && (error.advice !== undefined || isCode(error, "invalid", "not_found"));
+  return hasAdvice(error) || isCode(error, "invalid", "not_found");
 }
 
 export function invalid(message: string, cause?: unknown): LedgerError {
@@ -155,7 +159,11 @@ export function invalid(message: string, cause?: unknown): LedgerError {
 }
 
 export function messageOf(error: unknown): string {
-  return error instanceof Error ? error.message : String(error);
+  try {
+    return String(error instanceof Error ? error.message : error);
+  } catch {
+    return "a value that has no text"; // Such as an object with no prototype.
+  }
 }
 
 /** Throws the ledger's answer if it is a failure. */

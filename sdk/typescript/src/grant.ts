@@ -84,6 +84,7 @@ export class GrantState {
       if (this.#state === "read" && isCode(reason, "deadline")) setTimeout(() => this.#stop.abort(reason), GRACE_MS).unref();
       else this.#stop.abort(reason);
     });
+    this.flight.timeOut = (reason) => (this.sealIfUnused() ? this.flight : this.#stop).abort(reason);
     // A cluster of an older release grants no claim as unread.
     if (this.#kind === "idempotent" && !this.group.every(({ unread }) => unread)) this.#mark(false).catch(ignore);
     try {
@@ -102,6 +103,11 @@ export class GrantState {
   /** For a call that returned, and so has probably sent its request, with a token or without. */
   assumeSent(): void {
     if (this.#state !== "sealed") this.#state = "read";
+  }
+
+  /** Whether it is certain that the call has carried no token, so that no check could find its effect. */
+  get withoutToken(): boolean {
+    return this.#kind !== undefined && this.#state !== "read";
   }
 
   /** Whether it is certain that no call was sent. If so, none will be. Only at a provider of a known kind does every call carry the token. */

@@ -263,7 +263,11 @@ export class Ledger {
       // The work may have seen only that something of its own was aborted, or what its successor has done.
       await life.hearOfFreeze();
       const { reason } = life.signal;
-      throw isCode(reason, "fenced") && !isCode(error, "fenced") ? reason : error;
+      const cutOff = error === reason || (isCode(reason, "fenced") && !isCode(error, "fenced"));
+      if (!cutOff) throw error;
+      // The calls' own errors are lost, and the release waits for those calls to learn how far they got.
+      await this.#bridge.holding(attempt.release());
+      throw [...life.halfway.values()].reduce((told, { explain }) => explain(told), reason);
     } finally {
       await this.#bridge.holding(attempt.release());
     }

@@ -1,9 +1,11 @@
 import { randomUUID } from "node:crypto";
 import type { Channel, Method, RequestOf, ResponseOf } from "./bridge.js";
+import type { Claim } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
 import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
+import type { Halfway } from "./succession.js";
 import { freshPartOf } from "./thread/messages.js";
 import { Wait } from "./wait.js";
 
@@ -13,6 +15,10 @@ export class Flight extends Stop {
   calling = false;
   /** For its claims. */
   traceId = "";
+  /** The effect that the ledger has shown it to be cancelling, or to have cancelled, to make room for its claim. */
+  cancelled: Claim | undefined;
+  /** Takes a framework's timeout for a tool. Once something may have happened it no longer ends the flight, whose model must hear the outcome. */
+  timeOut = (reason: unknown): void => this.abort(reason);
 
   /** `seen` is the view on which the caller made the call. A refusal of a parallel call does not bring it up to date. */
   constructor(readonly seen: string) {
@@ -38,6 +44,8 @@ export class Life {
   seen = "";
   /** The step is one tool call's, and is never finished. */
   standsAlone = false;
+  /** By the old effect's token, the replacements and swaps that have not been seen through. */
+  readonly halfway = new Map<string, Halfway>();
 
   readonly #ended = new Stop();
   readonly #deadline: number;
@@ -78,8 +86,8 @@ export class Life {
     return this.#flights.size === 1 && !this.#releasing;
   }
 
-  wait(signal: Signal): Wait {
-    return new Wait(this.step, this.#deadline, this.#parked, signal);
+  wait(signal: Signal, patienceMs = this.step.patienceMs): Wait {
+    return new Wait({ ...this.step, patienceMs }, this.#deadline, this.#parked, signal);
   }
 
   async begin(): Promise<BeginResponse> {

@@ -5,7 +5,7 @@ import type { Claim, Intent } from "./claim.js";
 import type { Answer, Claimer } from "./claimer.js";
 import { encode } from "./codec.js";
 import type { Batch, Effect, Grant, Member, Performed } from "./effect.js";
-import { Declined, invalid, isCode, LedgerError, must } from "./errors.js";
+import { Declined, hasAdvice, invalid, isCode, isForTheModel, LedgerError, must } from "./errors.js";
 import { CallEnd, IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
@@ -16,7 +16,7 @@ import { type Precedence, Rank } from "./precedence.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, type Signal, within } from "./signals.js";
-import { afterCancelling, afterSwapping } from "./succession.js";
+import { afterCancelling, afterSwapping, type Halfway } from "./succession.js";
 import type { TraceSpan } from "./tracing.js";
 
 /** Takes effects from claim, through one call, to their end. */
@@ -39,20 +39,21 @@ export class Performer {
     const plan = planOf(this.life.bridge.codec, effect);
     span.set({ kind: plan.intent.kind, provider: plan.slot.provider ?? "" });
     let answer: Answer | undefined;
+    let halfway: Halfway | undefined;
     try {
       await this.#prepare(flight, effect, plan);
-      answer = await this.#inOrder(flight, [plan], () => this.#claim(flight, plan, kind).catch((error: unknown) => this.#giveUp(plan, error)));
+      answer = await this.#inOrder(flight, [plan], () => this.#claim(flight, plan, kind).catch((error: unknown) => this.#giveUp(flight, plan, error)));
+      halfway = this.#madeRoom(flight);
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
       const swaps = answer.claim.follows?.how === "swap" && answer.claim.step === this.life.ref.step;
       const lastWord = effect.finish && !swaps ? (receipt: unknown) => this.#lastWord(effect, receipt as R) : undefined;
       const held = answer.granted ? await this.#caller.call(flight, answer, kind, (grant) => effect.call(grant), lastWord) : answer.claim;
-      if (swaps) await this.#awaitSwap(flight, held);
+      if (swaps) await this.#awaitSwap(flight, held.follows?.token ?? "", (halfway = afterSwapping(held)));
       return this.#performed(answer, held);
     } catch (cause) {
-      const cancelled = answer?.cancelled ?? (cause instanceof LedgerError ? cause.cancelled : undefined);
-      const gone = cancelled?.state === "compensated";
-      if (gone) this.resolver.note(cancelled);
-      const error = gone ? afterCancelling(cancelled, cause) : cause;
+      halfway ??= this.#madeRoom(flight);
+      const error = halfway ? halfway.explain(cause) : cause;
+      if (halfway && !hasAdvice(error)) toolCallOf(this.life)?.mention(halfway.advice);
       this.failed(plan.intent, (answer?.claim.follows ?? plan.slot.follows)?.token, error);
       throw error;
     }
@@ -89,9 +90,8 @@ export class Performer {
     toolCall?.failed(error);
   }
 
-  #performed<R>({ granted, differs, amendedTo, cancelled, advice }: Answer, held: Claim): Performed<R> {
+  #performed<R>({ granted, differs, amendedTo, advice }: Answer, held: Claim): Performed<R> {
     const standing = amendedTo ?? held;
-    if (cancelled) this.resolver.note(cancelled);
     this.resolver.accountFor(standing.token);
     this.outcomes.succeeded(differs ? CallEnd.KEPT : CallEnd.OBTAINED, standing.token);
     toolCallOf(this.life)?.obtained(standing, differs ? advice : undefined);
@@ -120,13 +120,29 @@ export class Performer {
     }
   }
 
-  /** Throws a claim's error. If it was to cancel an effect first, a late copy of it still could. An adoption with a higher seq prevents that. */
-  async #giveUp({ slot: { intent, follows, ifDiffers } }: Plan, error: unknown): Promise<never> {
+  /** Takes note of the effect that was cancelled for a flight's claim, if one was. */
+  #madeRoom({ cancelled }: Flight): Halfway | undefined {
+    if (cancelled?.state !== "compensated" && cancelled?.state !== "cancelling") return undefined;
+    if (cancelled.state === "compensated") this.resolver.note(cancelled);
+    const halfway = afterCancelling(cancelled);
+    this.life.halfway.set(cancelled.token, halfway);
+    return halfway;
+  }
+
+  /**
+   * Throws a claim's error. If it was to cancel an effect first, a late copy of it still could. An adoption
+   * with a higher seq prevents that, and shows whether a claim that went unanswered has begun to.
+   */
+  async #giveUp(flight: Flight, { slot: { intent, follows, ifDiffers } }: Plan, error: unknown): Promise<never> {
     const replaces = follows ? follows.how === Succession.REPLACE : ifDiffers === IfDiffers.REPLACE;
     const hasCancelled = error instanceof LedgerError && error.cancelled !== undefined;
-    if (!replaces || hasCancelled || this.life.observed) throw error;
-    await within(GRACE_MS, this.life.signal, async (signal) => {
-      for (const token of follows ? [follows.token] : await this.#tokensIn(intent, signal)) await this.resolver.hold(this.life.wait(signal), token);
+    if (!replaces || hasCancelled || this.life.observed || isCode(this.life.signal.reason, "fenced")) throw error;
+    await within(GRACE_MS, undefined, async (signal) => {
+      const known = follows ?? flight.cancelled;
+      for (const token of known ? [known.token] : await this.#tokensIn(intent, signal)) {
+        const old = await this.resolver.resolve(this.life.wait(signal, 0), token, "hold").catch((refusal: unknown) => (refusal instanceof LedgerError ? refusal.claims[0] : undefined));
+        if (old?.token === token && !isForTheModel(error)) flight.cancelled = old;
+      }
     }).catch(ignore);
     throw error;
   }
@@ -152,13 +168,11 @@ export class Performer {
   }
 
   /** Waits for the cancellation that a swap's commit began. */
-  async #awaitSwap(flight: Flight, made: Claim): Promise<void> {
-    try {
-      // A swapped effect can never be adopted, so this only waits.
-      await this.resolver.resolve(this.life.wait(flight), made.follows?.token ?? "", "hold");
-    } catch (error) {
-      throw afterSwapping(made, error);
-    }
+  async #awaitSwap(flight: Flight, old: string, halfway: Halfway): Promise<void> {
+    this.life.halfway.set(old, halfway);
+    // A swapped effect can never be adopted, so this only waits.
+    await this.resolver.resolve(this.life.wait(flight), old, "hold");
+    this.life.halfway.delete(old);
   }
 
   /** The step's result, if the commit may also finish the step. */

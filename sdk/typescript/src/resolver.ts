@@ -63,7 +63,9 @@ export class Resolver {
   /** Takes note of a claim as the ledger has shown it. */
   note(claim: Claim): void {
     if (this.#inherited.has(claim.token)) this.#inherited.set(claim.token, { claim, settled: true });
-    if (claim.follows && claim.commitSeq > 0) this.#succeeded.add(claim.follows.token);
+    if (!claim.follows || claim.commitSeq === 0) return;
+    this.#succeeded.add(claim.follows.token);
+    this.life.halfway.delete(claim.follows.token);
   }
 
   /** Each request that may keep or cancel an effect has a higher seq than the last, so that the ledger can refuse a late copy. */

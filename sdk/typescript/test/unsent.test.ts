@@ -77,16 +77,6 @@ test("a charge that was started first still waits for the hotel beside it", asyn
   assert.equal(hotel.calls, 1);
 });
 
-test("a tool's own error says what was cancelled for it", async () => {
-  const { step, stay } = await trip();
-  const own = new RangeError("no suites");
-  await ledger.run(step, async (attempt) => {
-    await attempt.perform(stay);
-    await assert.rejects(attempt.perform({ ...stay, request: "suite", ifDiffers: "replace", call: () => Promise.reject(own) }), (error) => error === own);
-  });
-  assert.match(own.message, /^no suites \(before that, "lodging" at .* was cancelled\)$/);
-});
-
 test("a late-call bound of 0 is refused", async () => {
   await assert.rejects(ledger.setProvider({ name: randomUUID(), lateCallBoundMs: 0 }), { code: "invalid", message: /leave it out/ });
 });

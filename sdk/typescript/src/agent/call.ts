@@ -22,6 +22,8 @@ export interface ToolCall {
   /** The claim was made, handed over, kept or cancelled. With advice, it is not what was asked for. */
   obtained(claim: Claim, advice?: string): void;
   failed(error: unknown): void;
+  /** What the model must hear of a call that failed, though its error does not say so. */
+  mention(advice: string): void;
 }
 
 export const currentToolCall = new AsyncLocalStorage<ToolCall | undefined>();

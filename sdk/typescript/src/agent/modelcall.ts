@@ -55,6 +55,12 @@ export class ModelCall implements ToolCall {
     this.outer?.failed(error);
   }
 
+  mention(advice: string): void {
+    this.#notes.push(advice);
+    this.#mayHaveEndedBase = true;
+    this.outer?.mention(advice);
+  }
+
   /** For a tool that has answered. Returns what the model must hear beside that answer. */
   async answered(): Promise<string[]> {
     this.turn.move(this.member, "ended");
@@ -63,16 +69,17 @@ export class ModelCall implements ToolCall {
   }
 
   /** For a tool that has thrown. Returns what the model must hear beside that error. */
-  threw(error: unknown): Promise<string[]> {
+  async threw(error: unknown): Promise<string[]> {
     if (this.member.isProtected && !this.#failed) {
       this.conversation.neverMade(this.member);
       this.failed(error);
     }
-    // The model does not hear of what the tool did before it threw.
+    // The model has no answer for what the tool did before it threw.
     for (const { intent } of this.#effects) this.conversation.attempt.parts.outcomes.missed(intent);
     this.member.missed ||= this.#effects.length > 0;
     this.turn.move(this.member, "ended");
-    return this.#unfounded();
+    const made = this.#effects.length > 0 ? [listing(ADVICE.made, this.#effects)] : [];
+    return [...made, ...this.#notes, ...(await this.#unfounded())];
   }
 
   /** The finish would be refused over these when the model can no longer act, so it hears of them now. */

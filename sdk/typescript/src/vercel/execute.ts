@@ -1,7 +1,7 @@
 // Runs a tool's `execute` as part of an attempt, and words what the model hears of it.
 import type { JSONValue, Tool, ToolResultPart } from "ai";
 import type { ModelCall } from "../agent/modelcall.js";
-import { isControlFlow, isForTheModel, LedgerError } from "../errors.js";
+import { isControlFlow, isForTheModel, LedgerError, messageOf } from "../errors.js";
 
 type ModelOutput = ToolResultPart["output"];
 
@@ -78,8 +78,9 @@ async function fail({ call, ofDeferred }: Execution, error: unknown): Promise<ne
     return [];
   });
   const others = (await ofDeferred) ?? [];
-  if (!isForTheModel(error)) throw error;
-  throw new Advice([error.advice ?? `Not done: ${error.message}`, ...notes, ...others].join("\n"), { cause: error });
+  if (endsRun || (!isForTheModel(error) && notes.length + others.length === 0)) throw error;
+  const headline = isForTheModel(error) ? (error.advice ?? `Not done: ${error.message}`) : messageOf(error);
+  throw new Advice([headline, ...notes, ...others].join("\n"), { cause: error });
 }
 
 /** What the model would have heard, with the notes after it. The application still gets the tool's own output. */
