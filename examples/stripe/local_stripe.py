@@ -122,7 +122,8 @@ class LocalStripe(ThreadingHTTPServer):
         if (amount := int(params.get("amount", left))) > left:
             return _error(400, "amount_too_large")
         refund = {"object": "refund", "id": f"re_{len(self.refunds) + 1}", "status": self.refund_status}
-        self.refunds.append(refund | {"payment_intent": payment["id"], "amount": amount})
+        metadata = {"slot_token": params["metadata[slot_token]"]} if "metadata[slot_token]" in params else {}
+        self.refunds.append(refund | {"payment_intent": payment["id"], "amount": amount, "metadata": metadata})
         return Answer(200, dict(self.refunds[-1]))
 
     def _refunds_of(self, payment: str) -> list[dict[str, Any]]:

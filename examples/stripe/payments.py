@@ -3,6 +3,7 @@
 It is tested against local_stripe.py, which follows Stripe's documentation. It has never met Stripe itself.
 """
 
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -16,6 +17,7 @@ Receipt = dict[str, str]
 
 # These depend on the parameters alone, so no send of the same request can have acted.
 _BAD_PARAMETERS = ("parameter_", "amount_too_small", "amount_too_large")
+_FAILED = ("failed", "canceled")
 
 
 class Payments:
@@ -117,13 +119,15 @@ class Payments:
             return Finding("cancelled")
         if any(r.status in ("pending", "requires_action") for r in refunds):
             return Finding("unknown")
-        # With no amount Stripe refunds what is left, so this can never return too much.
-        key = f"{token}-refund-{payment}-{returned}"
-        refund = self._api.refunds.create({"payment_intent": payment}, {"idempotency_key": key})
-        status = next((r.status for r in refunds if r.id == refund.id), refund.status)  # A replay's is stale.
-        if status in ("failed", "canceled"):
+        if any(r.status in _FAILED and r.metadata and r.metadata.to_dict().get("slot_token") == token for r in refunds):
             return Finding("kept")
-        return Finding("cancelled" if status == "succeeded" and returned + refund.amount >= paid else "unknown")
+        # With no amount Stripe refunds what is left, so this can never return too much. So each try has a key of
+        # its own. Under one key Stripe would answer all with the first one's error, for a day.
+        params: Any = {"payment_intent": payment, "metadata": {"slot_token": token}}
+        refund = self._api.refunds.create(params, {"idempotency_key": f"{token}-refund-{uuid.uuid4()}"})
+        if refund.status in _FAILED:
+            return Finding("kept")
+        return Finding("cancelled" if refund.status == "succeeded" and returned + refund.amount >= paid else "unknown")
 
 
 @contextmanager

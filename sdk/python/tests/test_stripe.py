@@ -5,7 +5,7 @@ import pytest
 import stripe
 from conftest import eventually
 
-from examples.stripe.local_stripe import API_KEY, LocalStripe
+from examples.stripe.local_stripe import API_KEY, Answer, LocalStripe
 from examples.stripe.payments import Payments
 from intentledger import Differs, Kept, NotPerformed, Parked, Unresolved
 
@@ -124,6 +124,17 @@ def test_a_pending_refund_frees_nothing_until_it_succeeds(shop, server):
     server.refunds[0]["status"] = "succeeded"
     assert shop.charge(600) == {"id": "pi_2"}
     assert len(server.refunds) == 1
+
+
+def test_a_refund_whose_error_stripe_has_stored_is_asked_for_again(shop, server):
+    def fail_once(_):
+        del server.refund
+        return Answer(500, {"error": {"type": "api_error", "message": "api_error"}})
+
+    shop.charge()
+    server.refund = fail_once
+    assert shop.refund(patience=60) == "compensated"
+    assert [r["amount"] for r in server.refunds] == [500]
 
 
 def test_a_failed_refund_keeps_the_payment(shop, server):
