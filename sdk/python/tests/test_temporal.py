@@ -4,7 +4,7 @@ import json
 import threading
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from datetime import timedelta
 
 import pydantic
@@ -100,6 +100,32 @@ def test_a_later_try_takes_over_and_an_earlier_one_cannot(ledger, task):
     with pytest.raises(il.Fenced):
         tried(1)
     assert tried(4) == 3
+
+
+@pytest.mark.parametrize(
+    ("other", "takes_over"),
+    [
+        ({"workflow_id": "twin"}, False),
+        ({"workflow_id": "twin", "attempt": 2}, False),
+        ({"activity_id": "sibling", "attempt": 2}, False),
+        ({"activity_id": "successor"}, True),
+        ({"workflow_run_id": "after a reset"}, True),
+    ],
+)
+def test_a_try_fences_no_activity_that_would_come_back_to_fence_it(ledger, task, other, takes_over):
+    rival = environment()
+    rival.info = dataclasses.replace(rival.info, **other)
+
+    @as_step(ledger, task=task, step="plan", patience=0)
+    def plan(who):
+        if who == "first":
+            with nullcontext() if takes_over else pytest.raises(il.Busy):
+                rival.run(plan, "rival")
+        return who
+
+    with pytest.raises(il.Fenced) if takes_over else nullcontext():
+        environment().run(plan, "first")
+    assert rival.run(plan, "again") == ("rival" if takes_over else "first")
 
 
 def test_a_closed_task_is_not_retried(cluster, ledger, task):

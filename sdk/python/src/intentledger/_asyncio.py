@@ -5,7 +5,7 @@ import os
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Self, Unpack
 
-from . import _base
+from . import _base, _current
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job, settings_job
 from ._core import resolve, review
 from ._core import step as steps
@@ -78,14 +78,14 @@ class AsyncAttempt(BaseAttempt):
             await self._engine.arun(lambda _: steps.release(self._state))
 
     async def __aenter__(self) -> Self:
-        self._outer, self._body = _base.running.set(self), interrupted_by(self._state.broken)
+        self._block, self._body = _current.enter(self), interrupted_by(self._state.broken)
         return self
 
     async def __aexit__(self, *failure: Any) -> None:
         try:
             self._body.__exit__(*failure)
         finally:
-            _base.running.reset(self._outer)
+            self._block.leave()
             await self.release()
 
 
@@ -117,7 +117,7 @@ class AsyncLedger(BaseLedger):
     async def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> AsyncAttempt:
         """As `Ledger.begin`."""
         with span("begin", task, step):
-            return AsyncAttempt(self._engine, await self._engine.arun(_base.begin_job(task, step, options)))
+            return await self._engine.arun(_base.begin_job(AsyncAttempt, self._engine, task, step, options))
 
     async def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """As `Ledger.set_provider`."""

@@ -3,9 +3,9 @@
 import asyncio
 import logging
 import os
+import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import AbstractContextManager
-from contextvars import ContextVar
 from typing import Any, Never, Self, TypedDict, TypeVar
 
 from ._core import observer, resolve
@@ -17,6 +17,7 @@ from ._core.perform import perform, perform_all
 from ._core.scope import spawn
 from ._core.standin import begin_observed
 from ._core.worker import Server
+from ._current import current_attempt
 from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._model import Claim, Intent, Performed
@@ -29,6 +30,7 @@ from ._values import decode
 from .errors import Ended, Invalid, LedgerError, Refused, Undone
 
 T = TypeVar("T")
+A = TypeVar("A", bound="BaseAttempt")
 
 
 class StepOptions(TypedDict, total=False):
@@ -96,13 +98,15 @@ class BaseLedger:
         return dict(self._engine.observed)
 
 
-def begin_job(task: str, name: str, options: StepOptions) -> Work[AttemptState]:
+def begin_job(kind: type[A], engine: Engine, task: str, name: str, options: StepOptions) -> Work[A]:
     step = Step(task, name, **options)
 
-    async def begin(job: Job) -> AttemptState:
+    async def begin(job: Job) -> A:
         if job.observer is not None:
-            return await begin_observed(job.observer, job.scope, step)
-        return await steps.begin(job.cluster, job.renewer.add, job.scope, step)
+            return kind(engine, await begin_observed(job.observer, job.scope, step))
+        attempt = kind(engine, await steps.begin(job.cluster, job.renewer.add, job.scope, step))
+        attempt._state.lease.holder = weakref.ref(attempt)
+        return attempt
 
     return begin
 
@@ -161,7 +165,7 @@ class BaseAttempt:
 
         With none this fails, so a protected tool never runs unprotected.
         """
-        if (attempt := running.get(None)) is None:
+        if (attempt := current_attempt()) is None:
             raise LedgerError(
                 "no attempt is current: call this inside ledger.run() or `with ledger.begin()`, "
                 "and give other threads a contextvars.copy_context()"
@@ -238,10 +242,3 @@ class BaseAttempt:
     def _job(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> Work[T]:
         self._check_process()
         return lambda job: action(self._state, job.scope, *args)
-
-
-running: ContextVar[BaseAttempt] = ContextVar("intentledger.attempt")
-
-
-def current_attempt() -> BaseAttempt | None:
-    return running.get(None)

@@ -5,13 +5,14 @@ import os
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, Unpack
 
-from . import _base
+from . import _base, _current
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job, settings_job
 from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
+from ._core.scope import Scope
 from ._core.worker import Server
-from ._engine import Engine
+from ._engine import Engine, Job
 from ._grant import Grant
 from ._input import payload
 from ._model import Claim, Event, Intent, Performed, Standing, Task
@@ -104,11 +105,11 @@ class Attempt(BaseAttempt):
             self._engine.run(lambda _: steps.release(self._state))
 
     def __enter__(self) -> Self:
-        self._outer = _base.running.set(self)
+        self._block = _current.enter(self)
         return self
 
     def __exit__(self, *_: object) -> None:
-        _base.running.reset(self._outer)
+        self._block.leave()
         self.release()
 
 
@@ -138,17 +139,33 @@ class Ledger(BaseLedger):
         """
         if inspect.iscoroutinefunction(work):
             raise Invalid("the work is async, so it needs an AsyncLedger")
+        begun: list[Scope] = []
         try:
-            attempt = self.begin(task, step, **options)
-        except Finished as done:
-            return done.result
-        with attempt:
-            return attempt.finish(work(attempt))
+            try:
+                attempt = self._begin(task, step, options, begun)
+            except Finished as done:
+                return done.result
+            with attempt:
+                return attempt.finish(work(attempt))
+        except BaseException:  # A signal handler may have raised just before the block, or in its release.
+            for scope in begun:
+                self._engine.abandon(scope)
+            raise
 
     def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> Attempt:
         """Starts an attempt, which the caller must finish or release. Raises Finished if the step is done."""
+        return self._begin(task, step, options, [])
+
+    def _begin(self, task: str, step: str, options: StepOptions, begun: list[Scope]) -> Attempt:
+        """Adds its job's scope to `begun`. To abandon that releases the attempt, also once this has returned."""
+
+        async def noted(job: Job) -> Attempt:
+            begun.append(job.scope)
+            return await begin(job)
+
         with span("begin", task, step):
-            return Attempt(self._engine, self._engine.run(_base.begin_job(task, step, options)))
+            begin = _base.begin_job(Attempt, self._engine, task, step, options)
+            return self._engine.run(noted)
 
     def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """Creates a provider or replaces its settings. It takes an operator's key.

@@ -2,6 +2,8 @@
 
 A caller hands over a job and waits for mail: perhaps a provider call to make, which so runs on the
 caller's own thread or task, and then the job's end.
+
+A signal handler may run between any two lines on the caller's thread, and raise there or close the client.
 """
 
 import asyncio
@@ -10,6 +12,7 @@ import contextvars
 import os
 import queue
 import selectors
+import socket
 import threading
 import weakref
 from collections import Counter
@@ -21,7 +24,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from ._core.call import Abandoned, Call, Unsent
 from ._core.cluster import Cluster
-from ._core.inbox import soon
+from ._core.inbox import soon, wake
 from ._core.leases import Renewer
 from ._core.observer import Observer
 from ._core.scope import GRACE, Interruption, Scope, in_thread
@@ -29,7 +32,18 @@ from ._settings import Settings
 from .errors import Ended, Invalid
 
 T = TypeVar("T")
-Mail = Call | asyncio.Task[Any]
+_STOPS_WITHIN = 4 * GRACE
+"""The observer and the jobs each get a grace. A core that takes longer is waiting for the thread that closes it."""
+
+
+class _End(NamedTuple):
+    """How a job ended. Its task stays with the core, since freeing one runs a finalizer, which drops exceptions."""
+
+    result: Any = None
+    failure: BaseException | None = None
+
+
+Mail = Call | _End
 
 
 @dataclass
@@ -55,6 +69,19 @@ while_waiting: contextvars.ContextVar[Pulse] = contextvars.ContextVar("intentled
 """Lets an adapter show its framework that a caller is alive while it waits for the core."""
 
 
+class _Loop(asyncio.SelectorEventLoop):
+    _csock: socket.socket | None
+
+    def _write_to_self(self) -> None:
+        """The wake-up. asyncio's own ignores any OSError, and so the TimeoutError of a signal handler."""
+        try:
+            if (waker := self._csock) is not None:
+                waker.send(b"\0")
+        except OSError as error:
+            if error.errno is None:
+                raise
+
+
 class _CoreThread:
     """The core of one client in one process."""
 
@@ -66,8 +93,8 @@ class _CoreThread:
         self._jobs: dict[asyncio.Task[Any], Scope] = {}
         # A forked child would share an epoll instance, and its clean-up would unregister the parent's sockets.
         self._selector = getattr(selectors, "PollSelector", selectors.SelectSelector)()
-        self.loop = asyncio.SelectorEventLoop(self._selector)
-        self._ready, self._closing = threading.Event(), asyncio.Event()
+        self.loop = _Loop(self._selector)
+        self._ready, self.closing = threading.Event(), asyncio.Event()
         self._thread = threading.Thread(target=self._run, name="intentledger", daemon=True)
         self._thread.start()
         self._ready.wait()
@@ -82,7 +109,7 @@ class _CoreThread:
         if self._settings.observe_only:
             self._observer = Observer(self._cluster, self._observed)
         self._ready.set()
-        await self._closing.wait()
+        await self.closing.wait()
         if self._observer is not None:
             await self._observer.drain()
         closed = Ended("the client is closed")
@@ -95,18 +122,21 @@ class _CoreThread:
     def launch(self, work: Work[Any], scope: Scope, post: Callable[[Mail], object]) -> None:
         def ended(task: asyncio.Task[Any]) -> None:
             del self._jobs[task]
-            if not task.cancelled():
-                task.exception()  # A caller that has gone leaves it unread, which is no cause for a log.
-            post(task)
+            failure = Ended("the client is closed") if task.cancelled() else task.exception()
+            post(_End(task.result()) if failure is None else _End(failure=failure))
 
+        if self.closing.is_set():
+            post(_End(failure=Ended("the client is closed")))
+            return
         job = Job(self._cluster, self._renewer, scope, post, self._observer)
         task = self.loop.create_task(work(job), context=contextvars.Context())
         self._jobs[task] = scope
         task.add_done_callback(ended)
 
     def stop(self) -> None:
-        soon(self.loop, self._closing.set)
-        self._thread.join()
+        soon(self.loop, self.closing.set)
+        wake(self.loop)
+        self._thread.join(_STOPS_WITHIN)
 
     def drop_sockets(self) -> None:
         """In a forked child, whose copies would keep the parent's connections open after its death.
@@ -133,13 +163,20 @@ class Engine:
         if self._core is not None:
             _parents_cores.append(self._core)
         self._core = None
-        self._lock = threading.Lock()  # Orders jobs before the close.
+        self._lock = threading.RLock()  # For starting the core. A signal handler may come in while it is held.
         self._pid = os.getpid()
 
-    def _locked(self) -> threading.Lock:
+    def _own_core(self) -> _CoreThread | None:
         if self._pid != os.getpid():  # A server that forks in C may run none of Python's hooks.
             self._enter_process()
-        return self._lock
+        return self._core
+
+    def _start_core(self) -> _CoreThread:
+        with self._lock:
+            if self._core is None:
+                self._core = _CoreThread(self._settings, self.observed)
+                atexit.register(self.close)
+            return self._core
 
     def after_fork(self) -> None:
         if self._core is not None:
@@ -147,23 +184,22 @@ class Engine:
         self._enter_process()
 
     def close(self) -> None:
-        with self._locked():
-            self.closed = True
-            core, self._core = self._core, None
-        if core is not None:
+        """It takes no lock, since the thread that it has interrupted might hold that."""
+        self.closed = True
+        if (core := self._own_core()) is not None:
             atexit.unregister(self.close)
             core.stop()
 
     def _submit(self, work: Work[Any], scope: Scope, post: Callable[[Mail], object]) -> None:
-        with self._locked():
-            if self.closed:
-                raise Ended("the client is closed")
-            if self._core is None:
-                self._core = _CoreThread(self._settings, self.observed)
-                atexit.register(self.close)
-            soon(self._core.loop, self._core.launch, work, scope, post)
+        if self.closed:
+            raise Ended("the client is closed")
+        core = self._own_core() or self._start_core()
+        soon(core.loop, core.launch, work, scope, post)
+        if self.closed:  # Meanwhile. The core may have stopped before the job came, or have started unseen.
+            soon(core.loop, core.closing.set)
+            raise Ended("the client is closed")
 
-    def _abandon(self, scope: Scope) -> None:
+    def abandon(self, scope: Scope) -> None:
         if (core := self._core) is not None:
             soon(core.loop, scope.cancel, Abandoned("the caller stopped waiting"))
 
@@ -178,7 +214,7 @@ class Engine:
                     with call:
                         call.returned(send(call.argument))
         except BaseException:
-            self._abandon(scope)
+            self.abandon(scope)
             raise
         return _result(mail, call)  # type: ignore[no-any-return]
 
@@ -192,7 +228,7 @@ class Engine:
                     with call, interrupted_by(call.grant._stop):
                         call.returned(await send(call.argument))
         except BaseException:
-            self._abandon(scope)
+            self.abandon(scope)
             raise
         return _result(mail, call)  # type: ignore[no-any-return]
 
@@ -248,14 +284,12 @@ class _AsyncBox:
         return self._mail.pop(0)
 
 
-def _result(task: asyncio.Task[T], call: Call | None) -> T:
+def _result(end: _End, call: Call | None) -> Any:
     if call is not None and call.signal is not None:
         raise call.signal
-    if task.cancelled():
-        raise Ended("the client is closed")
-    if isinstance(failure := task.exception(), Unsent):
-        raise failure.error
-    return task.result()
+    if end.failure is not None:
+        raise end.failure.error if isinstance(end.failure, Unsent) else end.failure
+    return end.result
 
 
 def interrupted_by(stop: Future[Exception]) -> Interruption:

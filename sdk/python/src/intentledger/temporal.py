@@ -15,6 +15,7 @@ from temporalio.common import RawValue
 from temporalio.exceptions import ApplicationError
 
 from ._adapter.approval import Approval
+from ._adapter.holder import Try
 from ._asyncio import AsyncAttempt, AsyncLedger
 from ._base import BaseAttempt, StepOptions
 from ._blocking import Attempt, Ledger
@@ -77,8 +78,9 @@ def as_step(
     `task`, `step`, `round`, `requires` and `reopen` may be functions of any of the activity's arguments, which they ask
     for by name. Take the names from the business, never from a run or activity id.
 
-    A try takes the step over at once, and one that Temporal scheduled earlier cannot take it back. `round` only
-    orders tries that were scheduled in the same millisecond, as all are in an ActivityEnvironment.
+    A try takes the step over at once from its own workflow's earlier tries, which cannot take it back. It waits for
+    another workflow's. `round` only orders tries that were scheduled in the same millisecond, as all are in an
+    ActivityEnvironment.
 
     If a protected call failed and was not made good, the try fails as Unmet.
     A step that is Undone is not retried. The failure's one detail is the number that `reopen` takes.
@@ -99,7 +101,6 @@ def as_step(
             options = StepOptions(
                 lease=lease,
                 patience=patience,
-                takeover=True,
                 rank=_rank(info, whole("round", round_of(arguments), 32)),
                 deadline=limit.total_seconds() if limit and limit.days < 30 else None,  # Unset can show as years.
                 requires=requires_of(arguments),
@@ -107,11 +108,12 @@ def as_step(
                 leave_unfounded=leave_unfounded,
                 reopen=reopen_of(arguments),
             )
-            return task_of(arguments), step_of(arguments), options
+            return task_of(arguments), step_of(arguments), cast(StepOptions, {**options, "may_fence": _try().may_fence})
 
         def run(*args: Any, **kwargs: Any) -> Any:
             def work(attempt: Attempt) -> Any:
                 approval = _approval_for(attempt)
+                attempt._engine.run(attempt._job(_try().sign))
                 attempt._engine.run(attempt._job(approval.take_up))
                 try:
                     with _checking_approval(attempt):
@@ -127,6 +129,7 @@ def as_step(
         async def arun(*args: Any, **kwargs: Any) -> Any:
             async def work(attempt: AsyncAttempt) -> Any:
                 approval = _approval_for(attempt)
+                await attempt._engine.arun(attempt._job(_try().sign))
                 await attempt._engine.arun(attempt._job(approval.take_up))
                 try:
                     with _checking_approval(attempt):
@@ -144,10 +147,15 @@ def as_step(
     return decorate
 
 
+def _try() -> Try:
+    info = activity.info()
+    return Try(f"{info.namespace}/{info.workflow_id}", f"{info.workflow_run_id}/{info.activity_id}", info.attempt > 1)
+
+
 def _approval_for(attempt: BaseAttempt) -> Approval:
     attempt._state.calls.by_adapter = True
-    info = activity.info()
-    return Approval(attempt._state, f"{info.workflow_run_id}/{info.activity_id}", is_retry=info.attempt > 1)
+    this = _try()
+    return Approval(attempt._state, this.job, is_retry=this.is_retry)
 
 
 @contextmanager

@@ -4,6 +4,7 @@
 """
 
 import asyncio
+import contextlib
 import itertools
 import json
 import os
@@ -16,7 +17,7 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import intentledger as il
-from intentledger._base import running
+from intentledger import _current
 
 BLOCKING = {"blocking": True, "asyncio": False}[sys.argv[1]]
 ledger = il.Ledger() if BLOCKING else il.AsyncLedger()
@@ -206,11 +207,21 @@ def guarded(attempt, tool):
     """Calls a protected tool in an attempt that outlives this command, which a `with` block would release."""
 
     async def awaiting():
-        running.set(attempt)
-        return await tool()
+        with current():
+            return await tool()
 
-    running.set(attempt)
-    return tool() if BLOCKING else awaiting()
+    @contextlib.contextmanager
+    def current():
+        block = _current.enter(attempt)
+        try:
+            yield
+        finally:
+            block.leave()
+
+    if not BLOCKING:
+        return awaiting()
+    with current():
+        return tool()
 
 
 def is_sealed(grant):
@@ -362,7 +373,7 @@ async def reply(c):
 async def read_commands():
     loop = asyncio.get_running_loop()
     loop.set_default_executor(ThreadPoolExecutor(64))
-    lines = asyncio.StreamReader()
+    lines = asyncio.StreamReader(limit=1 << 22)
     await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
     async for line in lines:
         c = json.loads(line)

@@ -11,7 +11,10 @@ def keep_effect(token: str, needs: list[str] | None = None) -> str:
 
     If something that it was for has gone, give as `needs` the tokens of what it is for now.
     """
-    claim = Attempt.current().keep(token, needs=needs)
+    attempt = Attempt.current()
+    claim = attempt.keep(token, needs=needs or None)
+    if needs == [] and claim.unfounded:  # Models also give an empty list for no reason, which must untie nothing.
+        claim = attempt.keep(token, needs=needs)
     if (call := tool_call.get(None)) is not None:
         call.effects.append(Performed(claim, existed=True))
     return f"Kept: {describe(claim)}"

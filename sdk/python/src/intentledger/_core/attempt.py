@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import os
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -44,6 +44,8 @@ class Step:
     allow_undone: bool | None = None
     leave_unfounded: bool = False
     reopen: Undone | int | None = None
+    may_fence: Callable[[Cluster, "Step"], Awaitable[bool]] | None = None
+    """For an adapter: decides on `takeover` each time that the step is found held."""
 
     def __post_init__(self) -> None:
         if millis("lease", self.lease) == 0:

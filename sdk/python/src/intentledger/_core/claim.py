@@ -3,14 +3,13 @@
 import asyncio
 import secrets
 import time
-from contextlib import suppress
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Stale, Unresolved
+from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Stale, Unavailable, Unresolved
 from .attempt import UNANSWERED, AttemptState
 from .cluster import R
 from .resolve import clear
-from .scope import GRACE, Scope
+from .scope import GRACE, Scope, spawn
 
 Request = pb.ClaimRequest | pb.ClaimAllRequest
 
@@ -141,7 +140,8 @@ def _journaled(a: AttemptState, request: pb.ClaimRequest) -> None:
 async def _withdraw(a: AttemptState, request: Request) -> None:
     """Makes sure that a Claim whose caller stopped waiting holds no slot.
 
-    The only way to learn its token is to repeat it. If that fails, `clear` declines the grant later.
+    The only way to learn its token is to repeat it. The caller waits for that only briefly, but it goes on for as
+    long as the attempt does: other steps may want the slot meanwhile.
     """
     a.loose = True
     if a.ended is not None:
@@ -151,6 +151,16 @@ async def _withdraw(a: AttemptState, request: Request) -> None:
         request.if_differs = pb.IfDiffers.REFUSE
         if request.follows is not None and request.follows.how == pb.Succession.REPLACE:
             request.follows = None
-    with suppress(LedgerError, TimeoutError):
-        async with asyncio.timeout(GRACE):
-            await _give_back(a, Scope(), _granted(a, request, await _ask(a, Scope(), request)))
+    await asyncio.wait([spawn(_decline_grants_of(a, request))], timeout=GRACE)
+
+
+async def _decline_grants_of(a: AttemptState, request: Request) -> None:
+    while a.ended is None:
+        try:
+            for token in filter(a.disown, _granted(a, request, await _ask(a, Scope(), request))):
+                await a.do(Scope(), pb.FailRequest(attempt=a.ref, token=token, declined=True), pb.FailResponse)
+        except Unavailable:
+            continue
+        except LedgerError:
+            pass
+        return

@@ -94,14 +94,14 @@ def _backoff(failures: int) -> float:
 
 class Cluster:
     def __init__(self, settings: Settings) -> None:
-        self._settings = settings
+        self.timeout = settings.timeout
         self.nodes = Nodes(settings)
 
     async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         """Every operation is safe to repeat. With `elsewhere`, it first goes to another node than the usual one."""
         task, size, start = _task_of(request), _size_of(request), time.monotonic()
         wait_ms = getattr(request, "wait_ms", 0)
-        deadline = start + self._settings.timeout + wait_ms / 1000
+        deadline = start + self.timeout + wait_ms / 1000
         last: errors.LedgerError | None = None
         for failures in itertools.count():
             tries = elsewhere and not failures
@@ -135,4 +135,4 @@ class Cluster:
                 request.wait_ms = max(wait_ms - math.ceil((time.monotonic() - start) * 1000), 0)
         last = last or self.nodes.trouble()
         kind = errors.Overloaded if isinstance(last, errors.Overloaded) else errors.Unavailable
-        raise kind(f"no answer within {self._settings.timeout} s" + (f" (last failure: {last})" if last else ""))
+        raise kind(f"no answer within {self.timeout} s" + (f" (last failure: {last})" if last else ""))

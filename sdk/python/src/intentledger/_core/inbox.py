@@ -25,11 +25,17 @@ def soon(loop: asyncio.AbstractEventLoop, function: Callable[..., object], *args
         inbox = _inboxes.setdefault(loop, _Inbox())
     inbox.append((function, args))
     if not inbox.woken:
-        try:
-            inbox.woken = True
-            loop.call_soon_threadsafe(inbox.empty)
-        except BaseException as error:  # One may be thrown into this thread, as by Ctrl-C.
-            inbox.woken = False
-            if not isinstance(error, RuntimeError):
-                raise
-            inbox.clear()
+        wake(loop)
+
+
+def wake(loop: asyncio.AbstractEventLoop) -> None:
+    """Has the loop run what `soon` was given, even if a signal handler has interrupted a wake-up halfway."""
+    inbox = _inboxes[loop]
+    try:
+        inbox.woken = True
+        loop.call_soon_threadsafe(inbox.empty)
+    except BaseException as error:  # One may be thrown into this thread, as by Ctrl-C.
+        inbox.woken = False
+        if not (isinstance(error, RuntimeError) and loop.is_closed()):
+            raise
+        inbox.clear()

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
-from ..errors import Fenced
+from ..errors import Ended, Fenced
 from .link import TICK, Link
 from .nodes import Nodes
 from .scope import spawn
@@ -27,6 +27,8 @@ class Lease:
         self.ref, self.length = ref, length
         self.on_lost: Callable[[Exception], None] | None = on_lost
         """None once it is over, so that the attempt's memory is freed at once, with no work for the collector."""
+        self.holder: Callable[[], object] = lambda: True
+        """A weak reference to the caller's attempt. One that is dropped can never be finished or released."""
         self.confirmed = sent
         """When the last request that the ledger honoured was sent. The lease holds for its length from then."""
         self.tries = 0
@@ -86,6 +88,8 @@ class Renewer:
         sending = []
         while self._heap and self._heap[0][0] <= at and self._nodes.links():
             lease = heapq.heappop(self._heap)[2]
+            if lease.on_lost is not None and lease.holder() is None:
+                lease.on_lost(Ended("the attempt was dropped without a finish or a release"))
             if lease.on_lost is None:
                 continue
             if (due := lease.confirmed + lease.renew_every) > at:
@@ -112,7 +116,7 @@ class Renewer:
         if len(self._heap) > _FEW:
             return []
         idle = (lease for _, _, lease in self._heap if lease.on_lost and lease.tries == 0)
-        return [lease for lease in idle if at - lease.confirmed >= lease.renew_every / 8]
+        return [lease for lease in idle if at - lease.confirmed >= lease.renew_every / 8 and lease.holder()]
 
     async def _renew(self, link: Link, leases: list[Lease]) -> None:
         sent, request = now(), pb.RenewRequest(attempts=[lease.ref for lease in leases])

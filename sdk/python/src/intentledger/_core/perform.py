@@ -95,9 +95,12 @@ async def _make(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, ans
     try:
         made = await send(a, scope, offer, effect, answer)
     except Exception as error:
-        if answer.cancelled is not None:
-            _mention(Claim(answer.cancelled), error.error if isinstance(error, Unsent) else error)
-        raise
+        if answer.cancelled is None:
+            raise
+        # The reason why an attempt or a client has ended goes to all their calls, which cancelled nothing.
+        own = copy.copy(error) if error is a.ended or error is scope.cause else error
+        _mention(Claim(answer.cancelled), own.error if isinstance(own, Unsent) else own)
+        raise own from error.__cause__
     a.drift.obtained(made)
     return Performed(made)
 

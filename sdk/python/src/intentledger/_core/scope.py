@@ -3,7 +3,7 @@
 import asyncio
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from concurrent.futures import Future
+from concurrent.futures import CancelledError, Future
 from typing import Any, Self, TypeVar
 
 from ..errors import LedgerError
@@ -111,7 +111,8 @@ def in_thread(function: Callable[..., T], *arguments: object) -> Future[T]:
         try:
             future.set_result(function(*arguments))
         except BaseException as e:
-            fits = isinstance(e, Exception) and not isinstance(e, StopIteration)  # What asyncio can carry.
+            # asyncio cannot carry a StopIteration, and takes a CancelledError for the end of the task that waits.
+            fits = isinstance(e, Exception) and not isinstance(e, StopIteration | CancelledError)
             future.set_exception(e if fits else LedgerError(repr(e)))
 
     threading.Thread(target=run, name="intentledger-call", daemon=True).start()

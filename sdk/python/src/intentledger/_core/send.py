@@ -1,6 +1,7 @@
 """Has the caller make the one call that its grants allow, and sees each claim to its end."""
 
 import asyncio
+import time
 from collections.abc import Sequence
 from functools import partial
 
@@ -18,6 +19,7 @@ from ..errors import (
     NotPerformed,
     Refused,
     TaskClosed,
+    Unavailable,
     Unresolved,
 )
 from .attempt import AttemptState
@@ -70,8 +72,8 @@ async def _call(
     a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answers: Sequence[pb.ClaimResponse], *, batch: bool
 ) -> tuple[Call, list[Outcome]]:
     while scope.cause is None:
-        if not a.lease.holds():  # The renewer is about to find out whether it has run out.
-            await asyncio.sleep(TICK / 4)
+        if not a.lease.holds():
+            await _await_renewal(a, scope)
             continue
         needed = effect.needs_token or any(answer.unread or answer.needs_token for answer in answers)
         # An observed tool may send a key of its own, so its unread token proves nothing.
@@ -86,6 +88,15 @@ async def _call(
             return call, ends
     await _decline(a, scope, answers)
     raise scope.cause
+
+
+async def _await_renewal(a: AttemptState, scope: Scope) -> None:
+    """The renewer is about to find out whether the lease has run out, unless no node answers."""
+    began = time.monotonic()
+    while scope.cause is None and not a.lease.holds():
+        if time.monotonic() - began > a.cluster.timeout:
+            scope.cancel(Unavailable(f"the lease was not renewed within {a.cluster.timeout} s, so no call was made"))
+        await asyncio.sleep(TICK / 4)
 
 
 async def _offer(scope: Scope, offer: Offer, call: Call) -> list[Outcome] | None:

@@ -1,6 +1,7 @@
 """Beginning, deciding, finishing and releasing."""
 
 import asyncio
+import os
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
@@ -54,7 +55,7 @@ async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, 
 
 async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, step: Step) -> AttemptState:
     attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience, set())
-    lost = 0
+    lost, takeover, looked = 0, step.takeover, step.may_fence is None
     while True:
         sent = now()
         # A lease cannot be renewed until the answer has come, so a slow node can use it up.
@@ -64,10 +65,10 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             step=step.name,
             attempt_id=attempt_id,
             lease_ms=millis("lease", step.lease),
-            takeover=step.takeover and not lost,
+            takeover=takeover and not lost,
             rank=step.rank,
             reopen=step.finish_to_override(),
-            wait_ms=wait.next_ms(),
+            wait_ms=wait.next_ms() if looked else 0,
         )
         try:
             answer = await scope.wait(cluster.do(request, pb.BeginResponse, elsewhere=lost % 2 == 1))
@@ -84,6 +85,11 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             attempt_id, lost = secrets.token_hex(16), lost + 1
             continue
         except (Busy, Unresolved) as refusal:  # The second while an effect of the finished step is being cancelled.
+            looked = True
+            if step.may_fence is not None and isinstance(refusal, Busy) and not takeover:
+                takeover = await scope.wait(step.may_fence(cluster, step))
+                if takeover:
+                    continue
             await wait.again(refusal)
             continue
         except Undone as refusal:
@@ -168,7 +174,7 @@ async def release(a: AttemptState) -> None:
     It takes no scope, so that it goes on if its caller gives up. It reports no failure, because the
     lease's expiry then does the same.
     """
-    if a.closing or a.result is not None or isinstance(a.ended, Fenced):
+    if a.closing or a.result is not None or isinstance(a.ended, Fenced) or a.pid != os.getpid():
         return
     a.closing, released = True, Ended("the attempt was released")
     for scope in a.flights - a.calling:

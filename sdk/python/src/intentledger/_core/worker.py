@@ -125,15 +125,17 @@ class Server:
         """One provider request at a time, since that is what the provider's limits take a batch to be."""
         together = [c for c in batch.chores if c.kind == pb.ChoreKind.CHECK and self._provider.check_batch]
         alone = [[c] for c in batch.chores if c.kind != pb.ChoreKind.CHECK or not together]
-        for part in filter(None, [together, *alone]):
-            await self._settle(await self._find(batch, part))
-        batch.chores = []
-        # A thread cannot be stopped. One that has timed out keeps its batch's place, which bounds them.
-        for thread in batch.threads:
-            with suppress(Exception):
-                await asyncio.wrap_future(thread)
-        del self._batches[batch]
-        self._top_up()
+        try:
+            for part in filter(None, [together, *alone]):
+                await self._settle(await self._find(batch, part))
+            batch.chores = []
+            # A thread cannot be stopped. One that has timed out keeps its batch's place, which bounds them.
+            for thread in batch.threads:
+                with suppress(Exception):
+                    await asyncio.wrap_future(thread)
+        finally:  # However it ended, its chores must no longer be named as in hand.
+            del self._batches[batch]
+            self._top_up()
 
     async def _find(self, batch: _Batch, chores: list[pb.Chore]) -> list[pb.Finding]:
         """What a function gets wrong is "unknown", so that it neither voids a claim nor spoils other findings."""
@@ -179,7 +181,8 @@ class Server:
                     await asyncio.wait([running])
                 finally:
                     running.cancel()
-                if running.cancelled():  # On the user's side, which must not end this worker's task.
+                # On the user's side, which must not end this worker's task.
+                if running.cancelled() or isinstance(running.exception(), asyncio.CancelledError):
                     raise LedgerError("the coroutine was cancelled")
                 return running.result()
             return result

@@ -16,8 +16,9 @@ from langgraph.pregel import Pregel
 
 from .._adapter import memory, turns
 from .._adapter.run import cut_off, odd_reason
-from .._base import BaseAttempt, current_attempt
+from .._base import BaseAttempt
 from .._core.record import Entry
+from .._current import current_attempt
 from .._engine import Work
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ._memory import TOKENS, messages_of, told

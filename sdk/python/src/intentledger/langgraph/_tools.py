@@ -15,8 +15,9 @@ from langgraph.errors import GraphInterrupt
 from langgraph.prebuilt import ToolNode, ToolRuntime
 
 from .._adapter import calls, memory, tools, turns
-from .._base import BaseAttempt, current_attempt
+from .._base import BaseAttempt
 from .._core import journal
+from .._current import current_attempt
 from .._engine import Job
 from .._model import Claim
 from .._protect import has_guard, plan_of

@@ -28,8 +28,9 @@ from pydantic_ai.result import StreamedRunResult
 
 from .._adapter import calls, turns
 from .._adapter.run import Conversation, Waiting, odd_reason
-from .._base import BaseAttempt, current_attempt
+from .._base import BaseAttempt
 from .._core.turn import Member, Phase
+from .._current import current_attempt
 
 _TOOL_RETURN = "pydantic_ai.ToolReturn"  # The one key of a receipt that stands for one.
 

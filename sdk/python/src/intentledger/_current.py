@@ -1,0 +1,110 @@
+"""Which attempt a protected tool is called in.
+
+A context variable cannot tell by itself. A generator shares its caller's context, so the `with` block of one that
+has yielded would pass for that of whatever runs next. Such a block is therefore found by its frame on the stack.
+"""
+
+import copy
+import inspect
+import sys
+from collections.abc import Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass
+from types import CodeType, FrameType
+from typing import TYPE_CHECKING
+
+from .errors import LedgerError
+
+if TYPE_CHECKING:
+    from ._base import BaseAttempt
+
+_YIELDS = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
+_AWAITS = inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_ENTERING = ("__enter__", "__aenter__", "enter_context", "enter_async_context")
+
+_Place = tuple[int, CodeType]
+"""Names a frame, without keeping its variables alive."""
+
+
+@dataclass(eq=False)
+class Block:
+    """The `with` block of an attempt."""
+
+    attempt: "BaseAttempt"
+    """A copy, so that a block whose end was cut off does not keep the lease alive."""
+    place: _Place
+    yields: bool
+    left: bool = False
+
+    def leave(self) -> None:
+        """A generator may be ended in another context than the one that it began in."""
+        self.left = True
+        _entered.set(tuple(block for block in _entered.get() if block is not self))
+        if self.yields:
+            _in_generators[self.place].remove(self)
+            if not _in_generators[self.place]:
+                del _in_generators[self.place]
+
+
+_entered: ContextVar[tuple[Block, ...]] = ContextVar("intentledger.attempts", default=())
+_in_generators: dict[_Place, list[Block]] = {}
+
+
+def enter(attempt: "BaseAttempt") -> Block:
+    frame = _with_statement(sys._getframe(1))
+    block = Block(copy.copy(attempt), _place(frame), bool(frame.f_code.co_flags & _YIELDS))
+    if block.yields:
+        _in_generators.setdefault(block.place, []).append(block)
+    _entered.set((*(other for other in _entered.get() if not (other.yields and other.left)), block))
+    return block
+
+
+def current_attempt() -> "BaseAttempt | None":
+    """Raises if it could be either of two."""
+    blocks = _entered.get()
+    enclosing = _on_the_stack(blocks) if _in_generators else None
+    if enclosing is not None and (enclosing.yields or blocks[-1].yields):
+        return enclosing.attempt
+    if not blocks:
+        return None
+    if blocks[-1].yields and len({block.place for block in blocks}) > 1:
+        steps = " or ".join(f"{block.attempt.task}/{block.attempt.step}" for block in blocks)
+        raise LedgerError(
+            f"this thread or task could belong to {steps}, since a generator has yielded inside `with ledger.begin()`: "
+            "advance each such generator in a context of its own, or do not yield inside the block"
+        )
+    return blocks[-1].attempt
+
+
+def _place(frame: FrameType) -> _Place:
+    return id(frame), frame.f_code
+
+
+def _with_statement(frame: FrameType) -> FrameType:
+    """Skips the frames that enter on behalf of another, such as the generator of a `contextmanager`."""
+    while (caller := frame.f_back) is not None:
+        is_manager = frame.f_code.co_flags & _YIELDS and caller.f_code.co_name in _ENTERING
+        if not is_manager and frame.f_code.co_name not in _ENTERING:
+            break
+        frame = caller
+    return frame
+
+
+def _on_the_stack(entered: tuple[Block, ...]) -> Block | None:
+    by_place = {block.place: block for block in entered if not block.yields}
+    for place in map(_place, _callers()):
+        if held := _in_generators.get(place):
+            return held[-1]
+        if place in by_place:
+            return by_place[place]
+    return None
+
+
+def _callers() -> Iterator[FrameType]:
+    """Innermost first. In a task it ends with the task, since what runs the event loop is no caller of it."""
+    frame: FrameType | None = sys._getframe()
+    in_task = False
+    while frame is not None and (not in_task or frame.f_code.co_flags & (_AWAITS | _YIELDS)):
+        yield frame
+        in_task = in_task or bool(frame.f_code.co_flags & _AWAITS)
+        frame = frame.f_back

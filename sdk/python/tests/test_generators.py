@@ -1,0 +1,120 @@
+"""A generator shares its caller's context, also while it is inside the `with` block of an attempt."""
+
+import asyncio
+import contextlib
+import contextvars
+import itertools
+
+import pytest
+
+import intentledger as il
+
+
+def current():
+    return il.Attempt.current().task
+
+
+def job(ledger, task):
+    with ledger.begin(task, "pay"):
+        yield current()
+        yield current()
+
+
+async def ajob(ledger, task, ask):
+    async with await ledger.begin(task, "pay"):
+        yield current()
+        yield await ask()
+
+
+async def in_this_task():
+    return current()
+
+
+async def in_another_task():
+    return await asyncio.create_task(in_this_task())
+
+
+def test_jobs_that_take_turns_charge_in_their_own_tasks(ledger, task, bank):
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=100)
+    def charge(grant):
+        return bank.charge(grant.token, 100)
+
+    def pay(order):
+        with ledger.begin(order, "pay") as attempt:
+            yield "paying"
+            yield attempt.finish(charge())
+
+    orders = [f"{task}-1", f"{task}-2"]
+    list(itertools.zip_longest(*map(pay, orders)))
+    assert [ledger.standing(order).totals for order in orders] == [{"payment": 100}] * 2
+    assert bank.total() == 200
+    with pytest.raises(il.LedgerError, match="no attempt is current"):
+        current()
+
+
+def test_a_job_and_its_consumer_each_keep_their_attempt(ledger, task):
+    early, late = job(ledger, f"{task}-early"), job(ledger, f"{task}-late")
+    next(early)
+    with ledger.begin(task, "consume"):
+        assert (next(early), current()) == (f"{task}-early", task)
+        assert (next(late), current()) == (f"{task}-late", task)
+        early.close()
+        late.close()
+        assert current() == task
+
+
+def test_a_job_that_is_advanced_in_other_contexts_keeps_its_attempt_and_releases_it(ledger, task):
+    running = job(ledger, task)
+    assert [contextvars.Context().run(next, running, None) for _ in range(3)] == [task, task, None]
+    ledger.begin(task, "pay", patience=0).release()
+
+
+def test_a_context_manager_lends_its_attempt_to_its_user(ledger, task):
+    @contextlib.contextmanager
+    def step(name):
+        with ledger.begin(name, "pay"):
+            yield
+
+    def wrapped(name):
+        with step(name):
+            yield
+            yield current()
+
+    with step(task), contextlib.ExitStack() as stack:
+        stack.enter_context(step(f"{task}-inner"))
+        assert contextvars.copy_context().run(current) == asyncio.run(in_another_task()) == f"{task}-inner"
+    assert list(itertools.zip_longest(wrapped(f"{task}-1"), wrapped(f"{task}-2")))[1] == (f"{task}-1", f"{task}-2")
+
+
+def test_async_jobs_that_take_turns_keep_their_attempts(task):
+    async def main():
+        async with il.AsyncLedger() as ledger:
+            jobs = [ajob(ledger, f"{task}-{i}", in_this_task) for i in (1, 2)]
+            return [await anext(running, None) for running in jobs * 3]
+
+    assert asyncio.run(main()) == [f"{task}-1", f"{task}-2"] * 2 + [None] * 2
+
+
+def test_a_task_that_either_of_two_jobs_could_have_started_is_refused(task):
+    async def main():
+        async with il.AsyncLedger() as ledger:
+            first, second = (ajob(ledger, f"{task}-{i}", in_another_task) for i in (1, 2))
+            await anext(first)
+            await anext(second)
+            with pytest.raises(il.LedgerError, match="could belong to"):
+                await anext(first)
+            assert [found async for found in second] == [f"{task}-2"]
+
+    asyncio.run(main())
+
+
+def test_a_job_that_runs_an_event_loop_does_not_claim_the_steps_in_it(ledger, task):
+    async def inner():
+        async with il.AsyncLedger() as client:
+            return await client.run(f"{task}-inner", "pay", lambda _: in_another_task())
+
+    def outer():
+        with ledger.begin(task, "pay"):
+            yield asyncio.run(inner())
+
+    assert list(outer()) == [f"{task}-inner"]
