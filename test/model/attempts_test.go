@@ -167,6 +167,10 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 	for _, c := range m.where(func(c *claim) bool { return c.makesRoom && c.canceller.step == s }) {
 		c.makesRoom = false
 	}
+	for _, c := range m.where(func(c *claim) bool { return c.withdrawnBy == a && c.in(compensated) && c.loose[lost] }) {
+		m.saw("a step did without a charge")
+		delete(c.loose, lost)
+	}
 	for _, c := range m.where(func(c *claim) bool { return c.by.step == s && c.by != a && !c.in(committed) && !a.accounted[c] }) {
 		s.counts[c] = false // The result does not rest on what the last attempt never had.
 	}

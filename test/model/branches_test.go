@@ -89,6 +89,7 @@ var rareBranches = []string{
 	"a person resolved a FOUND effect: OUTCOME_KEPT",
 	"a provider refused a cancel",
 	"a replacement was given up",
+	"a step did without a charge",
 	"a replacement's share was kept",
 	"a step took over an ended effect",
 	"a turn passes false",

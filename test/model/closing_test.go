@@ -31,6 +31,7 @@ func (m *record) unwind() {
 	for _, c := range m.where(func(c *claim) bool { return c.in(found) && (!m.closed.Cancel || m.stays(c)) }) {
 		m.saw("a close adopted an effect")
 		m.makeEffect(c)
+		m.listIfItMatters(c)
 	}
 	if m.closed.Cancel {
 		m.cancelPassed()
@@ -84,11 +85,17 @@ func (m *record) cancelNext() {
 			m.beginCancel(c, nil)
 			return
 		}
-		needsIt := func(o *claim) bool { return o.holds() && !o.in(duplicate) && slices.Contains(m.basesOf(o), c) }
-		if c.in(committed) && c.kept && m.where(needsIt) != nil {
-			c.loose[cancelRefused] = true
-		}
+		m.listIfItMatters(c)
 		m.toCancel = m.toCancel[:i]
+	}
+}
+
+// listIfItMatters lists what a close cannot cancel, unless it has no amount and no span, and nothing needs it.
+func (m *record) listIfItMatters(c *claim) {
+	needsIt := func(o *claim) bool { return o.holds() && !o.in(duplicate) && slices.Contains(m.basesOf(o), c) }
+	matters := c.amount > 0 || c.amountUnknown || c.intent().Span != nil || m.where(needsIt) != nil
+	if m.closed.Cancel && c.in(committed) && c.kept && matters {
+		c.loose[cancelRefused] = true
 	}
 }
 

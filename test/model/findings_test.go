@@ -85,11 +85,14 @@ func (m *record) compensate(c *claim) {
 	if stands(c) || c.in(duplicate) && c.ended {
 		c.canceller = nil // Its cancellation was refused.
 	}
+	if !c.in(cancelling) {
+		c.withdrawnBy = nil
+	}
 	c.goneAt = cmp.Or(c.goneAt, m.clock)
 	c.state, c.pending, c.disputed = compensated, false, false
 	delete(c.loose, cancelRefused)
 	delete(c.loose, contradicted)
-	if c.makesRoom {
+	if c.makesRoom || c.withdrawnBy != nil {
 		c.loose[lost] = true
 	}
 }

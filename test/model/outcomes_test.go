@@ -1,6 +1,10 @@
 package model
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // What an attempt says of its calls, and asks of effects.
 
@@ -157,12 +161,14 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 		return m.refuse("UNRESOLVED", "adoption", c)
 	}
 	if r.Rebase != nil {
-		bases, met := m.meetNeeds(r.Rebase.Needs, c)
+		needs := filter(r.Rebase.Needs, func(need *v1.Need) bool { return need.Token == "" || m.namedBy(need)[0] != c }) // It is no base of its own.
+		bases, _ := m.meetNeeds(needs, c)
+		_, met := m.meetNeeds(r.Rebase.Needs, nil)
 		if !met {
 			return m.refuse("UNMET", "a rebase")
 		}
 		m.saw("rebased")
-		c.needs, c.bases = r.Rebase.Needs, bases
+		c.needs, c.bases = needs, bases
 	}
 	if c.in(found) {
 		m.saw("adopted")
@@ -182,6 +188,9 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 	if lost := m.undoing(s); lost != nil && c.endedByItself() {
 		return m.refuseUndone(lost, "a cancel of what has ended")
 	}
+	if resumed := v.at < a.beganAt; resumed && c.isOwnedByOther(s) && !slices.Contains(s.rivalries, c) && !v.knows(c, c.cancelledAt, c.canceller) {
+		return m.stale(v, "a cancel that another step made during a pause", []*claim{c})
+	}
 	if c.isOwnedByOther(s) {
 		s.rivalries = append(s.rivalries, c)
 		s.counts[c] = false
@@ -191,7 +200,7 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 		c.makesRoom = false
 	}
 	if c.in(void, compensated) {
-		delete(c.loose, lost)
+		m.doWithout(a, c)
 		m.takeOver(c, a)
 		return say("ok")
 	}
@@ -212,7 +221,22 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 		return m.refuse("KEPT", "a cancel of a FOUND amendment", c)
 	}
 	m.beginCancel(c, a)
+	if c.needs != nil {
+		c.withdrawnBy = a
+	}
 	return m.refuse("UNRESOLVED", "a cancellation begins", c)
+}
+
+// doWithout is for a cancel of what has gone. A charge stays unpaid for as long as the step that cancelled it may mean to pay anew.
+func (m *record) doWithout(a *attempt, c *claim) {
+	switch first := c.withdrawnBy; {
+	case first == nil:
+		delete(c.loose, lost)
+	case first.step == a.step && c.cancelledAt > a.step.rank:
+		c.withdrawnBy = a
+	case first.step == a.step || first.step.live == nil:
+		delete(c.loose, lost)
+	}
 }
 
 func (c *claim) endedByItself() bool {
@@ -231,6 +255,7 @@ func (m *record) takeOver(c *claim, by *attempt) {
 
 func (m *record) beginCancel(c *claim, by *attempt) {
 	c.state, c.stateBefore, c.canceller, c.cancelledAt = cancelling, c.state, by, m.clock
+	c.withdrawnBy = nil
 	delete(c.loose, stepDied)
 	m.noteChange(c, by, false)
 }

@@ -105,7 +105,8 @@ type claim struct {
 	bases []*claim
 
 	canceller   *attempt
-	makesRoom   bool // It was cancelled for a replacement that is still to come.
+	makesRoom   bool     // It was cancelled for a replacement that is still to come.
+	withdrawnBy *attempt // The latest of its canceller's attempts to ask for it to go, if it has needs.
 	cancelledAt int
 	loose       map[v1.LooseEnd]bool
 	notes       []string // Of the people whose findings were recorded.

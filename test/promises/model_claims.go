@@ -20,6 +20,7 @@ type slot struct {
 	cancellation                 cancellation
 	diedIn                       string // Its state, while it is listed because a step died.
 	providerKeeps, cancelRefused bool
+	passed                       bool // A close that cancels has left it standing.
 	statedByHand                 bool // A person's EXISTS is on record.
 	unread, read                 bool
 	leftBehind                   bool                          // It held no slot when its step was reopened.

@@ -22,6 +22,7 @@ func (t *task) windUp() {
 	for i, c := range t.slots { // Only cancellations take turns.
 		if c.state == found && (!t.cancels || c.providerKeeps) {
 			t.enter(&t.slots[i], attempt{})
+			t.slots[i].cancelRefused, t.slots[i].passed = c.cancelRefused || t.cancels && c.matters(), t.cancels
 		}
 	}
 	if !t.cancels || t.any(func(c slot) bool { return c.state == cancelling }) {
@@ -37,9 +38,16 @@ func (t *task) windUp() {
 		}
 	}
 	for _, e := range slices.Backward(t.effects) {
-		if c := t.first(func(c slot) bool { return c.commitSeq == e.commitSeq }); c.state == committed && !c.providerKeeps {
+		switch c := t.first(func(c slot) bool { return c.commitSeq == e.commitSeq }); {
+		case c.state != committed || c.passed:
+		case c.providerKeeps:
+			c.cancelRefused, c.passed = c.cancelRefused || c.matters(), true
+		default:
 			c.state = cancelling
 			return
 		}
 	}
 }
+
+// matters reports whether a close lists an effect that it cannot cancel.
+func (c slot) matters() bool { return c.amount > 0 || c.intent.Span != span{} }

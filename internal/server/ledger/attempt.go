@@ -103,6 +103,9 @@ func (x *call) end(s *step, why cause, result []byte) {
 		f := x.moveBy(s, c, to, why)
 		x.record(&f, nil, c)
 	}
+	if why == causeFinished {
+		x.doWithoutWithdrawn(s)
+	}
 	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
 	x.listDeadStep(s, why)
 	if len(x.moved) > 0 {
@@ -111,9 +114,12 @@ func (x *call) end(s *step, why cause, result []byte) {
 	x.stepFinished = x.stepFinished || s.done()
 }
 
+// callsUnderWay counts the CLAIMED claims of a step's live attempt.
+func (s *step) callsUnderWay() int { return s.pending - s.unresolved }
+
 // callsOf returns the CLAIMED claims of a step's live attempt, oldest first.
 func (t rulebook) callsOf(s *step) []*claim {
-	if s.pending == s.unresolved {
+	if s.callsUnderWay() == 0 {
 		return nil
 	}
 	return t.concerning(s, anyClaimed, noLimit)

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 )
 
 func night(from, to int64) *v1.Intent {
@@ -80,4 +83,30 @@ func TestADryRunSeesPastAllThatItCancels(t *testing.T) {
 			t.Errorf("with %d of 50 nights cancelled, the answer is %s", cancelled, got)
 		}
 	}
+}
+
+// One command puts all of an attempt's calls in doubt, and must end well within a leader's term.
+func TestAnAttemptHasOnlySoManyCallsUnderWay(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, nil)
+	a := r.begin("mailing", "a").Attempt
+	claim := func(n int64) *v1.ClaimRequest {
+		return &v1.ClaimRequest{Attempt: a, ClaimId: fmt.Sprint(n), Provider: "p", Intent: night(n, n+1)}
+	}
+	var last string
+	for n := range int64(ledger.MaxCallsUnderWay - 1) {
+		last = r.must(claim(n)).GetClaim().Claim.Token
+	}
+	expect := func(request any, want connect.Code) {
+		t.Helper()
+		if got := r.run(request).GetError(); connect.Code(got.GetCode()) != want {
+			t.Fatalf("%v is answered %v", request, got)
+		}
+	}
+	expect(&v1.ClaimAllRequest{Claims: []*v1.ClaimRequest{claim(-1), claim(-2)}}, connect.CodeResourceExhausted)
+	expect(claim(-1), 0)
+	expect(claim(-1), 0) // A repeat adds none.
+	expect(claim(-2), connect.CodeResourceExhausted)
+	r.must(&v1.CommitRequest{Attempt: a, Token: last})
+	expect(claim(-2), 0)
 }

@@ -21,7 +21,7 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 		return t.undoneBy(s) // It cancels nothing, so its view does not matter.
 	}
 	if !c.stands() {
-		return nil
+		return t.cancelledDuringPause(s, c, seen)
 	}
 	if o := t.outdated(s, seen); o != nil {
 		return o
@@ -30,6 +30,20 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 		return nil // It is anybody's to mend.
 	}
 	return t.mayChange(s, c, true)
+}
+
+// cancelledDuringPause is nil unless a resumed run asks to cancel an effect, and does not know that another step has.
+// It may have chosen this one of several, and would be told that it had made a change.
+func (t rulebook) cancelledDuringPause(s *step, c *claim, seen string) *objection {
+	ch := t.lastChangeOf(c)
+	if ch == nil || !t.succeededByOther(c, s) || s.hasLink(linkRival, c.at) {
+		return nil
+	}
+	o := objection{kind: viewStale, view: t.viewOf(s, seen)}
+	if o.view.position < s.began {
+		o.addIfUnseen(t, s, ch, nil)
+	}
+	return o.ifAny()
 }
 
 // othersSuccessor returns what stands, or is being booked, in place of an effect that another step has changed.

@@ -27,6 +27,7 @@ const (
 	claimDisputed
 	claimRepeatsGone // A copy of it was handed an effect that has gone since.
 	claimNoRoom
+	claimTooManyCalls
 	claimSucceeded // Another step owns the succession of an effect that this one would replace.
 	claimUnmet
 	claimVacated // The slot is kept for another step's replacement.
@@ -203,6 +204,9 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	}
 	if !s.hasRoomFor(r.Decisions, true) {
 		return claimNoRoom
+	}
+	if r.Dry == nil && s.callsUnderWay() >= MaxCallsUnderWay {
+		return claimTooManyCalls
 	}
 	if v.follows.GetHow() == v1.Succession_SUCCESSION_REPLACE && v.base.state.holds() && r.Dry == nil {
 		return claimCancelsFirst

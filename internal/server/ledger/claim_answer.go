@@ -77,6 +77,9 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuseOverBudget(r, v)
 	case claimNoRoom:
 		return x.noRoom("decisions", s)
+	case claimTooManyCalls:
+		return x.errorf(connect.CodeResourceExhausted, "an attempt may have %d calls under way; commit or fail some of those of %s/%s first",
+			MaxCallsUnderWay, x.key.Name, s.name)
 	case claimSucceeded:
 		result := x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, and step %s cancelled it first, so only that step may claim what follows it; "+
 			"to change the outcome, cancel what stands now, in a new step", v.others[0], x.cancellerOf(v.others[0]))

@@ -17,6 +17,8 @@ type graph struct {
 	vacancies
 	wanting       [wantsOfTroubled + 1]slotIndex // See wants.go.
 	unownedOfKind map[string][]offset            // See unowned.go.
+
+	beganAtLevelOne *bool // Nil until it is asked. See oldneeds.go.
 }
 
 func newGraph() *graph {

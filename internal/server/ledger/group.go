@@ -17,7 +17,7 @@ func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, re
 	}
 	var decisions []*v1.Decision
 	met := t.inheritedMetBy(r)
-	needs := 0
+	needs, calls := 0, 0
 	for i, member := range r.Claims {
 		v := claimVerdict{step: t.findStep(member.Attempt.Step), slot: planned[i].slot, grouped: true}
 		v.dry = met
@@ -25,7 +25,10 @@ func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, re
 		v.ruling = t.ruleOnClaim(member, &v)
 		if v.ruling == claimGranted {
 			decisions, needs = append(decisions, member.Decisions...), needs+len(v.needs)
+			calls++
 			switch {
+			case v.step.callsUnderWay()+calls > MaxCallsUnderWay:
+				v.ruling = claimTooManyCalls
 			case needs > MaxNeeds:
 				v.ruling = claimGroupNeedsTooMuch
 			case !v.step.hasRoomFor(decisions, true):

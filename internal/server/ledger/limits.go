@@ -44,6 +44,9 @@ const (
 	MaxStepDecisionBytes = 16 << 20 // Keys and values.
 )
 
+// MaxCallsUnderWay bounds an attempt's CLAIMED claims, all of which the one command that fences it must move.
+const MaxCallsUnderWay = 50_000
+
 // Limits on replies.
 const (
 	// A page of ListEffects ends at MaxListLimit effects, or before MaxPageBytes, which

@@ -23,6 +23,7 @@ const (
 	flagRequestUnknown                          // It was imported without its request.
 	flagImported                                // It was made outside the ledger.
 	flagStandsAlone                             // Its step never finishes.
+	flagWithdrawn                               // It had needs when a step cancelled it, and that step has yet to finish on that.
 )
 
 // looseEnds returns the flags for which a claim in this status is listed.
@@ -73,7 +74,7 @@ func endedByMove(from, to state) (ended flags) {
 		ended |= flagStepDied
 	}
 	if to != cancelling && to != compensated {
-		ended |= flagLost | flagUnpaid
+		ended |= flagLost | flagUnpaid | flagWithdrawn
 	}
 	if !to.holds() {
 		ended |= flagCancelRefused | flagWrittenOff | flagContradicted

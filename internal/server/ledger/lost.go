@@ -8,9 +8,10 @@ package ledger
 
 // lossOf returns the flag, if any, for a claim that is about to become COMPENSATED. unasked says that its provider ends it.
 func (t rulebook) lossOf(c *claim, unasked bool) flags {
-	unwanted := c.flags.has(flagCancelRefused | flagWrittenOff)
+	onlyDropped := c.flags&(flagCancelDropped|flagKept) == flagCancelDropped // No provider refused, and its step went on with it.
+	unwanted := c.flags.has(flagCancelRefused) && !onlyDropped || c.flags.has(flagWrittenOff)
 	ended := c.state == committed && unasked && !unwanted
-	meantToReturn := c.state == cancelling && (c.flags.has(flagUnpaid) || t.graph.at(c.at).vacated)
+	meantToReturn := c.state == cancelling && (c.flags.has(flagUnpaid|flagWithdrawn) || t.graph.at(c.at).vacated)
 	switch n := t.graph.at(c.at); {
 	case !ended && !meantToReturn, t.closure != nil && t.closure.cancel:
 		return 0
@@ -78,4 +79,4 @@ func (x *call) dropMootCharge(c *claim) {
 }
 
 // doWithout stops listing an effect as lost or unpaid.
-func (x *call) doWithout(c *claim) { x.setFlags(c, c.flags&^(flagLost|flagUnpaid)) }
+func (x *call) doWithout(c *claim) { x.setFlags(c, c.flags&^(flagLost|flagUnpaid|flagWithdrawn)) }

@@ -160,6 +160,9 @@ func (x *call) followMoves() {
 			if c.state == committed && was != committed {
 				x.mendLosses(c)
 			}
+			if c.state == committed && was != committed && was != cancelling {
+				x.tellOldDependents(c)
+			}
 			x.dropMootCharge(c)
 			x.reconsiderDependents(c)
 			if base := x.graph.at(c.at).follows; base != 0 {

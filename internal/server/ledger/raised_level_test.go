@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"intentledger/internal/common/release"
+	"intentledger/internal/server/ledger"
 )
 
 // lastAnswer runs scenario lines that are parted by semicolons.
@@ -38,5 +39,27 @@ func TestAChargeFromLevelOneWaitsForItsAmendedRoomInAClose(t *testing.T) {
 		"close cancel; finding N KEPT; upkeep; about P")
 	if !strings.HasPrefix(answer, "P COMMITTED") {
 		t.Errorf("the room stands, and its charge is %s", answer)
+	}
+}
+
+func TestAChargeFromLevelOneIsListedIfAnAddedRoomMayBeAmongItsNeeds(t *testing.T) {
+	t.Parallel()
+	const ann, bob = "claim s/1 A hotel subject=ann; commit s/1 A;", "claim s/1 B hotel subject=bob; commit s/1 B;"
+	for _, c := range []struct{ before, added, want string }{
+		{ann + "claim s/1 P charge needs=@hotel on-loss", "hotel subject=eve", "[P COMMITTED unfounded]"},
+		{ann + bob + "claim s/1 P charge needs=@hotel", "hotel subject=eve", "[P COMMITTED unfounded]"},
+		{ann + "claim s/1 P charge needs=@hotel", "car", "nothing"},
+		{ann + bob + "claim s/1 P charge needs=A", "hotel subject=eve", "nothing"}, // That intent would have named Bob's room.
+	} {
+		for _, tuning := range []*ledger.Tuning{nil, eager} {
+			s := newScript(newReplica(t, tuning))
+			s.env.Level = 1
+			s.lastAnswer("begin s a;" + c.before + "; commit s/1 P finish")
+			s.env.Level = release.Level
+			s.reopen()
+			if got := s.lastAnswer("begin more a; claim more/1 N " + c.added + "; commit more/1 N finish; listed"); got != "listed: "+c.want {
+				t.Errorf("%s, and then a %s: %s", c.before, c.added, got)
+			}
+		}
 	}
 }

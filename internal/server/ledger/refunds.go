@@ -98,10 +98,11 @@ func (t rulebook) refundedSince(c *claim) int64 {
 }
 
 // mostRefundedIn picks among the unpaid effects whose place a claim for a slot would take. It is nil if none had a refund.
+// One that a step simply cancelled passes nothing on.
 func (t rulebook) mostRefundedIn(s *slot) (most *claim) {
 	var refunded int64
 	for _, lost := range t.lostIn(s) {
-		if n := t.graph.at(lost.at); n.refunded > refunded {
+		if n := t.graph.at(lost.at); n.refunded > refunded && !lost.flags.has(flagWithdrawn) {
 			most, refunded = lost, n.refunded
 		}
 	}

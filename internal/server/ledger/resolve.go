@@ -117,7 +117,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 			return x.object(s, o)
 		}
 		x.cancelGone(s, c)
-		x.doWithout(x.claimAt(c.at))
+		x.askToDoWithout(s, x.claimAt(c.at))
 		c = x.claimAt(c.at)
 	}
 	if x.becomesRival(s, c, r) {
@@ -162,6 +162,7 @@ func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim)
 		f := x.moveBy(s, c, to, causeAdopt)
 		if to == cancelling {
 			f.cause, f.status.cancelledBy = causeCancel, s.began
+			f.status.flags |= x.withdrawal(c)
 		}
 		x.record(&f, nil, c)
 	}

@@ -32,7 +32,7 @@ import (
 //	hold FLOOR;  release-hold;  no-cancel PROVIDER;  clock MS;  pad KIB
 //	commit STEP/EPOCH ID [receipt= amount= pending finish result=];  fail STEP/EPOCH ID [declined]
 //	adopt STEP/EPOCH ID [provisional seq= wait rebase needs=];  cancel STEP/EPOCH ID [seq= wait]
-//	finding ID OUTCOME [receipt= amount= pending manual note= past-bound last-recheck future waited= no-cancel corrects=]
+//	finding ID OUTCOME [receipt= amount= pending manual note= past-bound last-recheck future waited= no-cancel may-be-cancelled corrects=]
 //	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
 //	close [cancel retention=];  upkeep [later=];  describe;  history
 //	blocked COMMAND                       the dry run
@@ -200,6 +200,7 @@ func (s *script) plainRequest(w words) any {
 		}
 		return &wire.Settlement{
 			Finding: f, PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), WaitedMs: w.uint("waited"), NoCancel: w.has("no-cancel"),
+			MayBeCancelled: w.has("may-be-cancelled"),
 		}
 	case "set":
 		r := &v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.uint("version"), Budgets: map[string]int64{}}

@@ -85,6 +85,9 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 	case s.NoCancel:
 		// Workers may gain a cancel function, and the effect can then be cancelled after all.
 		f.status.flags, f.status.cancelledBy = c.flags|flagCancelDropped, 0
+		if s.MayBeCancelled { // No check can tell whether it was, so a person must look.
+			f.status.flags |= flags & flagCancelRefused
+		}
 		f.note = "its workers have no cancel function"
 	}
 	x.recordWord(&f, c)

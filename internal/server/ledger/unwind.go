@@ -40,6 +40,9 @@ func (x *call) adoptWhatStays() {
 		f := x.move(c, committed, causeClosed)
 		f.status.commitSeq = x.lastEffect + 1
 		x.record(&f, nil, c)
+		if x.closure.cancel {
+			x.listIfItMatters(c)
+		}
 	}
 }
 
@@ -79,7 +82,7 @@ func (x *call) nextCommitToCancel() (next *claim) {
 				next = c
 				break
 			}
-			x.listIfHoldingUp(c)
+			x.listIfItMatters(c)
 			passed.kept += uint64(count(c.state == committed && c.at == then.at))
 		}
 		passed.number--
@@ -104,9 +107,11 @@ func (t rulebook) staysForNow(c *claim) bool {
 	return false
 }
 
-// listIfHoldingUp is for an effect that the close passes. One that cannot be undone keeps what needs it too.
-func (x *call) listIfHoldingUp(c *claim) {
-	if x.notes() && c.state == committed && x.kept(c) && len(x.graph.at(c.at).dependents) > 0 && !c.flags.has(flagWrittenOff) {
+// listIfItMatters is for an effect that the close passes. One that cannot be undone is left to a person if it holds
+// money or a span, or keeps what needs it from being cancelled. Any other is taken for the like of a mail.
+func (x *call) listIfItMatters(c *claim) {
+	matters := c.amount > 0 || c.flags.has(flagAmountUnknown) || c.spanned || len(x.graph.at(c.at).dependents) > 0
+	if x.notes() && c.state == committed && x.kept(c) && matters && !c.flags.has(flagWrittenOff) {
 		x.setFlags(c, c.flags|flagCancelRefused)
 	}
 }

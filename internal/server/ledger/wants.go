@@ -213,9 +213,13 @@ func (x *call) tellOfAddition(added *claim) {
 		x.setFlags(added, added.flags&^flagUntold)
 		return
 	}
-	f := x.move(outgrown, outgrown.state, causeNeedsGrew)
+	x.markOutgrown(outgrown)
+}
+
+func (x *call) markOutgrown(c *claim) {
+	f := x.move(c, c.state, causeNeedsGrew)
 	f.status.flags |= flagUnfounded | flagOutgrown
-	x.record(&f, nil, outgrown)
+	x.record(&f, nil, c)
 }
 
 // reconsiderDependents looks again at the troubled claims whose wants match a claim that has gone.

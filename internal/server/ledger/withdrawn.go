@@ -1,0 +1,41 @@
+package ledger
+
+// A step that cancels a charge may mean to do without it, or to pay anew. Only the Finish of an attempt that asked for
+// the cancellation shows which. Until then the charge is unpaid, so it stays listed if a retry knows nothing of either.
+
+// withdrawal returns the flag, if any, of an effect that a step begins to cancel.
+func (t rulebook) withdrawal(c *claim) flags {
+	if n := t.graph.at(c.at); t.notes() && len(n.needs)+len(n.wants) > 0 && c.provider != shadowProvider {
+		return flagWithdrawn
+	}
+	return 0
+}
+
+// askToDoWithout is what a step's cancel does to the listing of an effect as lost or unpaid.
+func (x *call) askToDoWithout(s *step, c *claim) {
+	if !c.flags.has(flagWithdrawn) || c.cancelledBy == 0 {
+		x.doWithout(c)
+		return
+	}
+	switch own := x.lastChangeOf(c).order == s.order(); {
+	case !c.flags.has(flagUnpaid):
+	case own && c.cancelledBy != s.began:
+		f := x.moveBy(s, c, c.state, causeNoted)
+		f.status.cancelledBy = s.began
+		x.record(&f, nil, c)
+	case !own && (x.cancellerOf(c) == s.name || !x.stepOf(c.cancelledBy).live()):
+		x.doWithout(c)
+	}
+}
+
+// doWithoutWithdrawn comes just before the fact that finishes a step.
+func (x *call) doWithoutWithdrawn(s *step) {
+	if x.changeLog == nil {
+		return
+	}
+	for _, ch := range x.changeLog.byStep[s.order()] {
+		if c := x.activeAt(ch.claim); c != nil && c.flags.has(flagWithdrawn) && c.cancelledBy == s.began {
+			x.doWithout(c)
+		}
+	}
+}
