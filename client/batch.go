@@ -66,7 +66,7 @@ func (a *Attempt) PerformAll(ctx context.Context, b Batch) (results []BatchResul
 			a.outcomes.performed(e, results[i].Performed, cmp.Or(err, results[i].Err))
 		}
 	}(results)
-	answers, err := a.claimAll(f, o, b.Before)
+	answers, err := a.claimAll(f, o)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (b *Batch) order() (order, error) {
 	if b.Call == nil {
 		return order{}, invalidf("Batch.Call is nil")
 	}
-	o := order{grouped: true}
+	o := order{grouped: true, before: b.Before}
 	for i := range b.Effects {
 		e := &b.Effects[i]
 		switch {
@@ -106,14 +106,15 @@ func (b *Batch) order() (order, error) {
 }
 
 // claimAll returns the ledger's answers. After an error no grant is left.
-func (a *Attempt) claimAll(f *flight, o order, before func(context.Context) error) ([]*v1.ClaimResponse, error) {
+func (a *Attempt) claimAll(f *flight, o order) ([]*v1.ClaimResponse, error) {
 	if err := a.adoptInherited(f.ctx); err != nil {
 		return nil, err
 	}
-	if err := approve(f.ctx, before); err != nil {
-		return nil, err
-	}
-	answers, err := a.claim(f, o)
+	var answers []*v1.ClaimResponse
+	err := a.inOrder(f, o, func() (err error) {
+		answers, err = a.claim(f, o)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

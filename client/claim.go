@@ -15,15 +15,11 @@ import (
 type order struct {
 	effects []*Effect
 	grouped bool
+	before  func(context.Context) error // Its guard, or nil.
 }
 
 // claim returns, for each effect, a grant that f has taken or the committed effect in its place.
 func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
-	leavePlace, err := a.awaitPlace(f, o.effects...)
-	defer leavePlace()
-	if err != nil {
-		return nil, err
-	}
 	notesAlong := notesPerClaim
 	if o.grouped {
 		notesAlong = 0 // Any member may be the only one granted, and each would have to carry them.

@@ -41,7 +41,8 @@ func TestOnACluster(t *testing.T) {
 		aTurnStopsAtItsFirstFailure, aTurnSendsNothingUnlessAllOfItPasses, aTurnPaysAfterItHasBooked,
 		aModelsFailedChangeIsNotMadeGoodByTheOldEffect, anOldApprovalPaysForNoOtherRoom, aPriceThatMovesAfterItsApprovalIsRefused,
 		aNewChargeLeavesARefundWithTheCustomer, adviceQuotesOnlyADeclinesWords, aModelMakesGoodItsBadArguments, aPersonAcceptsALoss,
-		aReplacementThatIsCutOffSaysWhatIsBeingCancelled, anOversizedReceiptWithNoTokenIsNotVoided)
+		aReplacementThatIsCutOffSaysWhatIsBeingCancelled, anOversizedReceiptWithNoTokenIsNotVoided,
+		aChargeDoesNotOvertakeTheGuardOfTheHotelBesideIt, aGuardsOwnCallDoesNotWaitForIt, aHugeBatchIsInvalid)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

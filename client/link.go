@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
@@ -20,7 +21,7 @@ import (
 // operations. The ledger's own limits on lists are lower.
 const (
 	maxOpBytes = 8<<20 - 1<<10
-	maxOpItems = 1 << 15
+	maxOpParts = 1<<17 - 1<<10
 )
 
 // link is one life of the connection to a node. It never recovers: once it fails, all its
@@ -64,8 +65,8 @@ func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result
 	if size > maxOpBytes {
 		return failed(errorf(connect.CodeInvalidArgument, "the request is %d bytes, and the limit is %d", size, maxOpBytes)), nil
 	}
-	if size > maxOpItems && items(op) > maxOpItems {
-		return failed(errorf(connect.CodeInvalidArgument, "the request has a list of %d entries, far past the limit", items(op))), nil
+	if size > maxOpParts && parts(op.ProtoReflect()) > maxOpParts {
+		return failed(errorf(connect.CodeInvalidArgument, "the request has a list that is far past its limit: over %d entries and parts of them", maxOpParts)), nil
 	}
 	if bounces > 1 {
 		// Several nodes in a row are seldom dead. More likely the request takes longer to
@@ -77,10 +78,24 @@ func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result
 	return l.carrier.exchange(ctx, op, size)
 }
 
-// items returns the length of the one list that an operation may have.
-func items(op *v1.Op) int {
-	return len(op.GetRenew().GetAttempts()) + len(op.GetClaim().GetDecisions()) + len(op.GetSetTask().GetBudgets()) +
-		len(op.GetPollChores().GetWorking()) + len(op.GetSettle().GetFindings())
+// parts counts a message's nested messages and list elements, as a node does.
+func parts(m protoreflect.Message) (n int) {
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.IsMap(): // No request has a map of messages.
+			n += value.Map().Len()
+		case field.IsList():
+			list := value.List()
+			n += list.Len()
+			for i := 0; field.Message() != nil && i < list.Len(); i++ {
+				n += parts(list.Get(i).Message())
+			}
+		case field.Message() != nil:
+			n += 1 + parts(value.Message())
+		}
+		return true
+	})
+	return n
 }
 
 // failed is the result that a node would have sent for e.

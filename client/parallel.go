@@ -1,9 +1,14 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
 )
 
 // A retry that is refused over an effect which it inherited may start nothing else, such as the
@@ -24,13 +29,17 @@ const gatherTime = 50 * time.Millisecond
 
 // place is a call's place in that order.
 type place struct {
-	rank rank
-	over chan struct{}
+	rank    rank
+	guarded chan struct{} // Closed once its guard has passed. It is nil if there is none.
+	over    chan struct{}
 }
 
+// inGuard marks the context of a guard that holds a place. Its own calls cannot wait for that.
+type inGuard struct{ attempt *Attempt }
+
 // takePlace holds up calls of a later rank until end is called, which may be done twice.
-func (a *Attempt) takePlace(r rank) (end func()) {
-	p := &place{rank: r, over: make(chan struct{})}
+func (a *Attempt) takePlace(r rank, guarded chan struct{}) (end func()) {
+	p := &place{rank: r, guarded: guarded, over: make(chan struct{})}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.tokens.places = append(a.tokens.places, p)
@@ -42,29 +51,70 @@ func (a *Attempt) takePlace(r rank) (end func()) {
 	})
 }
 
-// awaitPlace returns when the effects may be claimed. The caller must call end, after an error too,
-// once its claim has been answered.
-func (a *Attempt) awaitPlace(f *flight, effects ...*Effect) (end func(), err error) {
-	if !a.owesAny() {
-		return func() {}, nil
+// inOrder runs the order's guard, and then claim once it is the order's turn. The place is taken
+// before the guard runs, so that a slow one lets no later call overtake it.
+func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
+	if !a.owesAny() || f.ctx.Value(inGuard{a}) != nil {
+		if err := approve(f.ctx, o.before); err != nil {
+			return err
+		}
+		return claim()
 	}
-	endFirst, r := a.takePlace(accounting), grantable // Until its rank is known, it holds up all others.
-	for _, e := range effects {
+	endFirst, r := a.takePlace(accounting, nil), grantable // Until its rank is known, it holds up all others.
+	for _, e := range o.effects {
 		if r = min(r, a.rankOf(f, e)); r == accounting {
-			return endFirst, nil
+			break
 		}
 	}
-	end = a.takePlace(r)
+	guarded := make(chan struct{})
+	passed := sync.OnceFunc(func() { close(guarded) })
+	defer passed()
+	defer a.takePlace(r, guarded)()
 	endFirst()
-	if err := a.client.sleep(f.ctx, gatherTime); err != nil {
-		return end, err
+	if err := approve(context.WithValue(f.ctx, inGuard{a}, true), o.before); err != nil {
+		return err
 	}
+	passed()
+	if err := a.awaitRanksBefore(f.ctx, r); err != nil {
+		return err
+	}
+	return claim()
+}
+
+func (a *Attempt) awaitRanksBefore(ctx context.Context, r rank) error {
+	if r == accounting {
+		return nil
+	}
+	if err := a.client.sleep(ctx, gatherTime); err != nil {
+		return err
+	}
+	// A guard may itself be waiting for this call.
+	patient, cancel := context.WithTimeoutCause(ctx, max(a.step.Patience, gatherTime), errGuardAhead)
+	defer cancel()
 	for ahead := a.placeBefore(r); ahead != nil; ahead = a.placeBefore(r) {
-		if err := waitFor(f.ctx, ahead.over); err != nil {
-			return end, err
+		if err := waitFor(patient, ahead.guarded); err != nil && (ctx.Err() != nil || !isClosed(ahead.guarded)) {
+			return err
+		}
+		if err := waitFor(ctx, ahead.over); err != nil {
+			return err
 		}
 	}
-	return end, nil
+	return nil
+}
+
+var errGuardAhead = &Error{
+	Code: connect.CodeFailedPrecondition, Reason: v1.Reason_REASON_DRIFT,
+	Message: "DRIFT: a parallel call that concerns an inherited effect must go first, and its guard has outlasted the step's patience",
+	details: &v1.Refusal{Advice: "Not done: another action must go first, and still awaits its approval. Ask again once that has its answer."},
+}
+
+func isClosed(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
 }
 
 func (a *Attempt) placeBefore(r rank) *place {

@@ -202,12 +202,17 @@ func (a *Attempt) ask(f *flight, e *Effect) (*v1.ClaimResponse, error) {
 		if err := a.price(f, e); err != nil {
 			return nil, err
 		}
-		if err := approve(f.ctx, e.Before); err != nil {
-			return nil, err
-		}
-		answers, err := a.claim(f, order{effects: []*Effect{e}})
+		var answers []*v1.ClaimResponse
+		o, asked := order{effects: []*Effect{e}, before: e.Before}, false
+		err := a.inOrder(f, o, func() (err error) {
+			asked = true
+			answers, err = a.claim(f, o)
+			return err
+		})
 		if err == nil {
 			return answers[0], nil
+		} else if !asked {
+			return nil, err
 		}
 		refusal := refusalOf(err)
 		pricesMoved := refusal != nil && refusal.Reason == v1.Reason_REASON_STALE && refusal.details.MayPass

@@ -43,7 +43,7 @@ export class Attempt {
   readonly #resolver: Resolver;
   readonly #claimer: Claimer;
   readonly #performer: Performer;
-  readonly #precedence = new Precedence();
+  readonly #precedence: Precedence;
   readonly #outcomes = new Outcomes();
   readonly #use: UseProvider;
   /** The answer to the Begin, or to its latest repeat. */
@@ -61,6 +61,7 @@ export class Attempt {
     this.#journal = new Journal(life, begun.decisions);
     this.#resolver = new Resolver(life, begun.inherited);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
+    this.#precedence = new Precedence(life.step.patienceMs);
     this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#precedence, this.#outcomes);
   }
 

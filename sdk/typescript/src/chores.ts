@@ -5,6 +5,7 @@ import { EndedAtProvider, isCode, messageOf, must, Throttled } from "./errors.js
 import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
 import { type Finding, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
+import { attending, beginBatch, restIfDue } from "./rest.js";
 import { abortable, follow, ignore, lingering, now, sleep, within } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
 
@@ -58,7 +59,7 @@ export class ChoreWorker {
 
   /** Keeps the process alive until the worker stops. It throws if it cannot serve at all, as when its key is refused. */
   async wait(): Promise<void> {
-    await this.#bridge.holding(this.#stopped);
+    await this.#bridge.holding(attending(this.#stopped));
     if (this.#failure) throw this.#failure;
   }
 
@@ -105,11 +106,13 @@ export class ChoreWorker {
   }
 
   async #poll(waitMs: number): Promise<void> {
+    await restIfDue(this.#stop.signal);
     const polledAt = now();
     const chores = await this.#fetch(waitMs);
     this.#parked--;
     if (chores.length === 0) return;
     const batch = { chores, receivedAt: now() };
+    const endBatch = beginBatch();
     this.#batches.add(batch);
     this.#startPolls();
     // One provider request at a time, since that is what the provider's limits take a batch to be.
@@ -117,6 +120,7 @@ export class ChoreWorker {
     const alone = chores.filter((chore) => !together.includes(chore)).map((chore) => [chore]);
     for (const part of together.length > 0 ? [together, ...alone] : alone) await this.#settle(await this.#find(part, polledAt));
     this.#batches.delete(batch);
+    endBatch();
   }
 
   async #fetch(waitMs: number): Promise<Chore[]> {

@@ -10,8 +10,8 @@ import type { Shown } from "./needs.js";
 import type { Slot } from "./plan.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
-import { GRACE_MS, ignore, type Signal, within } from "./signals.js";
-import type { Wait } from "./wait.js";
+import { abortable, GRACE_MS, ignore, lingering, type Signal, sleep, within } from "./signals.js";
+import { MIN_ROUND_MS, type Wait } from "./wait.js";
 
 /** Keeps a Claim well within the ledger's limits. */
 const NOTES_PER_CLAIM = 100;
@@ -202,9 +202,24 @@ export class Claimer {
       const [first] = request.members;
       if (first?.follows?.how === Succession.AMEND) this.#unheard.set(amendmentOf(first), first.claimId);
       if (!this.life.signal.aborted && !isCode(error, "invalid")) {
-        await within(GRACE_MS, undefined, (late) => this.#withdraw(request, flight, late)).catch(ignore);
+        // The caller waits only briefly, but other steps may want the slot for as long as the attempt lives.
+        const withdrawn = lingering(this.life.signal, (late) => this.#persist(() => this.#withdraw(request, flight, late), late)).catch(ignore);
+        await within(GRACE_MS, undefined, (brief) => abortable(withdrawn, brief)).catch(ignore);
       }
       throw error;
+    }
+  }
+
+  /** Outlasts an outage that is longer than `retryMs`. */
+  async #persist(send: () => Promise<void>, signal: Signal): Promise<void> {
+    for (;;) {
+      try {
+        await send();
+        return;
+      } catch (error) {
+        if (signal.aborted || !isCode(error, "unavailable", "overloaded")) throw error;
+        await sleep(MIN_ROUND_MS, signal, true);
+      }
     }
   }
 

@@ -32,6 +32,12 @@ export function millis(field: string, value: unknown, min = 0): number {
   return count(field, typeof value === "number" ? Math.ceil(value) : value, min);
 }
 
+/** `Array.from` would take a single object, or a number, for an empty list. */
+export function list<T>(field: string, value: Iterable<T>): T[] {
+  if (typeof value !== "object" || !(Symbol.iterator in Object(value))) throw invalid(`${field} must be an array`);
+  return Array.from(value);
+}
+
 export function oneOf<T extends string>(field: string, value: unknown, choices: readonly T[]): T {
   if (!choices.includes(value as T)) throw invalid(`${field} must be one of ${choices.join(", ")}`);
   return value as T;

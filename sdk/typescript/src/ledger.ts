@@ -36,6 +36,9 @@ export interface TaskSettings {
   version?: number;
 }
 
+/** Chores are for any task, so they must not run in the attempt, trace or baggage of the call that starts their worker. */
+const outsideAnyCall = AsyncLocalStorage.snapshot();
+
 /** A client of one cluster. One is enough for a process, and it need not be closed for the process to exit. */
 export class Ledger {
   readonly #bridge: Bridge;
@@ -143,7 +146,7 @@ export class Ledger {
     this.#learnKind(provider);
     let worker = this.#workers.get(provider.name);
     if (!worker?.running) {
-      worker = this.#current.run(undefined, () => new ChoreWorker(this.#bridge, provider as Provider, this.#warn, this.#observer !== undefined));
+      worker = outsideAnyCall(() => new ChoreWorker(this.#bridge, provider as Provider, this.#warn, this.#observer !== undefined));
       this.#workers.set(provider.name, worker);
     }
     return worker;

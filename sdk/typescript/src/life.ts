@@ -3,6 +3,7 @@ import type { Channel, Method, RequestOf, ResponseOf } from "./bridge.js";
 import type { Claim } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import { attending } from "./rest.js";
 import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
 import type { Halfway } from "./succession.js";
@@ -144,7 +145,9 @@ export class Life {
   /** Sends an operation of this attempt, as Bridge.send does. */
   async send<M extends Method>(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
     const answer = await this.bridge.send(method, { ...request, attempt: this.ref } as never, { signal });
-    if (isCode(answer, "fenced")) this.end(answer);
+    // A withdrawal in the background may be fenced by the attempt's own finish.
+    const byOwnFinish = (this.#finishing > 0 || this.result !== undefined) && method !== "finish" && method !== "commit";
+    if (isCode(answer, "fenced") && !byOwnFinish) this.end(answer);
     return answer;
   }
 
@@ -184,7 +187,7 @@ export class Life {
     const unfollow = follow(flight, signal);
     this.#flights.add(flight);
     try {
-      return await work(flight);
+      return await attending(work(flight));
     } catch (error) {
       // The caller is now told what has changed, so it may go on.
       if (isCode(error, "stale") && error.view) this.seen = error.view;

@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { toolCallOf } from "./agent/call.js";
+import { type Ask, toolCallOf } from "./agent/call.js";
 import { Caller, notPerformed } from "./caller.js";
 import type { Claim, Intent } from "./claim.js";
 import type { Answer, Claimer } from "./claimer.js";
@@ -7,7 +7,7 @@ import { encode } from "./codec.js";
 import type { Batch, Effect, Grant, Member, Performed } from "./effect.js";
 import { Declined, hasAdvice, invalid, isCode, isForTheModel, LedgerError, must } from "./errors.js";
 import { CallEnd, IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
-import { oneOf } from "./inputs.js";
+import { list, oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Outcomes } from "./outcomes.js";
@@ -41,7 +41,7 @@ export class Performer {
     let answer: Answer | undefined;
     let halfway: Halfway | undefined;
     try {
-      await this.#prepare(flight, effect, plan);
+      await this.#prepare(flight, effect, [plan], { plan });
       answer = await this.#inOrder(flight, [plan], () => this.#claim(flight, plan, kind).catch((error: unknown) => this.#giveUp(flight, plan, error)));
       halfway = this.#madeRoom(flight);
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
@@ -61,10 +61,10 @@ export class Performer {
 
   async performAll<R>(flight: Flight, batch: Batch<R>, kind: ProviderKind | undefined): Promise<PromiseSettledResult<Performed<R>>[]> {
     if (typeof batch.call !== "function") throw invalid("the batch has no call");
-    const plans = Array.from(batch.effects, (member) => planOf(this.life.bridge.codec, { ...checked(member), provider: batch.provider }));
+    const plans = list("effects", batch.effects).map((member) => planOf(this.life.bridge.codec, { ...checked(member), provider: batch.provider }));
     if (plans.length === 0) return [];
     try {
-      await this.#prepare(flight, batch, undefined);
+      await this.#prepare(flight, batch, plans, undefined);
       const answers = await this.#inOrder(flight, plans, () => this.claimer.claimAll(flight, plans.map(({ slot }) => slot), kind));
       const group = answers.filter(({ granted }) => granted);
       const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
@@ -99,10 +99,11 @@ export class Performer {
   }
 
   /** Does what must come before any claim. */
-  async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">, plan: Plan | undefined): Promise<void> {
+  async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: Plan[], ask: Ask | undefined): Promise<void> {
     await this.resolver.adoptInherited(flight);
-    if (work.before) await abortable(runGuard(work), flight);
-    await toolCallOf(this.life)?.admit(plan && { plan }, flight);
+    const guard = () => abortable(runGuard(work), flight);
+    if (work.before) await (this.resolver.owed().length === 0 ? guard() : this.precedence.guard(this.#firstRank(flight, plans), guard));
+    await toolCallOf(this.life)?.admit(ask, flight);
   }
 
   /** Returns a grant, or the effect that the call is handed. */
@@ -153,9 +154,11 @@ export class Performer {
   }
 
   #inOrder<T>(flight: Flight, plans: Plan[], claim: () => Promise<T>): Promise<T> {
-    if (this.resolver.owed().length === 0) return claim();
-    const ranks = Promise.all(plans.map((plan) => this.#rankOf(flight, plan)));
-    return this.precedence.inOrder(ranks.then((each) => each.reduce((a, b) => (a < b ? a : b))), flight, claim);
+    return this.resolver.owed().length === 0 ? claim() : this.precedence.inOrder(this.#firstRank(flight, plans), flight, claim);
+  }
+
+  async #firstRank(flight: Flight, plans: Plan[]): Promise<Rank> {
+    return (await Promise.all(plans.map((plan) => this.#rankOf(flight, plan)))).reduce((a, b) => (a < b ? a : b));
   }
 
   /** Only the ledger can compare intents, so it is asked what the slot holds. */

@@ -1,6 +1,6 @@
 import { type Intent, wireIntent } from "./claim.js";
 import { invalid, type LedgerError } from "./errors.js";
-import { integer, millis, text } from "./inputs.js";
+import { integer, list, millis, text } from "./inputs.js";
 
 /**
  * Names a piece of a task's work, and says how to attempt it. Take both names from the
@@ -46,7 +46,7 @@ export function settingsOfStep(step: Step) {
     rank: integer("rank", step.rank ?? 0, 0n),
     patienceMs: millis("patienceMs", step.patienceMs ?? 90_000),
     deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
-    requires: Array.from(step.requires ?? [], checkedNeed),
+    requires: list("requires", step.requires ?? []).map(checkedNeed),
     leaveUnfounded: step.leaveUnfounded === true,
     reopen: finishToReopen(step),
     signal: step.signal,

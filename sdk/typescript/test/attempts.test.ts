@@ -173,3 +173,34 @@ test("closing the client ends its attempts and waits", async () => {
   assert.ok(!attempt.done && attempt.signal.aborted);
   await assert.rejects(own.getTask("t"), { code: "closed" });
 });
+
+test("one intent in place of a list is refused, and so is a batch that would end the stream", async () => {
+  const { step, stay } = await trip();
+  await assert.rejects(ledger.begin({ ...step, requires: stay.intent as never }), { code: "invalid", message: /requires must be an array/ });
+  await ledger.run(step, async (attempt) => {
+    const batch = { provider: stay.provider, call: () => [] };
+    await assert.rejects(attempt.performAll({ ...batch, effects: { intent: stay.intent } as never }), { code: "invalid", message: /effects must be an array/ });
+    const needs = Array.from({ length: 140_000 }, () => "T");
+    await assert.rejects(attempt.performAll({ ...batch, effects: [{ intent: stay.intent, needs }] }), { code: "invalid" });
+  });
+});
+
+test("an abandoned claim is withdrawn however late its answers come", async (t) => {
+  const { step, stay, task } = await trip();
+  type Send = (method: string, value: object, options?: { signal?: { aborted: boolean; throwIfAborted(): void } }) => Promise<unknown>;
+  const { bridge } = (ledger as unknown as { parts: { bridge: { send: Send } } }).parts;
+  const [send, giveUp, stall] = [bridge.send.bind(bridge), new AbortController(), { over: false }];
+  t.mock.method(bridge, "send", async (...[method, value, options]: Parameters<Send>) => {
+    const answer = await send(method, value, options);
+    if (method !== "claim") return answer;
+    giveUp.abort();
+    await eventually(() => stall.over || options?.signal?.aborted === true);
+    options?.signal?.throwIfAborted();
+    return answer;
+  });
+  await ledger.run(step, async (attempt) => {
+    await assert.rejects(attempt.perform({ ...stay, signal: giveUp.signal }), { name: "AbortError" });
+    stall.over = true;
+    await eventually(async () => (await ledger.getTask(task)).open.length === 0);
+  });
+});

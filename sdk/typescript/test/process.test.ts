@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
+import type { Grant } from "intentledger";
 import { block } from "./cluster.js";
 import { fixture } from "./hotel.js";
 
@@ -65,4 +67,30 @@ test("work that throws just after a freeze is told that it was fenced", async ()
       throw new Error("what it read is stale");
     }).catch((error) => console.log(error.code));`);
   assert.equal(stdout, "fenced\n");
+});
+
+test("a check that throws a value with no text does not end the process", async () => {
+  const { stdout } = await program(`
+    let checks = 0;
+    const provider = { name: "bare", check() { if (checks++ === 0) throw Object.create(null); return { outcome: "exists", receipt: "found" }; } };
+    await ledger.setProvider(provider);
+    const book = ledger.protect({ intent: { kind: "lodging" }, provider, call() { throw Object.create(null); } });
+    console.log(await ledger.run({ task: "bare", step: "hotel" }, () => book({})));`);
+  assert.equal(stdout, "found\n");
+});
+
+test("a finished program exits though chores keep coming", async () => {
+  const { hotel, stay, task } = await trip();
+  const call = (grant: Grant) => hotel.book(grant).then(() => Promise.reject(new Error("lost")));
+  const leaveInDoubt = (i: number) => ledger.run({ task: `${task}-${i}`, step: "hotel", patienceMs: 0 }, (attempt) => attempt.perform({ ...stay, provider: hotel.name, call })).catch(() => undefined);
+  const state = { exited: false };
+  const exits = program(`
+    import { setTimeout } from "node:timers/promises";
+    await new Promise((checking) => {
+      const alive = setInterval(() => undefined, 1000);
+      ledger.serve({ name: "${hotel.name}", check: () => (checking(clearInterval(alive)), setTimeout(2000, { outcome: "exists", receipt: "found" })) });
+    });`).finally(() => (state.exited = true));
+  exits.catch(() => undefined);
+  for (let i = 0; !state.exited; i++) await Promise.all([leaveInDoubt(i), setTimeout(200)]);
+  await exits;
 });

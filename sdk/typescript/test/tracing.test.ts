@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { SpanStatusCode, trace } from "@opentelemetry/api";
+import { context, propagation, SpanStatusCode, trace } from "@opentelemetry/api";
 import { InMemorySpanExporter, NodeTracerProvider, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-node";
 import { fixture } from "./hotel.js";
 
@@ -36,4 +36,14 @@ test("spans join the caller's trace, and the claim keeps its id", async () => {
       ["intentledger.finish", "request", undefined, SpanStatusCode.UNSET],
     ],
   );
+});
+
+test("a check runs in no caller's trace", async () => {
+  new NodeTracerProvider().register();
+  const { hotel, step, stay } = await trip();
+  const seen: unknown[] = [];
+  const provider = { name: hotel.name, check: () => (seen.push(trace.getActiveSpan(), propagation.getActiveBaggage()), { outcome: "exists", receipt: "found" } as const) };
+  const ada = propagation.setBaggage(context.active(), propagation.createBaggage({ customer: { value: "ada" } }));
+  await context.with(ada, () => ledger.run(step, (attempt) => attempt.perform({ ...stay, provider, call: (grant) => hotel.book(grant).then(() => Promise.reject(new Error("lost"))) })));
+  assert.deepEqual(seen, [undefined, undefined]);
 });

@@ -86,6 +86,16 @@ for (const { it } of suites) {
     assert.deepEqual([(await run([[pay], "paid"])).result, bank.calls], ["paid", 1]);
   });
 
+  it("a keep with an empty list of needs does not untie a charge from its room", async ({ step, tools, run }) => {
+    await assert.rejects(run([[harbour], [pay], fail], { tools: tools({}, needsRoom) }), /the model is down/);
+    const [room, charge] = (await ledger.standing(step.task)).effects;
+    const keep: Call = ["keep_effect", { token: charge?.token, needs: [] }];
+    await run([[keep], "kept"]);
+    assert.deepEqual((await ledger.standing(step.task)).effects[1]?.needs, [room?.token]);
+    const change = { tools: { ...tools(), keep_effect: keepEffect } };
+    assert.equal((await run([[["cancel_effect", { token: room?.token }]], [keep], "the charge stays"], change, { step: "drop" })).result, "the charge stays");
+  });
+
   it("a run does not end as done once its room has ended", async ({ step, run }) => {
     const webhook = async () => ledger.report((await ledger.standing(step.task)).effects[0]?.token ?? "", "ended").then(() => "booked");
     await assert.rejects(run([[harbour], webhook]), { code: "stale" });

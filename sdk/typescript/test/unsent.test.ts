@@ -131,3 +131,27 @@ test("a batch that fails each item with its tokens unread charges nothing", asyn
   await attempt.release();
   assert.deepEqual([results.map(({ status }) => status), charges.size], [["rejected", "rejected"], 0]);
 });
+
+test("a charge does not overtake the guard of the hotel beside it", async () => {
+  const { hotel, step, stay } = await trip();
+  await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
+  await ledger.run({ ...step, patienceMs: 1_000 }, async (attempt) => {
+    // The guard ends only once the charge has, so the charge either overtakes it or is refused.
+    const charge = attempt.perform({ ...stay, intent: { kind: "payment" } });
+    const suite = attempt.perform({ ...stay, request: "suite", before: () => charge.then(() => true, () => true) });
+    await Promise.all([assert.rejects(charge, { code: "drift" }), assert.rejects(suite, { code: "differs" })]);
+    await attempt.perform(stay);
+  });
+  assert.equal(hotel.calls, 1);
+});
+
+test("a charge goes once the guard beside it has passed, and a guard's own call does not wait for it", async () => {
+  const { hotel, step, stay } = await trip();
+  await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
+  await ledger.run(step, async (attempt) => {
+    const before = () => attempt.perform({ ...stay, intent: { kind: "approval" } }).then(() => true);
+    const done = await Promise.all([attempt.perform({ ...stay, intent: { kind: "payment" } }), attempt.perform({ ...stay, before })]);
+    assert.deepEqual(done.map(({ receipt }) => receipt), ["room-3", "room-1"]);
+  });
+  assert.equal(hotel.calls, 3);
+});

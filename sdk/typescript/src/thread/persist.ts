@@ -6,7 +6,7 @@ import { CODES, type Settings } from "./messages.js";
 
 // Past these a node would end the stream, and with it everybody's operations. The ledger's own limits are lower.
 const MAX_OP_BYTES = (8 << 20) - 1024;
-const MAX_BUDGETS = 1 << 15;
+const MAX_OP_PARTS = (1 << 17) - 1024;
 /** The most that a tag with a length or a number takes. */
 const FIELD_BYTES = 12;
 
@@ -21,9 +21,7 @@ const PASSING = [CODES.unavailable, CODES.canceled, CODES.deadline_exceeded];
 export async function persist(cluster: Cluster, settings: Settings, op: Op, signal: Signal, elsewhere = false): Promise<Result | LedgerError | undefined> {
   const size = sizeOf(op);
   if (size > MAX_OP_BYTES) return invalid(`the request is about ${size} bytes, and the limit is ${MAX_OP_BYTES}`);
-  if (op.request.case === "setTask" && Object.keys(op.request.value.budgets).length > MAX_BUDGETS) {
-    return invalid("budgets has far more entries than the limit");
-  }
+  if (size > MAX_OP_PARTS && partsOf(op.request.value) > MAX_OP_PARTS) return invalid(`the request has a list that is far past its limit: over ${MAX_OP_PARTS} entries and parts of them`);
   const limitMs = Math.min(waitMsOf(op) + settings.retryMs, 2 ** 31 - 1);
   const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, size, limited, elsewhere));
   return outcome ?? (signal.aborted ? undefined : new LedgerError("unavailable", `no node answered in ${limitMs} ms`));
@@ -100,6 +98,13 @@ function sizeOf(value: unknown): number {
   if (typeof value === "string") return FIELD_BYTES + Buffer.byteLength(value);
   if (typeof value !== "object" || value === null) return FIELD_BYTES;
   return Object.entries(value).reduce((sum, [key, field]) => sum + Buffer.byteLength(key) + sizeOf(field), FIELD_BYTES);
+}
+
+/** Counts nested messages, and the entries of lists and maps, as a node does. */
+function partsOf(value: unknown): number {
+  if (typeof value !== "object" || value === null || value instanceof Uint8Array) return 0;
+  const isMessage = "$typeName" in value;
+  return Object.values(value).reduce((sum: number, part) => sum + Math.max(partsOf(part), Number(!isMessage)), Number(isMessage));
 }
 
 /** Pauses after the n-th failure in a row. The node has already waited for an election, so the first pause is nothing. */

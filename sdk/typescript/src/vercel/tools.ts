@@ -32,7 +32,11 @@ export const keepEffect = resolvingTool(
   "Keep a booking or other action that an earlier run made, given its token. If something that it was for has gone, give as `needs` the tokens of what it is for now.",
   { needs: { type: "array", items: { type: "string" } } },
   async ({ token, needs }, call) => {
-    const claim = await call.conversation.attempt.keep(token, { needs: needs ?? undefined });
+    const { attempt } = call.conversation;
+    // Models also give an empty list for no reason. It unties an effect only from what has gone.
+    const forNothing = needs?.length === 0;
+    let claim = await attempt.keep(token, { needs: forNothing ? undefined : (needs ?? undefined) });
+    if (forNothing && claim.unfounded) claim = await attempt.keep(token, { needs });
     return `Kept: ${describe(claim)}`;
   },
 );

@@ -1,0 +1,57 @@
+package client_test
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"intentledger/client"
+)
+
+func (tr *trip) charge() client.Effect {
+	e := tr.b.stay(3, 6)
+	e.Intent = &client.Intent{Kind: "payment"}
+	return e
+}
+
+// The guard ends only once the charge has, so the charge either overtakes it or is refused.
+func aChargeDoesNotOvertakeTheGuardOfTheHotelBesideIt(t *trip) {
+	t.crash(t.step("hotel"), t.a.stay(3, 6), true)
+	first := t.begin(t.step("hotel"))
+	_, err := first.Inherited(t.ctx)
+	must(t, err)
+	step := t.step("hotel")
+	step.Patience = time.Second
+	a := t.begin(step)
+	var chargeErr error
+	hotel := t.b.stay(3, 6)
+	hotel.Before = func(context.Context) error {
+		_, chargeErr = a.Perform(t.ctx, t.charge())
+		return nil
+	}
+	_, err = a.Perform(t.ctx, hotel)
+	wantErr(t, err, client.ErrDiffers)
+	wantErr(t, chargeErr, client.ErrDrift)
+	equal(t, "calls", t.b.called(), 0)
+}
+
+func aGuardsOwnCallDoesNotWaitForIt(t *trip) {
+	t.crash(t.step("hotel"), t.a.stay(3, 6), true)
+	a := t.begin(t.step("hotel"))
+	hotel := t.a.stay(3, 6)
+	hotel.Before = func(ctx context.Context) error {
+		_, err := a.Perform(ctx, t.charge())
+		return err
+	}
+	equal(t, "existed", t.perform(a, hotel).Existed, true)
+	equal(t, "calls", t.b.called(), 1)
+}
+
+func aHugeBatchIsInvalid(t *trip) {
+	batch := client.Batch{Effects: make([]client.Effect, 50_000), Call: func(context.Context, []*client.Item) error { return nil }}
+	for i := range batch.Effects {
+		batch.Effects[i] = client.Effect{Intent: &client.Intent{Kind: "k", Subject: strconv.Itoa(i)}, Provider: "p"}
+	}
+	_, err := t.begin(t.step("payroll")).PerformAll(t.ctx, batch)
+	wantErr(t, err, client.ErrInvalid)
+}
