@@ -36,7 +36,7 @@ func Start(t testing.TB) *Ledger {
 	}
 	cluster := clustertest.StartWith(t, localcluster.Options{Binary: binary, Nodes: 1})
 	l := &Ledger{Addr: cluster.Addrs()[0], t: t}
-	l.Client = l.connect(client.Hooks{})
+	l.Client = l.connect(client.Options{})
 	return l
 }
 
@@ -56,9 +56,10 @@ func (l *Ledger) Serve(p client.Provider) {
 	})
 }
 
-func (l *Ledger) connect(hooks client.Hooks) *client.Client {
+func (l *Ledger) connect(o client.Options) *client.Client {
 	l.t.Helper()
-	c, err := client.New(client.Options{Addrs: []string{l.Addr}, Hooks: hooks})
+	o.Addrs = []string{l.Addr}
+	c, err := client.New(o)
 	if err != nil {
 		l.t.Fatal(err)
 	}

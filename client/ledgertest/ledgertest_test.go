@@ -229,3 +229,45 @@ func TestTheGuideShowsItsTest(t *testing.T) {
 		t.Error("the Go block of docs/testing.md is not the test in guide_test.go")
 	}
 }
+
+func TestACrashedRunCleansNothingUp(t *testing.T) {
+	t.Parallel()
+	local := ledgertest.Start(t)
+	for _, at := range []client.Point{ledgertest.BeforeCall, ledgertest.AfterCall, ledgertest.AfterCommit} {
+		name := string(at)
+		hotels := local.FakeProvider(name)
+		var saved sync.Map
+		var first context.Context
+		err := ledgertest.Retry(local, ledgertest.Fault{At: at}, func(ctx context.Context, c *client.Client, hotel string) error {
+			defer saved.Store(hotel, true)
+			if first == nil {
+				first = ctx
+			}
+			return book(ctx, c, name, room(name, hotels, "lodging", hotel))
+		}, "Harbour", "Station")
+		if _, unwound := saved.Load("Harbour"); err != nil || unwound || first.Err() != nil {
+			t.Errorf("at %s: the retry's error is %v, the first run was unwound: %v, and its context has %v", at, err, unwound, first.Err())
+		}
+	}
+}
+
+func TestACrashedRunDoesNoMoreChecks(t *testing.T) {
+	t.Parallel()
+	local := ledgertest.Start(t)
+	var checkedBy sync.Map
+	err := ledgertest.Retry(local, ledgertest.Fault{}, func(ctx context.Context, c *client.Client, hotel string) error {
+		hotels := client.Provider{Name: "hotels", Check: func(context.Context, *client.Claim) (client.Finding, error) {
+			checkedBy.Store(hotel, true)
+			return client.Finding{Outcome: client.Exists, Receipt: []byte("Harbour")}, nil
+		}}
+		if err := c.SetProvider(ctx, hotels); err != nil {
+			return err
+		}
+		go func() { _ = c.Serve(ctx, hotels) }()
+		call := func(context.Context, *client.Grant) ([]byte, error) { return []byte(hotel), nil }
+		return book(ctx, c, "trip-9", client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Call: call})
+	}, "Harbour", "Station")
+	if _, checked := checkedBy.Load("Harbour"); err != nil || checked {
+		t.Errorf("the retry's error is %v, and the crashed run did its check: %v", err, checked)
+	}
+}

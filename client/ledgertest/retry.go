@@ -28,6 +28,8 @@ type Fault struct {
 
 // Retry runs the agent with its first choice until the fault, and then with its second. Each run has a new
 // client. It returns the retry's error, and fails the test if the first run ends before the fault.
+//
+// As after a real kill, a crashed run does not clean up. It stays halted until the test has ended.
 func Retry[Choice any](l *Ledger, f Fault, agent func(context.Context, *client.Client, Choice) error, first, second Choice) error {
 	l.t.Helper()
 	f.At, f.Call = cmp.Or(f.At, AfterCall), cmp.Or(f.Call, 1)
@@ -43,12 +45,12 @@ func Retry[Choice any](l *Ledger, f Fault, agent func(context.Context, *client.C
 	if f.Freeze {
 		defer r.resume()
 	} else {
-		r.resume()
+		l.t.Cleanup(r.resume)
 	}
 	for _, a := range r.begun() {
 		l.endLease(a.ref)
 	}
-	return agent(l.t.Context(), l.connect(client.Hooks{}), second)
+	return agent(l.t.Context(), l.connect(client.Options{}), second)
 }
 
 // endLease sends a Release, which fences an attempt just as the end of its lease does, and spares the test that wait.
@@ -64,6 +66,7 @@ func (l *Ledger) endLease(a *v1.Attempt) {
 type run struct {
 	fault                  Fault
 	client                 *client.Client
+	cable                  cable
 	cancel                 context.CancelCauseFunc
 	halted, resumed, ended chan struct{}
 	err                    error // The agent's, once it has ended.
@@ -82,7 +85,7 @@ type attempt struct {
 func (l *Ledger) start(f Fault, agent func(context.Context, *client.Client) error) *run {
 	l.t.Helper()
 	r := &run{fault: f, halted: make(chan struct{}), resumed: make(chan struct{}), ended: make(chan struct{})}
-	r.client = l.connect(client.Hooks{Begun: r.onBegin, Reached: r.onPoint})
+	r.client = l.connect(client.Options{Hooks: client.Hooks{Begun: r.onBegin, Reached: r.onPoint}, Dial: r.cable.dial})
 	ctx, cancel := context.WithCancelCause(l.t.Context())
 	r.cancel = cancel
 	go func() {
@@ -103,7 +106,7 @@ func (r *run) onBegin(s client.Step, a *client.Attempt) {
 	defer r.mu.Unlock()
 	r.attempts = append(r.attempts, attempt{a, &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: a.Epoch()}})
 	if r.silent {
-		r.silence(a)
+		a.Freeze()
 	}
 }
 
@@ -131,18 +134,13 @@ func (r *run) halt() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.silent = true
-	close(r.halted) // First, or a crashed agent's end could be seen before its halt.
 	for _, a := range r.attempts {
-		r.silence(a.Attempt)
+		a.Freeze() // A Crash would end its contexts, and so set off the agent's clean-up.
 	}
-}
-
-func (r *run) silence(a *client.Attempt) {
-	if r.fault.Freeze {
-		a.Freeze()
-	} else {
-		a.Crash()
+	if !r.fault.Freeze {
+		r.cable.cut()
 	}
+	close(r.halted)
 }
 
 // resume lets a frozen run carry on, or a crashed one unwind, and waits for its end.
@@ -154,6 +152,9 @@ func (r *run) resume() {
 			a.Thaw()
 		}
 	} else {
+		for _, a := range r.attempts {
+			a.Crash()
+		}
 		r.cancel(client.ErrCrashed)
 		r.client.Close()
 	}

@@ -136,17 +136,42 @@ def test_a_provider_that_is_only_searched_takes_a_call_that_outlasts_its_bound(l
     assert list(rooms.values()) == booked
 
 
-def test_a_crashed_run_cannot_handle_its_crash(local, hotels, task):
-    handled = []
+@pytest.mark.parametrize("at", ["before_call", "after_call", "after_commit"])
+def test_a_crashed_run_is_not_unwound_until_the_ledger_closes(local, task, at):
+    handled, unwound = [], []
 
     def agent(ledger, hotel):
         try:
             return blocking_agent(hotels, lambda _: (task, "hotel", LODGING))(ledger, hotel)
         except Exception as error:
             handled.append(error)
+        finally:
+            unwound.append(hotel)
 
-    assert local.crash_and_retry(agent, "Harbour", "Station") == "Harbour"
-    assert handled == []
+    with LocalLedger() as own:
+        hotels = own.fake_provider("hotels")
+        own.crash_and_retry(agent, "Harbour", "Station", at=at)
+        assert unwound == ["Station"]
+    assert (handled, unwound) == ([], ["Station", "Harbour"])
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_halted_run_that_serves_its_provider_takes_no_check(local, task, fault):
+    rooms, checked_by = {}, []
+
+    def agent(ledger, hotel):
+        def find(claim):
+            checked_by.append(hotel)
+            return rooms.get(claim.token)
+
+        provider = il.Provider(task, check=il.checks.fencing(find), chore_timeout=600)
+        ledger.set_provider(provider)
+        ledger.serve(provider)
+        room = il.protect(provider=provider, intent=LODGING)(lambda grant: rooms.setdefault(grant.token, hotel))
+        return ledger.run(task, "hotel", lambda _: room())
+
+    assert getattr(local, fault)(agent, "Harbour", "Station") == "Harbour"
+    assert checked_by == ["Station"]
 
 
 @pytest.mark.parametrize("fault", FAULTS)

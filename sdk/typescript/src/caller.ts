@@ -34,7 +34,7 @@ export class Caller {
     const sent = await this.#send(flight, [granted], state, pass, () => call(state.grantFor(granted)));
     const rest = await ("error" in sent
       ? this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error))
-      : this.#recordReceipt(flight, granted, sent.value, state, pass ? undefined : lastWord));
+      : this.#recordReceipt(flight, granted, sent.value, state, lastWord));
     if ("value" in sent) state.assumeSent();
     if (pass && "value" in sent) await pass("after_commit");
     this.life.called(flight);
@@ -101,8 +101,10 @@ export class Caller {
       if (isCode(error, "invalid")) {
         // The provider has acted, but this receipt cannot be stored. Its check will bring one, if it has a token to go by.
         const { receipt, pending } = unwrap(accepted);
-        if (!state.withoutToken || receipt === undefined) return this.#recordFailure(flight, granted, error, false);
-        return this.#recordReceipt(flight, granted, pending ? new Pending(undefined) : undefined, state);
+        const { observed } = this.life;
+        if (!(state.withoutToken || observed) || receipt === undefined) return this.#recordFailure(flight, granted, error, false);
+        const rest = await this.#recordReceipt(flight, granted, pending ? new Pending(undefined) : undefined, state);
+        return observed ? async () => ({ ...(await rest()), receipt }) : rest;
       }
       const overtaken = ownClaimIn(error, granted);
       if (overtaken?.ended) throw ended([overtaken]);

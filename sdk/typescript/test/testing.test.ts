@@ -83,3 +83,13 @@ test("a test that would prove nothing fails", async () => {
   await assert.rejects(local.crashAndRetry(agent, "harbour", "station", { at: "later" as Point }), { code: "invalid", message: /before_call/ });
   await assert.rejects(LocalLedger.start({ binary: `${binary}-missing` }), /INTENTLEDGER_BIN/);
 });
+
+test("a commit that finishes its step does so in the first run too", async () => {
+  const { hotels, task } = await agency();
+  const agent = (ledger: Ledger, hotel: string) =>
+    ledger.run({ task, step: "trip" }, async (attempt) => {
+      await attempt.perform({ intent: { kind: "room" }, provider: hotels.name, finish: () => `booked ${hotel}`, call: async ({ readToken }) => hotels.act(await readToken(), hotel) });
+      return "went on";
+    });
+  assert.equal(await local.crashAndRetry(agent, "harbour", "station", { at: "after_commit" }), "booked harbour");
+});

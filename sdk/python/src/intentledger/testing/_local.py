@@ -41,11 +41,13 @@ class LocalLedger:
 
         Each run has a new client: an AsyncLedger if the agent is an `async def`, and otherwise a Ledger. The crash
         comes when the `call`-th provider call gets to the point. This returns or raises what the retry does.
+
+        As after a real kill, the first run does not clean up. It stays halted until the ledger is closed.
         """
         halt = _checked_halt(at, call)
         crashed = self._run_until(halt, agent, first)
-        halt.resume(crashed=True)
-        futures.wait([crashed])
+        self._started.callback(futures.wait, [crashed])
+        self._started.callback(halt.resume, crashed=True)
         self._end_leases(halt)
         return start(agent, second, self.address).result()
 

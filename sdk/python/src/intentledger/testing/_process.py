@@ -29,7 +29,7 @@ Point = Literal["before_call", "after_call", "after_commit"]
 
 
 class Crashed(BaseException):
-    """Unwinds a crashed run. It is no Exception, so that the agent's own handlers do not make up for the crash."""
+    """Unwinds a crashed run once its test is over. It is no Exception, so that the agent's handlers do not go on."""
 
 
 class Halt:
@@ -72,6 +72,8 @@ class _GatedCluster:
 
     def __init__(self, cluster: Cluster, halt: Halt) -> None:
         self._cluster, self._halt = cluster, halt
+        self.nodes = cluster.nodes
+        self._reached = asyncio.wrap_future(halt.reached)
         self.pick, self.doubt, self.hurry = cluster.nodes.pick, cluster.nodes.doubt, cluster.nodes.hurry
 
     def links(self) -> list[Link]:
@@ -79,11 +81,24 @@ class _GatedCluster:
 
     async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         await self._awake()
+        if isinstance(request, pb.PollChoresRequest) and not self._halt.reached.done():
+            return await self._poll(request, response)
         answer = await self._cluster.do(request, response, elsewhere=elsewhere)
         if isinstance(answer, pb.BeginResponse) and answer.attempt is not None:
             self._halt.attempts.append(answer.attempt)
         await self._awake()
         return answer
+
+    async def _poll(self, request: pb.PollChoresRequest, response: type[R]) -> R:
+        """Ends at the halt. Otherwise the run would be handed the retry's check, and sit on it."""
+        poll = asyncio.ensure_future(self._cluster.do(request, response))
+        try:
+            either: list[asyncio.Future[Any]] = [poll, self._reached]
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            abandoned = poll.cancel()
+        await self._awake()
+        return response() if abandoned else poll.result()
 
     async def _awake(self) -> None:
         while self._halt.silent:
