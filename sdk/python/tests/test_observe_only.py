@@ -1,5 +1,7 @@
 """What the conformance scenarios leave out: the adapters, and the parts that are Python's own."""
 
+import asyncio
+import datetime
 import socket
 from functools import partial
 
@@ -10,7 +12,9 @@ from test_agents import book, pay, stay
 from test_langgraph import ASK, Agent
 
 import intentledger as il
+from intentledger._core.cluster import Cluster
 from intentledger.langgraph import run_graph
+from intentledger.pydantic_ai import iter_agent
 
 ROOM = il.Intent("lodging")
 
@@ -104,3 +108,105 @@ def test_a_call_that_may_be_a_change_is_not_made_while_the_ledger_is_down(silent
 def test_text_does_not_turn_the_mode_on():
     with pytest.raises(il.Invalid, match="observe_only"):
         il.Ledger(observe_only="false")
+
+
+def test_a_call_does_not_wait_for_the_approval_of_another(silent_ledger, monkeypatch, task, hotel, bank):
+    monkeypatch.setattr(il, "AsyncLedger", partial(il.AsyncLedger, **silent_ledger))
+
+    def book_room(grant: il.Grant, name: str, start: str, end: str) -> str:
+        return hotel.book(grant, name)
+
+    def charge(grant: il.Grant, cents: int) -> str:
+        return bank.charge(grant.token, cents)
+
+    book_room.__name__, charge.__name__ = "book", "pay"
+    tools = [il.protect(provider="any", intent=ROOM)(tool) for tool in (book_room, charge)]
+    agent = OpenAI(task, False, tools, [[book("Harbour"), pay(300)], "Done."], approved=["pay"])
+    paused = agent()
+    assert (agent.approvals_asked(paused), hotel.standing()) == (1, ["Harbour"])
+    assert agent(paused, [False]).result == "Done."
+    assert (hotel.standing(), bank.total()) == (["Harbour"], 0)
+
+
+def test_a_run_may_be_left_before_its_end(silent_ledger, task):
+    async def leave_at_once():
+        agent = Pydantic(task, False, [], ["Done."]).agent
+        async with (
+            il.AsyncLedger(**silent_ledger) as ledger,
+            iter_agent(ledger, agent, "Go.", task=task, step="s") as run,
+        ):
+            return run
+
+    assert asyncio.run(leave_at_once()).result is None
+
+
+def test_the_verdicts_on_a_finished_step_and_a_closed_task(ledger, task, hotel):
+    def book_room(attempt):
+        return attempt.perform(ROOM, hotel.book, provider=hotel.provider).receipt
+
+    ledger.run(task, "hotel", book_room)
+    ledger.close_task(f"{task}-closed")
+    with il.Ledger(observe_only=True) as observer:
+        for name in (task, f"{task}-closed"):
+            observer.run(name, "hotel", book_room)
+        eventually(lambda: sum(observer.observed.values()) == 2)
+    assert observer.observed == {"finished": 1, "task_closed": 1}
+
+
+def test_a_declined_call_leaves_nothing_behind(ledger, task, bank):
+    def decline(_):
+        raise il.Declined("the card was refused")
+
+    with il.Ledger(observe_only=True) as observer:
+        for _ in range(2):
+            with observer.begin(task, "pay") as attempt:
+                with pytest.raises(il.NotPerformed):
+                    attempt.perform(il.Intent("payment"), decline, provider=bank.provider, request="card 1")
+                attempt.perform(il.Intent("payment"), lambda _: "paid", provider=bank.provider, request="card 2")
+        eventually(lambda: sum(observer.observed.values()) == 2)
+    assert (observer.observed, ledger.get_task(task).open) == ({"granted": 1, "repeat": 1}, [])
+
+
+def test_it_records_nothing_in_a_cluster_below_level_2(ledger, monkeypatch, task, hotel, caplog):
+    do = Cluster.do
+
+    async def as_an_old_node(cluster, request, response, **options):
+        if type(request).__name__ == "CheckTurnRequest":
+            raise il.Invalid("unknown operation")
+        return await do(cluster, request, response, **options)
+
+    monkeypatch.setattr(Cluster, "do", as_an_old_node)
+    with il.Ledger(observe_only=True) as observer:
+        observer.begin(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider)
+        eventually(lambda: observer.observed)
+    assert (observer.observed, ledger.standing(task).effects) == ({"unjudged": 1}, [])
+    assert "level 2" in caplog.text
+
+
+@pytest.mark.parametrize("finish", [False, True])
+def test_a_receipt_or_a_result_that_cannot_be_stored_reaches_the_caller(ledger, task, hotel, finish):
+    flight = {"departs": datetime.time(9, 40)}
+
+    def fly(attempt):
+        return attempt.perform(ROOM, lambda _: flight, provider=hotel.provider, amount=300, finish=finish).receipt
+
+    async def finish_with_it():
+        async with il.AsyncLedger(observe_only=True) as observer:
+            return await (await observer.begin(task, "tell")).finish(flight)
+
+    with il.Ledger(observe_only=True) as observer:
+        assert observer.run(task, "fly", fly) is flight
+        eventually(lambda: observer.observed)
+    assert ledger.standing(task).totals == {"lodging": 300}
+    assert asyncio.run(finish_with_it()) is flight
+
+
+def test_its_change_of_a_budget_lands_or_fails(ledger, task):
+    theirs = f"{task}-theirs"
+    ledger.set_task(theirs, budgets={"travel": 200})
+    with il.Ledger(observe_only=True) as observer:
+        observer.set_task(task, budgets={"travel": 400}, version=observer.set_task(task, budgets={"travel": 1000}))
+        version = observer.set_task(theirs, budgets={"travel": 1000})
+        with pytest.raises(il.Conflict):
+            observer.set_task(theirs, budgets={"travel": 400}, version=version)
+        assert [observer.get_task(name).budgets["travel"].limit for name in (task, theirs)] == [400, 200]

@@ -2,7 +2,7 @@ import { ADVICE } from "./advice.js";
 import { toolCallOf } from "./agent/call.js";
 import { type Claim, claimOf } from "./claim.js";
 import { Claimer } from "./claimer.js";
-import { type Codec, encode } from "./codec.js";
+import { type Codec, encode, isStorable } from "./codec.js";
 import type { Batch, Effect, Performed } from "./effect.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import { type BeginResponse, CallEnd, ClaimState } from "./gen/intentledger/v1/ledger_pb.js";
@@ -193,6 +193,7 @@ export class Attempt {
   async finish<T = undefined>(result?: T): Promise<T> {
     const life = this.#life;
     await life.quiet(life.signal);
+    if (life.observed && result !== undefined && !life.result && !isStorable(this.#codec, result)) return this.finish().then(() => result as T);
     const finish = () => life.fly(undefined, (signal) => this.#finish(encode(this.#codec, "result", result), signal));
     const stored = life.result ?? (await traced("finish", life, finish));
     life.dispose();

@@ -86,3 +86,12 @@ export function encode(codec: Codec, field: string, value: unknown): Uint8Array 
   if (bytes.length > MAX_PAYLOAD) throw invalid(`the ${field} is ${bytes.length} bytes, and the limit is ${MAX_PAYLOAD}`);
   return bytes;
 }
+
+export function isStorable(codec: Codec, value: unknown): boolean {
+  try {
+    encode(codec, "value", value);
+    return true;
+  } catch {
+    return false;
+  }
+}

@@ -5,11 +5,11 @@ import { once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
-import { isStepCount, tool } from "ai";
+import { isStepCount, Output, tool } from "ai";
 import { Ledger } from "intentledger";
 import { generateText } from "intentledger/vercel";
 import { z } from "zod";
-import { eventually } from "./cluster.js";
+import { binary, eventually } from "./cluster.js";
 import { fixture } from "./hotel.js";
 import { scripted } from "./model.js";
 
@@ -78,4 +78,30 @@ test("it prices a charge from what stands, and refuses every change", async () =
 
 test("text does not turn the mode on", () => {
   assert.throws(() => new Ledger({ observeOnly: "false" as never }), { code: "invalid", message: /observeOnly/ });
+});
+
+test("a run that is cut off ends as it does under the AI SDK alone", async () => {
+  const { step } = await trip();
+  assert.equal((await generateText(cutOff, step, { model: scripted({ finishReason: "length" }), prompt: "Pay" })).result, "I will now");
+  const tools = { look: tool({ inputSchema: z.object({}), execute: () => "seen" }) };
+  const output = Output.object({ schema: z.object({ total: z.number() }) });
+  assert.equal((await generateText(cutOff, step, { model: scripted([["look", {}]]), tools, prompt: "Pay", output })).response?.finishReason, "tool-calls");
+});
+
+test("a receipt or a result that cannot be stored reaches the caller, and the call is on record", async () => {
+  const { step, stay, task } = await trip();
+  const seats = new Set(["12A"]);
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  assert.equal(await observer.run(step, async (attempt) => (await attempt.perform({ ...stay, amount: 300, call: () => seats })).receipt), seats);
+  await eventually(() => observer.observed.granted === 1);
+  assert.deepEqual((await ledger.standing(task)).effects.map(({ amount }) => amount), [300]);
+});
+
+test("a call in a closed task has that verdict", async () => {
+  const { step, stay, task } = await trip();
+  await promisify(execFile)(binary, ["task", "close", task, "--keep", "--unknown", "--addr", cluster.addrs.join()]);
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  await observer.run(step, async (attempt) => (await attempt.perform(stay)).receipt);
+  await eventually(() => Object.keys(observer.observed).length > 0);
+  assert.deepEqual(observer.observed, { task_closed: 1 });
 });

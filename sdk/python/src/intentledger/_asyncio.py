@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, Self, Unpack
 
 from . import _base, _current
-from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job, settings_job
+from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
 from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
@@ -66,11 +66,10 @@ class AsyncAttempt(BaseAttempt):
 
     async def finish(self, result: Any = None) -> Any:
         """As `Attempt.finish`."""
-        stored = self._state.result
-        if stored is None:
-            with self._span("finish"):
-                stored = await self._engine.arun(self._job(steps.finish, payload("result", result)))
-        return decode(stored)
+        if self._state.result is not None:
+            return decode(self._state.result)
+        with self._span("finish"):
+            return await self._engine.arun(self._finish_job(result))
 
     async def release(self) -> None:
         """As `Attempt.release`."""
@@ -121,7 +120,7 @@ class AsyncLedger(BaseLedger):
 
     async def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """As `Ledger.set_provider`."""
-        return await self._engine.arun(settings_job("", version, tasks.set_provider, provider))
+        return await self._engine.arun(_base.set_provider_job(provider, version))
 
     async def serve(self, provider: Provider) -> AsyncWorker:
         """As `Ledger.serve`. The provider's coroutines run on this loop, and its other functions on threads."""
@@ -131,11 +130,11 @@ class AsyncLedger(BaseLedger):
         self, task: str, *, budgets: Mapping[str, int] | None = None, gate: tasks.Gate = "task", version: int = 0
     ) -> int:
         """As `Ledger.set_task`."""
-        return await self._engine.arun(settings_job(task, version, tasks.set_task, task, dict(budgets or {}), gate))
+        return await self._engine.arun(_base.set_task_job(task, dict(budgets or {}), gate, version))
 
     async def get_task(self, task: str) -> Task:
         """As `Ledger.get_task`."""
-        return await self._engine.arun(cluster_job(tasks.get_task, task))
+        return await self._engine.arun(_base.get_task_job(task))
 
     async def history(self, task: str) -> list[Event]:
         """As `Ledger.history`."""

@@ -6,10 +6,12 @@ import os
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import AbstractContextManager
+from functools import partial
 from typing import Any, Never, Self, TypedDict, TypeVar
 
 from ._core import observer, resolve
 from ._core import step as steps
+from ._core import task as tasks
 from ._core.asks import Cancel, Keep
 from ._core.attempt import KEY_PREFIX, AttemptState, Step
 from ._core.effect import Effect
@@ -20,7 +22,8 @@ from ._core.worker import Server
 from ._current import current_attempt
 from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
-from ._model import Claim, Intent, Performed
+from ._input import payload
+from ._model import Claim, Intent, Performed, Task
 from ._options import EffectOptions, Item, Need, effect_of, effects_of, need_messages
 from ._provider import Provider, remember
 from ._settings import Settings
@@ -111,16 +114,38 @@ def begin_job(kind: type[A], engine: Engine, task: str, name: str, options: Step
     return begin
 
 
-def settings_job(task: str, version: int | None, request: Callable[..., Awaitable[int]], *args: object) -> Work[int]:
+def set_provider_job(provider: Provider, version: int | None) -> Work[int]:
     """In observe-only mode, settings that name no version are sent in the background."""
 
     async def send(job: Job) -> int:
+        request = partial(tasks.set_provider, job.cluster, provider, version)
         if job.observer is None or version:
-            return await job.scope.wait(request(job.cluster, *args, version))
-        job.observer.later(task, lambda: request(job.cluster, *args, version))
+            return await job.scope.wait(request())
+        job.observer.later("", request)
         return 0
 
     return send
+
+
+def set_task_job(task: str, budgets: dict[str, int], gate: tasks.Gate, version: int) -> Work[int]:
+    async def send(job: Job) -> int:
+        request = partial(tasks.set_task, job.cluster, task, budgets, gate, version)
+        if job.observer is not None and not version:
+            return job.observer.set_task(task, request)
+        if job.observer is not None and (refusal := await job.scope.wait(job.observer.await_settings(task))):
+            raise refusal
+        return await job.scope.wait(request())
+
+    return send
+
+
+def get_task_job(task: str) -> Work[Task]:
+    async def read(job: Job) -> Task:
+        if job.observer is not None:
+            await job.scope.wait(job.observer.await_settings(task))
+        return await job.scope.wait(tasks.get_task(job.cluster, task))
+
+    return read
 
 
 def cluster_job(request: Callable[..., Awaitable[T]], *args: object) -> Work[T]:
@@ -231,6 +256,22 @@ class BaseAttempt:
         """Notes that a protected call failed before its claim."""
         self._check_process()
         return turned_down(self._state, intent, error)
+
+    def _finish_job(self, result: Any) -> Work[Any]:
+        """Gives the result as it is stored. In observe-only mode, one that cannot be stored is given back as it is."""
+        try:
+            stored, unstored = payload("result", result), None
+        except Invalid:
+            if not self._state.observed:
+                raise
+            stored, unstored = b"", result
+        finish = self._job(steps.finish, stored)
+
+        async def run(job: Job) -> Any:
+            stands = await finish(job)
+            return decode(stands) if unstored is None else unstored
+
+        return run
 
     def _keep_job(self, token: str, needs: Sequence[Need] | None) -> Work[Claim]:
         rebase = None if needs is None else pb.Rebase(needs=need_messages(needs))

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, Unpack
 
 from . import _base, _current
-from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job, settings_job
+from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
 from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
@@ -93,11 +93,10 @@ class Attempt(BaseAttempt):
         Raises Unmet if something that the step requires does not stand, and Unfounded if it has ended an
         effect that another still needs.
         """
-        stored = self._state.result
-        if stored is None:
-            with self._span("finish"):
-                stored = self._engine.run(self._job(steps.finish, payload("result", result)))
-        return decode(stored)
+        if self._state.result is not None:
+            return decode(self._state.result)
+        with self._span("finish"):
+            return self._engine.run(self._finish_job(result))
 
     def release(self) -> None:
         """Gives the step up, once provider calls have ended, so that a retry need not wait for the lease."""
@@ -173,7 +172,7 @@ class Ledger(BaseLedger):
         Returns the version of the settings that stand. Weakening them takes that `version`. With none this logs
         a warning and weakens nothing, so that an old worker can still start. With another it raises Conflict.
         """
-        return self._engine.run(settings_job("", version, tasks.set_provider, provider))
+        return self._engine.run(_base.set_provider_job(provider, version))
 
     def serve(self, provider: Provider) -> Worker:
         """Runs a provider's checks and cancellations in the background. Any number of processes may."""
@@ -186,11 +185,11 @@ class Ledger(BaseLedger):
 
         Repeating what stands, or the task's first settings, changes nothing and always succeeds.
         """
-        return self._engine.run(settings_job(task, version, tasks.set_task, task, dict(budgets or {}), gate))
+        return self._engine.run(_base.set_task_job(task, dict(budgets or {}), gate, version))
 
     def get_task(self, task: str) -> Task:
         """An unknown task is empty."""
-        return self._engine.run(cluster_job(tasks.get_task, task))
+        return self._engine.run(_base.get_task_job(task))
 
     def history(self, task: str) -> list[Event]:
         """All that has happened in a task, oldest first. One that has shrunk to a tombstone raises TaskClosed."""

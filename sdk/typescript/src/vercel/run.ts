@@ -102,17 +102,28 @@ async function finish(session: Session, { task, step, requires, allowUndone = fa
   const { text, finishReason, content } = await outcome.finalStep;
   const stoppedBy = await outcome.stoppedBy;
   const whole = finishReason === "stop" || (finishReason === "tool-calls" && stoppedBy !== "model");
-  if (!whole) throw new Error(`intentledger: the model's answer was cut off (${finishReason}), so ${task}/${step} is not finished`);
+  const { observed } = session.conversation.attempt.parts.life;
+  if (!whole && !observed) throw new Error(`intentledger: the model's answer was cut off (${finishReason}), so ${task}/${step} is not finished`);
   const turn = session.closeTurn();
   if (stoppedBy === "approval" || stoppedBy === "tool-without-execute") {
     await session.conversation.pause(marksOfPause(content), turn, session.inputs.asWritten);
     throw new Paused();
   }
   // The default stopWhen ends a run after one message, which may have booked and not yet paid.
-  if (stoppedBy !== "model" && !allowUndone && !requires?.length && !session.conversation.attempt.parts.life.observed) {
+  if (stoppedBy !== "model" && !allowUndone && !requires?.length && !observed) {
     throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or name what it must do in the step's requires`);
   }
-  return session.conversation.finish(session.settings.output ? await outcome.output : text, allowUndone);
+  return session.conversation.finish(session.settings.output ? await outputOf(outcome, observed) : text, allowUndone);
+}
+
+/** The AI SDK throws when the output of a run that has none is read. An observed run leaves that to its caller's own read. */
+async function outputOf(outcome: Outcome, observed: boolean): Promise<unknown> {
+  try {
+    return await outcome.output;
+  } catch (error) {
+    if (observed) return undefined;
+    throw error;
+  }
 }
 
 /** An approval's id is the better mark, since some models number their calls from 0 in every conversation. */

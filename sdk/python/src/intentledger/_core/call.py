@@ -31,26 +31,30 @@ class Receipt(NamedTuple):
     data: bytes
     amount: int | None
     pending: bool
+    unstored: object = None
+    """In observe-only mode: what the call returned, if that cannot be stored. Its caller gets it all the same."""
 
 
 Outcome = Receipt | BaseException
 
 
-def _receipt(grant: Grant, returned: object) -> Receipt:
+def _receipt(grant: Grant, returned: object, observed: bool) -> Receipt:
     value = returned.receipt if isinstance(returned, Pending) else returned
     try:
         data = payload("receipt", value)
     except Exception:
+        if observed:
+            return Receipt(b"", grant.charged, isinstance(returned, Pending), value)
         if grant._exposed or not grant._needs_token:
             raise
         data = b""  # A failure would void the claim, and no check could find a call that went without its token.
     return Receipt(data, grant.charged, isinstance(returned, Pending))
 
 
-def _item_outcome(grant: Grant, answer: object) -> Outcome:
+def _item_outcome(grant: Grant, answer: object, observed: bool) -> Outcome:
     """A receipt that cannot be stored leaves only its own item to a check. Another item may have been declined."""
     try:
-        return answer if isinstance(answer, BaseException) else _receipt(grant, answer)
+        return answer if isinstance(answer, BaseException) else _receipt(grant, answer, observed)
     except Exception as error:
         return error
 
@@ -61,8 +65,8 @@ class Call:
     Whoever takes `_once` decides: the caller, who then sends, or the core, so that nobody ever does.
     """
 
-    def __init__(self, grants: list[Grant], allowed: Callable[[], bool], *, batch: bool) -> None:
-        self.grants, self._allowed, self._batch = grants, allowed, batch
+    def __init__(self, grants: list[Grant], allowed: Callable[[], bool], *, batch: bool, observed: bool) -> None:
+        self.grants, self._allowed, self._batch, self._observed = grants, allowed, batch, observed
         self.grant = grants[0]
         """It stands for all: they are read, sealed and stopped together."""
         self.argument: Any = list(grants) if batch else self.grant
@@ -97,11 +101,12 @@ class Call:
 
     def returned(self, answer: object) -> None:
         if not self._batch:
-            self._report([_receipt(self.grant, answer)])
+            self._report([_receipt(self.grant, answer, self._observed)])
             return
         if not isinstance(answer, list | tuple) or len(answer) != len(self.grants):
             raise Invalid(f"a batch call must return a list with one answer for each of its {len(self.grants)} grants")
-        self._report([_item_outcome(grant, part) for grant, part in zip(self.grants, answer, strict=True)])
+        parts = zip(self.grants, answer, strict=True)
+        self._report([_item_outcome(grant, part, self._observed) for grant, part in parts])
 
     def raised(self, error: BaseException) -> None:
         self.unsent = self.grant._seal()  # Here, before a thread that the tool left behind can read the token.

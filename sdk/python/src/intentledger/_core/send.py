@@ -78,7 +78,7 @@ async def _call(
         needed = effect.needs_token or any(answer.unread or answer.needs_token for answer in answers)
         # An observed tool may send a key of its own, so its unread token proves nothing.
         grants = Grant._of(answers, needs_token=needed and not a.observed)
-        call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch)
+        call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch, observed=a.observed)
         marks = Marks(a, call, unread=all(answer.unread for answer in answers))
         try:
             ends = await _offer(scope, offer, call)
@@ -120,6 +120,8 @@ async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, s
         if not any(c.pending or c.ended for c in refusal.claims):
             raise
         claim = refusal.claims[0]
+    if outcome.unstored is not None:
+        claim.receipt = outcome.unstored
     grant._open()
     return claim
 
@@ -128,7 +130,7 @@ async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *
     # Finishing must cut off none of the attempt's other work, and pass over no call that failed.
     # A pending receipt would pass for a final one as the step's result.
     finish = finish and not receipt.pending and len(a.flights) == 1 and not a.closing
-    finish = finish and not a.calls.any_failed
+    finish = finish and not a.calls.any_failed and receipt.unstored is None
     request = pb.CommitRequest(
         attempt=a.ref,
         token=token,

@@ -85,7 +85,8 @@ class AgentRun(RunHooks[Any]):
         self._last_was_cut_off = incomplete or at_limit or bool(odd_reason(self.reasons))
         self._paused, self.awaits_approval = None, False  # Each tool must give its own answer below.
         turn = [await _with_approval(context, agent, call) for call in calls_of(response)]
-        self.awaits_approval = any(call.pause for call in turn) and any(is_protected(call.function) for call in turn)
+        is_whole = not self._turns.attempt._state.observed and any(is_protected(call.function) for call in turn)
+        self.awaits_approval = is_whole and any(call.pause for call in turn)
         if self.awaits_approval:
             turn = [call._replace(pause=Unapproved()) if not call.answered else call for call in turn]
         self._turns.open(turn)

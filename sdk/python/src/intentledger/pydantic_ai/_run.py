@@ -101,6 +101,8 @@ async def iter_agent(
             run = Run(native=nodes)
             yield run
         ran = nodes.result
+        if ran is None and conversation.attempt._state.observed:
+            return
         if ran is None:
             raise Invalid(
                 f"the block of iter_agent was left before the run had ended, so {task}/{step} is not finished"
