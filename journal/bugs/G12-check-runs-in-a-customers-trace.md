@@ -1,9 +1,13 @@
 # G12: check runs in a customer's trace
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. In TypeScript, checks run in the trace of the first customer's call, with its baggage.
 
-The cause, as the tester read it there: serving starts in the caller's context. No fix has been tried yet.
+**Cause.** A worker that a call starts inherited that call's async context.
 
-Test: `test/known/run.py G12`.
+**Fix.** Workers start in the context in which the SDK was loaded.
+
+**Cost.** A check no longer sees the `AsyncLocalStorage` values of the code that called `serve`.
+
+**Tests.** `tracing.test.ts`.

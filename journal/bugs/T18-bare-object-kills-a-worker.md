@@ -1,9 +1,11 @@
 # T18: bare object kills a worker
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. A TypeScript check that throws an object with no prototype ends the process.
 
-The cause, as the tester read it there: `String(error)` throws in the handler. No fix has been tried yet.
+**Cause.** `String(error)` threw in the handler of the failure.
 
-Test: `test/known/run.py T18`.
+**Fix.** `messageOf`, which every report of an error uses, cannot throw.
+
+**Tests.** `process.test.ts`.

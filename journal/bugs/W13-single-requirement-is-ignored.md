@@ -1,9 +1,11 @@
 # W13: single requirement is ignored
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. In JavaScript, `requires` that is one intent and not a list is ignored.
 
-The cause, as the tester read it there: `Array.from` of an object is empty. No fix has been tried yet.
+**Cause.** `Array.from` of an object is empty. A batch's `effects` had the same gap.
 
-Test: `test/known/run.py W13`.
+**Fix.** Both are `invalid` unless they are lists.
+
+**Tests.** `attempts.test.ts`.

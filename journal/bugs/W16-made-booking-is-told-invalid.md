@@ -1,9 +1,11 @@
 # W16: made booking is told invalid
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. In Go, a booking whose receipt is too large is reported as invalid, with nothing changed.
 
-The cause, as the tester read it there: the error after the call is the one for bad input. No fix has been tried yet.
+**Cause.** The refused commit's `ErrInvalid` was returned after the call. It shares [a cause](causes.md#the-sdk-guessed-how-a-call-ended) with others.
 
-Test: `test/known/run.py W16`.
+**Fix.** As for [T10](T10-made-booking-is-told-not-done.md).
+
+**Tests.** `after_the_call.txt` in test/conformance, for every SDK, and `anOversizedReceiptWithNoTokenIsNotVoided`.

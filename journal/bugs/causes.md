@@ -46,3 +46,8 @@ A fault that took only part of a node, a network or a worker was not allowed for
 ## Provider settings
 
 A change of a provider's settings could be made by a worker that knew less, or be answered before it held. Weakening now needs the current version, and the answer waits for every partition. See [provider-settings.md](../provider-settings.md).
+
+## The SDK guessed how a call ended
+
+After a call, Go and TypeScript chose the caller's error from what they had seen themselves: a timeout, a receipt that would not encode, a decline. It now comes from
+the ledger's record of the claim: made, not made, or unknown. See [T9](T9-tool-timeout-hides-a-made-booking.md), [T10](T10-made-booking-is-told-not-done.md) and [W17](W17-confirmed-booking-is-told-not-performed.md).
