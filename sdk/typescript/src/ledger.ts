@@ -59,8 +59,8 @@ export class Ledger {
   }
 
   /**
-   * In observe-only mode, the number of calls by what protection would have done: "granted", "repeat", "differs",
-   * "conflict", or "unjudged" if the ledger could not tell. A call is counted a moment after it has ended.
+   * In observe-only mode, the number of calls by what protection would have done: "granted", "repeat", a refusal such as
+   * "differs" or "over_budget", or "unjudged" if the ledger could not tell. A call is counted a moment after it has ended.
    */
   get observed(): Record<string, number> {
     return { ...this.#observer?.counts };
@@ -162,13 +162,15 @@ export class Ledger {
       settingsVersion: integer("version", settings.version ?? 0, 0n),
     };
     const set = async (how?: SendOptions) => Number(must(await this.#bridge.send("setTask", request, how)).settingsVersion);
-    if (!this.#observer || settings.version) return set(options);
-    this.#observer.later(task, () => set({ idle: true }));
-    return 0;
+    if (this.#observer && !settings.version) return this.#observer.setTask(task, () => set({ idle: true }));
+    const refusal = await this.#observer?.awaitSettings(task, options?.signal);
+    if (refusal) throw refusal;
+    return set(options);
   }
 
   /** An unknown task is empty. */
   async getTask(task: string, options?: CallOptions): Promise<Task> {
+    await this.#observer?.awaitSettings(task, options?.signal);
     return readTask(this.#bridge, task, options?.signal);
   }
 

@@ -105,3 +105,13 @@ test("a call in a closed task has that verdict", async () => {
   await eventually(() => Object.keys(observer.observed).length > 0);
   assert.deepEqual(observer.observed, { task_closed: 1 });
 });
+
+test("its change of a budget lands or fails", async () => {
+  const [own, theirs] = [(await trip()).task, (await trip()).task];
+  await ledger.setTask(theirs, { budgets: { travel: 200 } });
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  const lower = async (task: string) => observer.setTask(task, { budgets: { travel: 400 }, version: await observer.setTask(task, { budgets: { travel: 1000 } }) });
+  await lower(own);
+  await assert.rejects(lower(theirs), { code: "conflict" });
+  assert.deepEqual([(await observer.getTask(own)).budgets.travel?.limit, (await observer.getTask(theirs)).budgets.travel?.limit], [400, 200]);
+});
