@@ -12,7 +12,7 @@ import (
 
 // admit is the one door for operations, unary or streamed. It checks the key's role, then
 // the operation, then for room. If all is well the caller owes the cost to room.
-func admit(who *identity, op *v1.Op, room *budget.Budget) (size int, c budget.Cost, refused *v1.Error) {
+func (s *Server) admit(who *identity, op *v1.Op, room *budget.Budget) (size int, c budget.Cost, refused *v1.Error) {
 	if denied := who.need(ledger.RoleFor(op.Message())); denied != nil {
 		return 0, budget.Cost{}, denied
 	}
@@ -20,7 +20,7 @@ func admit(who *identity, op *v1.Op, room *budget.Budget) (size int, c budget.Co
 		return 0, budget.Cost{}, bad
 	}
 	size = op.SizeVT()
-	c, refused = takeRoom(room, op, size)
+	c, refused = s.takeRoom(room, op, size)
 	return size, c, refused
 }
 
@@ -37,7 +37,7 @@ func (who *identity) command(op *v1.Op) *wire.Command {
 // here. Otherwise a leader would have to hold as much as all the cluster's doors let in.
 func (s *Server) admitForward(cmd *wire.Command) (release func(), refused *v1.Error) {
 	op, room := cmd.GetOp(), s.shareOf(cmd.Namespace).room
-	c, full := takeRoom(room, op, op.SizeVT())
+	c, full := s.takeRoom(room, op, op.SizeVT())
 	if full != nil {
 		return nil, full
 	}

@@ -136,7 +136,7 @@ func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
 	if in.behind.Load() && priorityOf(op) != budget.Urgent {
 		return in.room.Full(budget.Unread)
 	}
-	size, c, refused := admit(in.who, op, in.room)
+	size, c, refused := in.admit(in.who, op, in.room)
 	if refused != nil {
 		return refused
 	}

@@ -102,6 +102,8 @@ const (
 	bytesPerConnection = 48 * kib
 	// callBytes is what an outstanding operation takes, with the first coveredBytes of its encoding.
 	callBytes, coveredBytes = 1 * kib, 256
+	// renewedAttemptBytes is what each attempt of a Renew takes beyond its encoding.
+	renewedAttemptBytes = 256
 	// The store and the peers need this many open files, or half of what there are.
 	filesForOthers = 5 << 10
 )

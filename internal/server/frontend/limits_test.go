@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -267,4 +268,22 @@ func TestForwardedOperationsShareTheNodesLimits(t *testing.T) {
 	if _, refused := f.fake.admitForward(forward); connect.Code(refused.GetCode()) != connect.CodeResourceExhausted {
 		t.Errorf("one more got %v", refused)
 	}
+}
+
+func TestARenewalIsChargedForItsAttemptsAndPartitions(t *testing.T) {
+	const attempts, partitions = 512, 128
+	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Plain] = 4 * (attempts*256 + roomFor(partitions)) }})
+	f.fake.directory.Store(&wire.Directory{Placements: make([]*wire.Placement, partitions)})
+	wantOneRefused(t, f, f.open(""), "bytes of outstanding", series(1, 5, func(id uint64) *v1.Op {
+		return &v1.Op{Id: id, Request: &v1.Op_Renew{Renew: &v1.RenewRequest{Attempts: slices.Repeat([]*v1.Attempt{attempt}, attempts)}}}
+	}))
+}
+
+func TestASettleIsChargedForEachFinding(t *testing.T) {
+	const findings = 100
+	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Plain] = 4 * roomFor(findings) }})
+	finding := &v1.Finding{Task: "trip", Token: "T", ChoreId: "c", Outcome: v1.Outcome_OUTCOME_BARRED}
+	wantOneRefused(t, f, f.open(""), "bytes of outstanding", series(1, 5, func(id uint64) *v1.Op {
+		return &v1.Op{Id: id, Request: &v1.Op_Settle{Settle: &v1.SettleRequest{Findings: slices.Repeat([]*v1.Finding{finding}, findings)}}}
+	}))
 }

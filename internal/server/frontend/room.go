@@ -10,7 +10,7 @@ import (
 // This file says what operations and results cost of the node's budget.
 
 // takeRoom finds room for an operation of size bytes, until its result is on its way.
-func takeRoom(room *budget.Budget, op *v1.Op, size int) (budget.Cost, *v1.Error) {
+func (s *Server) takeRoom(room *budget.Budget, op *v1.Op, size int) (budget.Cost, *v1.Error) {
 	use, p := budget.Plain, priorityOf(op)
 	switch {
 	case size > smallMessageBytes:
@@ -18,7 +18,15 @@ func takeRoom(room *budget.Budget, op *v1.Op, size int) (budget.Cost, *v1.Error)
 	case op.WaitMs() > 0 && p != budget.Urgent: // PollChores is exempt: it ends waits.
 		use = budget.Waiting
 	}
-	return take(room, use, callBytes+max(size-coveredBytes, 0), p)
+	return take(room, use, callBytes+max(size-coveredBytes, 0)+s.splitBytes(op), p)
+}
+
+// splitBytes is what an operation takes once it has been split into calls to several partitions.
+func (s *Server) splitBytes(op *v1.Op) int {
+	if attempts := len(op.GetRenew().GetAttempts()); attempts > 1 {
+		return attempts*renewedAttemptBytes + min(attempts, len(s.host.Directory().GetPlacements()))*callBytes
+	}
+	return max(len(op.GetSettle().GetFindings())-1, 0) * callBytes
 }
 
 // holdResult finds room for a result until the client has taken it. unread is what that client holds already.

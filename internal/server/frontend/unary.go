@@ -56,7 +56,7 @@ func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, e
 // operate serves one unary operation, and picks its response out of the result.
 func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(*v1.Result) *Response) (*Response, error) {
 	req := requestOf(ctx)
-	_, c, refused := admit(req.who, op, req.share.room)
+	_, c, refused := s.admit(req.who, op, req.share.room)
 	req.body.arrived()
 	if refused != nil {
 		s.metrics.TurnedAway(op, refused)
