@@ -52,6 +52,9 @@ func (m *record) commit(r *v1.CommitRequest) answer {
 		return m.refuse("UNRESOLVED", "a pending swap")
 	}
 	c.landed = true
+	if c.unread {
+		c.loose[contradicted] = true
+	}
 	m.makeEffect(c)
 	if r.Finish && !m.finish(&v1.FinishRequest{Attempt: r.Attempt, Seen: r.Seen}).refused() {
 		return say("finished")

@@ -111,7 +111,7 @@ const (
 	LooseEnd_LOOSE_END_UNPAID          LooseEnd = 5 // It has gone, unasked, while some of the effects that it needed stand.
 	LooseEnd_LOOSE_END_AMOUNT_UNKNOWN  LooseEnd = 6
 	LooseEnd_LOOSE_END_CANCEL_UNPROVEN LooseEnd = 7 // Its cancellation is not known to have undone all of it.
-	LooseEnd_LOOSE_END_CONTRADICTED    LooseEnd = 8 // A report disagrees with the record.
+	LooseEnd_LOOSE_END_CONTRADICTED    LooseEnd = 8 // A report disagrees with the record, or it was committed with its token unread.
 	LooseEnd_LOOSE_END_DISPUTED        LooseEnd = 9 // Its provider says that a part of this amended effect has ended.
 )
 
@@ -2227,8 +2227,11 @@ type ClaimRequest struct {
 	AmountIsZero bool `protobuf:"varint,21,opt,name=amount_is_zero,json=amountIsZero,proto3" json:"amount_is_zero,omitempty"`
 	StandsAlone  bool `protobuf:"varint,22,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so the step's death leaves no loose end.
 	// Set by the node, if folding changes the intent's kind or subject: a hash of them as they were sent.
-	Spelling      uint32      `protobuf:"fixed32,23,opt,name=spelling,proto3" json:"spelling,omitempty"`
-	StartUnread   StartUnread `protobuf:"varint,24,opt,name=start_unread,json=startUnread,proto3,enum=intentledger.v1.StartUnread" json:"start_unread,omitempty"`
+	Spelling    uint32      `protobuf:"fixed32,23,opt,name=spelling,proto3" json:"spelling,omitempty"`
+	StartUnread StartUnread `protobuf:"varint,24,opt,name=start_unread,json=startUnread,proto3,enum=intentledger.v1.StartUnread" json:"start_unread,omitempty"`
+	// The name of the tool that asks, if the request alone does not say what the call does. A grant keeps it from cluster
+	// level 3 on. If both calls have one, and they are different, neither is a repeat of the other.
+	Tool          string `protobuf:"bytes,25,opt,name=tool,proto3" json:"tool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,6 +2432,13 @@ func (x *ClaimRequest) GetStartUnread() StartUnread {
 		return x.StartUnread
 	}
 	return StartUnread_START_UNREAD_UNSPECIFIED
+}
+
+func (x *ClaimRequest) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
 }
 
 type Priced struct {
@@ -5435,7 +5445,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\x8e\a\n" +
+	"\x0fReleaseResponse\"\xa2\a\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -5462,7 +5472,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eamount_is_zero\x18\x15 \x01(\bR\famountIsZero\x12!\n" +
 	"\fstands_alone\x18\x16 \x01(\bR\vstandsAlone\x12\x1a\n" +
 	"\bspelling\x18\x17 \x01(\aR\bspelling\x12?\n" +
-	"\fstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\vstartUnread\"6\n" +
+	"\fstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\vstartUnread\x12\x12\n" +
+	"\x04tool\x18\x19 \x01(\tR\x04tool\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +

@@ -123,6 +123,8 @@ func (x *call) refuseDiffering(c *claim, v *claimVerdict) *v1.Result {
 	how := "with another provider, request or amount"
 	if v.unfounded(c) {
 		how = "but what it needs has changed"
+	} else if v.unfit == onlyTheToolDiffers {
+		how = "made by another tool"
 	}
 	if v.unfit != "" {
 		return x.refuse(v1.Reason_REASON_DIFFERS, []*claim{c}, "%v, %s; it is not cancelled unasked, because %s", c, how, v.unfit)

@@ -38,6 +38,7 @@ const formatVersion = 2
 //	             with partTrace: trace id: 16 bytes,
 //	             with partSpelling: hash of the spelling: word32,
 //	             with partSeq: seq of the request: uint,
+//	             with partTool: hash of the tool's name: word32,
 //	             provider: text, budget: text, amount: int
 //	7 moved      claim: ref, cause: byte, state: byte, flags: uint,           receipt
 //	             amount: int, receipt: ref, commit seq: uint,
@@ -278,6 +279,7 @@ const (
 	partSpelling
 	partNeedsToken
 	partSeq
+	partTool // From level 3 on.
 	allParts = 1<<iota - 1
 )
 
@@ -288,6 +290,7 @@ func (t *terms) code(c *codec) {
 	c.Alias(&t.subject)
 	parts := uint8(partSpan*count(t.spanned) | partTrace*count(t.trace != traceID{}))
 	parts |= uint8(partSpelled*count(t.spelled) | partSpelling*count(t.spelling != 0) | partNeedsToken*count(t.needsToken) | partSeq*count(t.seq != 0))
+	parts |= uint8(partTool * count(t.tool != 0))
 	c.Byte(&parts)
 	if parts > allParts {
 		panic(history.Corrupt("a grant has the unknown parts %d", parts))
@@ -310,6 +313,9 @@ func (t *terms) code(c *codec) {
 	}
 	if parts&partSeq != 0 {
 		history.Number(c, &t.seq)
+	}
+	if parts&partTool != 0 {
+		c.Word32(&t.tool)
 	}
 	c.Alias(&t.provider)
 	c.Alias(&t.budget)

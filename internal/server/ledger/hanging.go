@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // An attempt whose call hangs goes on renewing its lease, so nothing ends it but a person.
@@ -27,14 +28,26 @@ func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
 	return calls
 }
 
-// fenceAttempt succeeds too if the attempt has ended already.
+// fenceAttempt succeeds too if the attempt has ended already. For a step's latest it also forgets the ranks: only a person
+// can tell a job that was added again, and so counts its tries anew, from a late try of the old one.
 func (x *call) fenceAttempt(r *v1.FenceAttemptRequest) *v1.Result {
 	a := r.Attempt
-	switch s := x.findStep(a.Step); {
+	s := x.findStep(a.Step)
+	switch {
 	case s.runs(a.Epoch):
 		x.end(s, causeFenced, fmt.Appendf(nil, "%s%s", x.actor, noteWords(r.Note)))
 	case !s.issued(a.Epoch):
 		return x.fenced(s, a.Step, a.Epoch)
 	}
+	if x.env.Level >= wire.ToolsLevel && s.epoch == a.Epoch && s.rank != 0 && x.closure == nil {
+		x.note(0, 0, &wire.Note{RanksForgotten: s.name})
+	}
 	return x.done()
+}
+
+func (t folder) foldRanksForgotten(f *fact, step string) {
+	s := t.mustFindStep(step)
+	t.keepStep(s)
+	s.rank = 0
+	t.stepChanged(s, f.at)
 }

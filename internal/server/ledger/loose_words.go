@@ -94,7 +94,8 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 			"See that nothing of it is left at " + p + ", then settle it as CANCELLED."
 	case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 		if stands {
-			return "A report from " + p + " gave another amount than was on record, or it was imported with the token of another task's claim.",
+			return "Its tool returned without reading its token, so the call may not have been made. Or a report from " + p +
+					" gave another amount than was on record, or it was imported with the token of another task's claim.",
 				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +
 					"Otherwise settle it as CANCELLED."
 		}

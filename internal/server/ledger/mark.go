@@ -11,6 +11,10 @@ func unreadIfAsked(r *v1.ClaimRequest, c *claim) flags {
 	return 0
 }
 
+// committedUnread reports whether a Commit says that a call was made which the marks rule out. Its tool either made none, and
+// returned a refusal as its receipt, or called without the token. No check can tell which, so a person must.
+func (t rulebook) committedUnread(c *claim) bool { return t.notes() && c.flags.has(flagUnread) }
+
 // mark records whether a claim's tool has been given its token. A claim that is fenced while it
 // is marked unread made no call, so no check may make one for it. With an amount it records that instead.
 func (x *call) mark(r *v1.MarkRequest) *v1.Result {

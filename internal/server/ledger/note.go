@@ -35,6 +35,9 @@ func (t folder) foldNoted(f *fact) {
 	if n.RepeatedBy != 0 || n.Repeatable {
 		t.foldRepeated(f, n.RepeatedBy)
 	}
+	if n.RanksForgotten != "" {
+		t.foldRanksForgotten(f, n.RanksForgotten)
+	}
 	if n.GivenUp {
 		t.endVacancy(f.claim)
 	}

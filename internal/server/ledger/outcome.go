@@ -73,7 +73,7 @@ func (x *call) commit(r *v1.CommitRequest) *v1.Result {
 		if c.state != found || !r.Pending { // A check may have found it final since.
 			f.status.flags = f.status.flags&^flagPending | c.withPending(r.Pending)&flagPending
 		}
-		if x.contradictsReport(c, r) {
+		if x.contradictsReport(c, r) || x.committedUnread(c) {
 			f.status.flags |= flagContradicted
 		}
 		f.status.flags &^= x.amountSaidBy(c)

@@ -128,6 +128,7 @@ func (c *checker) call(r *v1.ClaimRequest) {
 		c.enum("if_differs", int32(r.IfDiffers), v1.IfDiffers_name)
 	}
 	c.name("provider", r.GetProvider())
+	c.text("tool", r.GetTool(), MaxNameBytes)
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
 	c.amount("amount", r.GetAmount())

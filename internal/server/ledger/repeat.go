@@ -30,12 +30,46 @@ func (t rulebook) partsOf(c *claim) []*claim {
 	return parts
 }
 
-// sameRequest reports whether a claim was granted for the request's provider and payload, and also for its amount.
+// sameRequest reports whether a claim was granted for the request's provider, tool and payload, and also for its amount.
 // The actual amount may be another, and would make an identical retry cancel a good effect.
 func (t rulebook) sameRequest(c *claim, r *v1.ClaimRequest) (payload, amount bool) {
 	var granted fact
 	t.readKind(c.at, factGranted, &granted)
-	return c.provider == r.Provider && samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+	sameTool := granted.terms.tool == 0 || r.Tool == "" || granted.terms.tool == hashTool(r.Tool)
+	return c.provider == r.Provider && sameTool && samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+}
+
+// hashTool is 0 only for no name. It is stored, and so never changes. Case and separators do not count, since
+// one tool may be book_hotel in one language and bookHotel in another.
+func hashTool(name string) uint32 {
+	if name == "" {
+		return 0
+	}
+	folded := slices.DeleteFunc([]byte(name), func(b byte) bool { return b == '_' || b == '-' })
+	for i, b := range folded {
+		if 'A' <= b && b <= 'Z' {
+			folded[i] += 'a' - 'A'
+		}
+	}
+	return max(uint32(xxhash.Sum64(folded)), 1)
+}
+
+// toolToKeep is the tool that a grant stores.
+func (t rulebook) toolToKeep(r *v1.ClaimRequest) uint32 {
+	if t.env.Level < wire.ToolsLevel {
+		return 0
+	}
+	return hashTool(r.Tool)
+}
+
+// differsOnlyInTool reports whether a claim that differs from an effect would have been a repeat, had it named no tool.
+func (t rulebook) differsOnlyInTool(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	if r.Tool == "" {
+		return false
+	}
+	unnamed := r.CloneVT()
+	unnamed.Tool = ""
+	return t.matchingPart(effect, unnamed, v) != nil
 }
 
 func (t rulebook) sameCall(c *claim, r *v1.ClaimRequest) bool {
@@ -221,6 +255,9 @@ func (t rulebook) ruleOnEffect(r *v1.ClaimRequest, v *claimVerdict) claimRuling 
 	how := v1.Succession_SUCCESSION_SWAP
 	switch r.IfDiffers {
 	case v1.IfDiffers_IF_DIFFERS_REFUSE:
+		if t.differsOnlyInTool(held, r, v) {
+			v.unfit = onlyTheToolDiffers
+		}
 		return claimDiffers
 	case v1.IfDiffers_IF_DIFFERS_KEEP:
 		return t.ruleOnHanding(v)
@@ -251,6 +288,8 @@ func (t rulebook) ruleOnHanding(v *claimVerdict) claimRuling {
 	return claimExists
 }
 
+const onlyTheToolDiffers = "its request is the same, so it may be the same thing; give each tool a request that says what it books"
+
 // whyNotDisplace is empty if if_differs may cancel an effect that the caller has not named.
 func (t rulebook) whyNotDisplace(held *claim, r *v1.ClaimRequest, v *claimVerdict) string {
 	switch {
@@ -262,6 +301,8 @@ func (t rulebook) whyNotDisplace(held *claim, r *v1.ClaimRequest, v *claimVerdic
 		return "several effects have that slot"
 	case held.spelled && held.spelling != r.Spelling:
 		return "its intent was spelled in another way, so it may be someone else's"
+	case t.differsOnlyInTool(held, r, v):
+		return onlyTheToolDiffers
 	}
 	return ""
 }

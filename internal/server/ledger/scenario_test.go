@@ -22,7 +22,7 @@ import (
 //	begin STEP ID [takeover rank= wait reopen=]
 //	decide STEP/EPOCH KEY VALUE [revise]
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
-//	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= request= budget= amount= decide=KEY:VALUE wait]
+//	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= tool= request= budget= amount= decide=KEY:VALUE wait]
 //	      [unread=IF_NEEDED|ALWAYS strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
 //	      [needs=ID,@KIND,... on-loss replaces=ID swaps=ID amends=ID seq=]
 //	group STEP/EPOCH ID KIND [as claim] + ID KIND [as claim] + ...
@@ -279,7 +279,7 @@ func (s *script) claimRequest(w words) *v1.ClaimRequest {
 func claimRequest(w words) *v1.ClaimRequest {
 	r := &v1.ClaimRequest{
 		Attempt: w.attempt(), ClaimId: w[2], Intent: &v1.Intent{Kind: w[3], Subject: w.text("subject"), Span: span(w.text("span"))},
-		Provider: cmp.Or(w.text("provider"), "p"), Request: []byte(w.text("request")),
+		Provider: cmp.Or(w.text("provider"), "p"), Tool: w.text("tool"), Request: []byte(w.text("request")),
 		Budget: w.text("budget"), Amount: integer(w.text("amount")), WaitMs: w.waitMs(),
 		Strict: w.has("strict"), CancelOnLoss: w.has("on-loss"),
 		StartUnread: v1.StartUnread(v1.StartUnread_value["START_UNREAD_"+w.text("unread")]),

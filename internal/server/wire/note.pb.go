@@ -79,19 +79,20 @@ func (Change) EnumDescriptor() ([]byte, []int) {
 
 // The fact itself names an attempt and a claim, either of which may be absent.
 type Note struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Change        Change                 `protobuf:"varint,1,opt,name=change,proto3,enum=intentledger.wire.Change" json:"change,omitempty"` // The claim's effect has been changed, by the attempt if there is one.
-	Reopened      bool                   `protobuf:"varint,2,opt,name=reopened,proto3" json:"reopened,omitempty"`                           // The attempt has reopened its unfinished step.
-	GivenUp       bool                   `protobuf:"varint,3,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`              // The attempt does without the replacement for which the claim was cancelled.
-	RepeatedBy    uint64                 `protobuf:"fixed64,4,opt,name=repeated_by,json=repeatedBy,proto3" json:"repeated_by,omitempty"`    // The attempt has repeated the claim's call, in a request whose claim_id has this hash.
-	Repeatable    bool                   `protobuf:"varint,5,opt,name=repeatable,proto3" json:"repeatable,omitempty"`                       // The attempt has kept the claim's amendment unasked, and may still repeat it.
-	Wants         *Wants                 `protobuf:"bytes,16,opt,name=wants,proto3" json:"wants,omitempty"`                                 // The intents among the claim's needs, in place of any that it had.
-	Refunded      int64                  `protobuf:"varint,17,opt,name=refunded,proto3" json:"refunded,omitempty"`                          // As in v1.Claim.
-	Unowned       bool                   `protobuf:"varint,18,opt,name=unowned,proto3" json:"unowned,omitempty"`                            // The claim was imported with no step, so every step that claims its kind owes it.
-	Shared        bool                   `protobuf:"varint,19,opt,name=shared,proto3" json:"shared,omitempty"`                              // The claim was handed to another step.
-	Unfounded     bool                   `protobuf:"varint,20,opt,name=unfounded,proto3" json:"unfounded,omitempty"`                        // The claim has just become unfounded, or lost another base.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Change         Change                 `protobuf:"varint,1,opt,name=change,proto3,enum=intentledger.wire.Change" json:"change,omitempty"`        // The claim's effect has been changed, by the attempt if there is one.
+	Reopened       bool                   `protobuf:"varint,2,opt,name=reopened,proto3" json:"reopened,omitempty"`                                  // The attempt has reopened its unfinished step.
+	GivenUp        bool                   `protobuf:"varint,3,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`                     // The attempt does without the replacement for which the claim was cancelled.
+	RepeatedBy     uint64                 `protobuf:"fixed64,4,opt,name=repeated_by,json=repeatedBy,proto3" json:"repeated_by,omitempty"`           // The attempt has repeated the claim's call, in a request whose claim_id has this hash.
+	Repeatable     bool                   `protobuf:"varint,5,opt,name=repeatable,proto3" json:"repeatable,omitempty"`                              // The attempt has kept the claim's amendment unasked, and may still repeat it.
+	RanksForgotten string                 `protobuf:"bytes,6,opt,name=ranks_forgotten,json=ranksForgotten,proto3" json:"ranks_forgotten,omitempty"` // An operator has fenced the latest attempt of this step. From level 3 on.
+	Wants          *Wants                 `protobuf:"bytes,16,opt,name=wants,proto3" json:"wants,omitempty"`                                        // The intents among the claim's needs, in place of any that it had.
+	Refunded       int64                  `protobuf:"varint,17,opt,name=refunded,proto3" json:"refunded,omitempty"`                                 // As in v1.Claim.
+	Unowned        bool                   `protobuf:"varint,18,opt,name=unowned,proto3" json:"unowned,omitempty"`                                   // The claim was imported with no step, so every step that claims its kind owes it.
+	Shared         bool                   `protobuf:"varint,19,opt,name=shared,proto3" json:"shared,omitempty"`                                     // The claim was handed to another step.
+	Unfounded      bool                   `protobuf:"varint,20,opt,name=unfounded,proto3" json:"unfounded,omitempty"`                               // The claim has just become unfounded, or lost another base.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Note) Reset() {
@@ -157,6 +158,13 @@ func (x *Note) GetRepeatable() bool {
 		return x.Repeatable
 	}
 	return false
+}
+
+func (x *Note) GetRanksForgotten() string {
+	if x != nil {
+		return x.RanksForgotten
+	}
+	return ""
 }
 
 func (x *Note) GetWants() *Wants {
@@ -242,7 +250,7 @@ var File_wire_note_proto protoreflect.FileDescriptor
 
 const file_wire_note_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xcd\x02\n" +
+	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xf6\x02\n" +
 	"\x04Note\x121\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x19.intentledger.wire.ChangeR\x06change\x12\x1a\n" +
 	"\breopened\x18\x02 \x01(\bR\breopened\x12\x19\n" +
@@ -251,7 +259,8 @@ const file_wire_note_proto_rawDesc = "" +
 	"repeatedBy\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x05 \x01(\bR\n" +
-	"repeatable\x12.\n" +
+	"repeatable\x12'\n" +
+	"\x0franks_forgotten\x18\x06 \x01(\tR\x0eranksForgotten\x12.\n" +
 	"\x05wants\x18\x10 \x01(\v2\x18.intentledger.wire.WantsR\x05wants\x12\x1a\n" +
 	"\brefunded\x18\x11 \x01(\x03R\brefunded\x12\x18\n" +
 	"\aunowned\x18\x12 \x01(\bR\aunowned\x12\x16\n" +

@@ -12,6 +12,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	v1 "intentledger/api/intentledger/v1"
 	io "io"
+	unsafe "unsafe"
 )
 
 const (
@@ -31,6 +32,7 @@ func (m *Note) CloneVT() *Note {
 	r.GivenUp = m.GivenUp
 	r.RepeatedBy = m.RepeatedBy
 	r.Repeatable = m.Repeatable
+	r.RanksForgotten = m.RanksForgotten
 	r.Wants = m.Wants.CloneVT()
 	r.Refunded = m.Refunded
 	r.Unowned = m.Unowned
@@ -93,6 +95,9 @@ func (this *Note) EqualVT(that *Note) bool {
 		return false
 	}
 	if this.Repeatable != that.Repeatable {
+		return false
+	}
+	if this.RanksForgotten != that.RanksForgotten {
 		return false
 	}
 	if !this.Wants.EqualVT(that.Wants) {
@@ -242,6 +247,13 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.RanksForgotten) > 0 {
+		i -= len(m.RanksForgotten)
+		copy(dAtA[i:], m.RanksForgotten)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RanksForgotten)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Repeatable {
 		i--
 		if m.Repeatable {
@@ -363,6 +375,10 @@ func (m *Note) SizeVT() (n int) {
 	}
 	if m.Repeatable {
 		n += 2
+	}
+	l = len(m.RanksForgotten)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Wants != nil {
 		l = m.Wants.SizeVT()
@@ -524,6 +540,38 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repeatable = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanksForgotten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RanksForgotten = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wants", wireType)
@@ -872,6 +920,42 @@ func (m *Note) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Repeatable = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RanksForgotten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RanksForgotten = stringValue
+			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Wants", wireType)

@@ -227,3 +227,38 @@ def test_an_old_workers_shorter_bound_changes_nothing(ledger, task, caplog):
     with pytest.raises(il.Conflict):
         bound(60, version=old)
     assert bound(60, version=current) > current
+
+
+@pytest.mark.parametrize("if_differs", ["refuse", "swap"])
+def test_another_tool_with_the_same_arguments_is_another_call(ledger, task, hotel, if_differs):
+    protect = il.protect(provider=hotel.provider, intent=ROOM, if_differs=if_differs)
+
+    @protect
+    def book_single(grant, name):
+        return hotel.book(grant, f"a single at {name}")
+
+    @protect
+    def book_suite(grant, name):
+        return hotel.book(grant, f"a suite at {name}")
+
+    with ledger.begin(task, "hotel"):
+        book_single("Harbour")
+    with pytest.raises(il.Differs, match="another tool"):
+        ledger.run(task, "hotel", lambda _: book_suite("Harbour"))
+    assert [ledger.run(task, "hotel", lambda _: book_single("Harbour"))] == hotel.standing() == ["a single at Harbour"]
+
+
+def test_tools_that_give_the_same_request_make_the_same_call(ledger, task, hotel):
+    protect = il.protect(provider=hotel.provider, intent=ROOM, request=lambda name: {"name": name})
+
+    @il.protect(provider=hotel.provider, intent=ROOM)
+    def book(grant, name):
+        return hotel.book(grant, name)
+
+    @protect
+    def renamed(grant, name):
+        pytest.fail("it booked again")
+
+    with ledger.begin(task, "hotel"):
+        book("Harbour")
+    assert ledger.run(task, "hotel", lambda _: renamed("Harbour")) == "Harbour"

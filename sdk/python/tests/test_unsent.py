@@ -268,3 +268,16 @@ def test_a_bad_receipt_in_a_batch_does_not_undo_another_items_decline(ledger, ta
         payouts = [il.Item(il.Intent("payout", name), amount=20) for name in ("ann", "bob")]
         results = attempt.perform_all(payouts, pay, provider=provider)
     assert ([type(result) for result in results], bank.total()) == ([il.Performed, il.NotPerformed], 20)
+
+
+@pytest.mark.parametrize(("answer", "receipt"), [("needs a manager", "needs a manager"), (object(), None)])
+def test_a_tool_that_returns_with_its_token_unread_is_listed(ledger, task, bank, answer, receipt):
+    with ledger.begin(task, "pay") as attempt:
+        assert attempt.perform(PAYMENT, lambda _: answer, provider=bank.provider, amount=5000).receipt == receipt
+    assert [list(c.loose_ends) for c in ledger.get_task(task).open] == [["contradicted"]] and bank.total() == 0
+
+
+def test_a_batch_that_a_node_could_not_read_is_invalid(task, bank):
+    with il.Ledger(timeout=10) as client, client.begin(task, "pay") as attempt, pytest.raises(il.Invalid, match="far"):
+        payouts = [il.Item(il.Intent("payout", str(i))) for i in range(50_000)]
+        attempt.perform_all(payouts, pytest.fail, provider=bank.provider)

@@ -25,6 +25,8 @@ class EffectOptions(TypedDict, total=False):
     provider: Required[str | Provider]
     request: Any
     """Journaled before the call. It must be enough for the check to look the call up or to repeat it."""
+    tool: str
+    """Names the caller, if the request alone does not say what the call does. Another tool's call then differs."""
     budget: str
     amount: int | Callable[[Needs], int] | None
     """In minor units. It and `request` may be functions of the list of effects that the call needs."""
@@ -71,6 +73,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         attempt=attempt,
         intent=intent_message(intent),
         provider=provider.name if isinstance(provider, Provider) else provider,
+        tool=options.get("tool", ""),
         budget=options.get("budget", ""),
         if_differs=pb.IfDiffers[if_differs.upper()],
         strict=True,

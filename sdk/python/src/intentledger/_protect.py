@@ -79,6 +79,7 @@ def protect(
     All options but `if_differs` and `on_loss` may be functions of any of the tool's
     arguments, which they ask for by name. `amount` and `request` may also ask for `needs`, the effects that the
     call needs. The request is by default all of the arguments, less those that a framework injects for one run.
+    The function's name then counts too, so another tool's call with the same arguments differs.
 
     `before` runs ahead of each claim, so it can wait for an approval while nothing is held. The call goes
     ahead only if it returns True or nothing. It may be async if the tool is.
@@ -103,6 +104,7 @@ def protect(
         options_of["request"] = _from_arguments_and_needs("request", request, signature)
         if request is None:
             options_of["request"] = default_request(tool, signature)
+            options_of["tool"] = lambda _: getattr(tool, "__name__", "")
 
         def plan(arguments: Mapping[str, Any]) -> tuple[Intent, EffectOptions]:
             try:

@@ -21,6 +21,7 @@ from .nodes import Nodes
 R = TypeVar("R", bound=Message[Any])
 
 _MAX_OP_BYTES = (8 << 20) - 1024
+_MAX_OP_PARTS = (1 << 17) - 1024
 _POLL_SPREAD = 2.0  # In a crowd, the polls that a failover has cut off must not all come back at once.
 _WAITING = pb.BeginRequest, pb.ClaimRequest, pb.ClaimAllRequest, pb.CheckTurnRequest, pb.ResolveRequest
 # By gRPC status code.
@@ -50,7 +51,16 @@ def _size_of(request: Message[Any]) -> int:
         raise errors.Invalid(f"{type(request).__name__}: {e}") from None
     if size > _MAX_OP_BYTES:
         raise errors.Invalid(f"the request is {size} bytes, and the limit is {_MAX_OP_BYTES}")
+    if size > _MAX_OP_PARTS and _parts_of(request) > _MAX_OP_PARTS:
+        raise errors.Invalid(f"the request has a list that is far past its limit: over {_MAX_OP_PARTS} entries in all")
     return size
+
+
+def _parts_of(value: object) -> int:
+    """Counts nested messages, and the entries of lists and maps, as a node does."""
+    if isinstance(value, Message):
+        return 1 + sum(_parts_of(value[field]) for field in value)
+    return sum(max(_parts_of(entry), 1) for entry in value) if isinstance(value, list | dict) else 0
 
 
 def _task_of(request: Message[Any]) -> str:
