@@ -26,7 +26,7 @@ func fitTrailer(e *v1.Error) *v1.Error {
 	r.ChangedBy = r.ChangedBy[:min(len(r.ChangedBy), 2)]
 	for _, claims := range [][]*v1.Claim{r.Claims, r.Standing} {
 		for _, c := range claims {
-			c.Request, c.Receipt, c.Amended, c.Summary = nil, nil, nil, ""
+			c.Request, c.Receipt, c.Amended, c.Summary, c.PayloadsLeftOut = nil, nil, nil, "", true
 		}
 	}
 	for !fits() && len(r.Standing) > 0 {

@@ -107,7 +107,9 @@ func (l ledgerService) Commit(ctx context.Context, r *v1.CommitRequest) (*v1.Com
 }
 
 func (l ledgerService) ClaimAll(ctx context.Context, r *v1.ClaimAllRequest) (*v1.ClaimAllResponse, error) {
-	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetClaimAll)
+	group, err := operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetClaimAll)
+	requestOf(ctx).fitGrants(group)
+	return group, err
 }
 
 func (l ledgerService) CheckTurn(ctx context.Context, r *v1.CheckTurnRequest) (*v1.CheckTurnResponse, error) {
