@@ -119,3 +119,23 @@ func TestThereIsNoBriefingWithNothingToTell(t *testing.T) {
 		t.Errorf("got %q", r.Briefing)
 	}
 }
+
+func TestSecretsInAPayloadAreNotShown(t *testing.T) {
+	for stored, want := range map[string]string{
+		`{"card_number":"4242424242424242","hotel":"Harbour"}`:       `{"card_number":"***","hotel":"Harbour"}`,
+		`{"guest": {"Password": "a \"b\" c"}, "cvc": 123, "pin":7}`:  `{"guest": {"Password": "***"}, "cvc": "***", "pin":"***"}`,
+		`{"accessToken":"t","x-api-key":"k","token":"T","spin":"s"}`: `{"accessToken":"***","x-api-key":"***","token":"T","spin":"s"}`,
+		`{"secret":{"a":"}","b":["c"]},"n":1}`:                       `{"secret":"***","n":1}`,
+		"paid by 4242 4242 4242 4242, and 5555-5555-5555-4444.":      "paid by ***4242, and ***4444.",
+		`{"pan_of":4242424242424242}`:                                `{"pan_of":***4242}`,
+		"ticket 2204242424242, order 4242424242424241":               "ticket 2204242424242, order 4242424242424241",
+		strings.Repeat("x", 150) + " 4242424242424242":               strings.Repeat("x", 150) + " ***4242",
+		`{"secret":"` + strings.Repeat("s", 5000) + `","n":1}`:       `{"secret":"***","n":1}`,
+	} {
+		c := claim("T", "COMMITTED")
+		c.Request, c.Receipt = []byte(stored), []byte(stored)
+		if got := advice.Summarize(c).Summary; !strings.HasSuffix(got, "request <data>"+want+"</data>, receipt <data>"+want+"</data>") {
+			t.Errorf("%q is shown as %q", stored, got)
+		}
+	}
+}

@@ -49,8 +49,8 @@ func appendClaim(line []byte, c *v1.Claim, state string) []byte {
 	if c.Amount != 0 {
 		line = strconv.AppendInt(append(line, ", amount "...), c.Amount, 10)
 	}
-	line = appendData(line, ", request ", c.Request)
-	return appendData(line, ", receipt ", c.Receipt)
+	line = appendData(line, ", request ", withoutSecrets(c.Request))
+	return appendData(line, ", receipt ", withoutSecrets(c.Receipt))
 }
 
 func appendFlags(line []byte, c *v1.Claim, state string) []byte {
