@@ -16,6 +16,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
 )
 
 // Provider names a provider within its namespace.
@@ -30,8 +31,8 @@ type Source interface {
 	// Moving reports whether a claim has changed in a way that is not committed yet. No worker may
 	// see it until then.
 	Moving(task ledger.Key, token string) bool
-	// CannotCancel reports whether a provider's workers have no cancel function.
-	CannotCancel(p Provider) bool
+	// Cancels says whether a provider's workers have a cancel function, if any has polled.
+	Cancels(p Provider) wire.Cancels
 	UnixMs() int64
 }
 

@@ -86,6 +86,8 @@ type duty struct {
 	markedBy time.Duration
 	// mayBeOut says that this or an earlier leader may have offered the chore since its last finding.
 	mayBeOut bool
+	// mayBeCancelled says that a worker with a cancel function may have been handed the chore, by this or an earlier leader.
+	mayBeCancelled bool
 
 	searchOnly bool
 	// grantedAt is the latest that the claim can have been granted, going by how long it has waited.

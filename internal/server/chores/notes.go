@@ -44,8 +44,10 @@ func (t *Tracker) Notes(now time.Duration) (commands []*wire.Command) {
 	})
 	t.cancellations.ring(now, notesPerCall, func(d *duty) {
 		t.cancellations.set(&d.note, now+firstNoteAfter, d)
-		if t.src.CannotCancel(d.link.provider) {
-			commands = append(commands, d.settlement(v1.Outcome_OUTCOME_KEPT, &wire.Settlement{NoCancel: true}))
+		cancels := t.src.Cancels(d.link.provider)
+		d.mayBeCancelled = d.mayBeCancelled || cancels == wire.Cancels_CANCELS_YES
+		if cancels == wire.Cancels_CANCELS_NO {
+			commands = append(commands, d.settlement(v1.Outcome_OUTCOME_KEPT, &wire.Settlement{NoCancel: true, MayBeCancelled: d.mayBeCancelled}))
 		}
 	})
 	return commands

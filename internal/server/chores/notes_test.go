@@ -14,8 +14,8 @@ import (
 // A notebook is a Tracker with no workers, whose notes a test reads.
 type notebook struct {
 	*world
-	tracker  *chores.Tracker
-	noCancel bool
+	tracker *chores.Tracker
+	cancels wire.Cancels
 }
 
 func newNotebook(t *testing.T, settings *v1.SetProviderRequest) *notebook {
@@ -24,7 +24,7 @@ func newNotebook(t *testing.T, settings *v1.SetProviderRequest) *notebook {
 	return n
 }
 
-func (n *notebook) CannotCancel(chores.Provider) bool { return n.noCancel }
+func (n *notebook) Cancels(chores.Provider) wire.Cancels { return n.cancels }
 
 func (n *notebook) moved(token string, state v1.ClaimState, waited time.Duration) {
 	view := ledger.ClaimView{Token: token, Provider: "p", State: state, WaitedMs: uint64(waited.Milliseconds())}
@@ -79,7 +79,7 @@ func TestACancellationEndsOnceNoWorkerCanMakeIt(t *testing.T) {
 		if notes := n.notesIn(time.Minute); len(notes) > 0 {
 			t.Fatalf("while workers can cancel, a claim that is %v gets %v", state, notes)
 		}
-		n.noCancel = true
+		n.cancels = wire.Cancels_CANCELS_NO
 		if notes := n.notesIn(2 * time.Second); len(notes) != 1 || !notes[0].NoCancel || notes[0].Finding.Outcome != v1.Outcome_OUTCOME_KEPT {
 			t.Errorf("a claim that is %v gets %v", state, notes)
 		}
@@ -114,5 +114,28 @@ func TestAWithheldCancellationEndsTheOfferOfAnEarlierLeader(t *testing.T) {
 	}
 	if queued, _, _ := queue.Status(); queued != 0 {
 		t.Errorf("%d chores are still queued", queued)
+	}
+}
+
+func TestADroppedCancellationSaysWhetherAWorkerMayHaveMadeIt(t *testing.T) {
+	for _, c := range []struct {
+		before          wire.Cancels
+		inherited, want bool
+	}{
+		{wire.Cancels_CANCELS_YES, false, true},
+		{wire.Cancels_CANCELS_UNSPECIFIED, false, false},
+		{wire.Cancels_CANCELS_UNSPECIFIED, true, true},
+	} {
+		n := newNotebook(t, &v1.SetProviderRequest{})
+		if !c.inherited {
+			n.tracker.Flush(n.now)
+		}
+		n.cancels = c.before
+		n.moved("token", cancelling, 0)
+		n.notesIn(time.Minute)
+		n.cancels = wire.Cancels_CANCELS_NO
+		if notes := n.notesIn(2 * time.Second); len(notes) != 1 || notes[0].MayBeCancelled != c.want {
+			t.Errorf("%+v: the notes are %v", c, notes)
+		}
 	}
 }

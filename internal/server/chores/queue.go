@@ -36,6 +36,9 @@ type Queue struct {
 	polls    list.List // of *poll, oldest first
 	waits    agenda[*poll]
 	polledAt time.Duration
+
+	newerWorkersUntil time.Duration // See ExpectNewerWorkers.
+
 	recall   recall
 	lonePoll *poll // no other has been parked beside it
 

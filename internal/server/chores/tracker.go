@@ -84,7 +84,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	if job == jobNone {
 		return
 	}
-	d := &duty{task: task, token: c.Token, job: job, link: l, searchOnly: c.SearchOnly, mayBeOut: !t.flushed}
+	d := &duty{task: task, token: c.Token, job: job, link: l, searchOnly: c.SearchOnly, mayBeOut: !t.flushed, mayBeCancelled: !t.flushed}
 	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond
 	d.grantedAt = d.since - elapsed(c.ClaimedAtMs, c.MovedAtMs)
 	t.duties[claimKey{task, c.Token}] = d

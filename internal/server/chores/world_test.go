@@ -109,8 +109,8 @@ func (w *world) Claim(task ledger.Key, token string) *v1.Claim {
 
 func (w *world) Moving(ledger.Key, string) bool { return false }
 
-func (w *world) CannotCancel(chores.Provider) bool { return false }
-func (w *world) UnixMs() int64                     { return w.now.Milliseconds() }
+func (w *world) Cancels(chores.Provider) wire.Cancels { return wire.Cancels_CANCELS_YES }
+func (w *world) UnixMs() int64                        { return w.now.Milliseconds() }
 
 func (w *world) after(d time.Duration, do func()) {
 	w.serial++

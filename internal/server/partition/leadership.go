@@ -88,6 +88,7 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
 		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.Settings(p) }, l.host.UnixMs)
 		queue.Yield(l.yieldsUntil)
+		queue.ExpectNewerWorkers(l.beganAt)
 		if l.awaitsWorkers() {
 			queue.AwaitWorkers(l.beganAt)
 		}

@@ -191,7 +191,7 @@ func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 		Closed: c.task.Closed(),
 		Held:   l.tasks.Env.Held,
 	}
-	w.NoCancel = l.CannotCancel(c.fullProvider())
+	w.NoCancel = l.Cancels(c.fullProvider()) == wire.Cancels_CANCELS_NO
 	w.Restored = l.tasks.Env.Restored(w.Claim.Claim.Fence)
 	if s := l.Settings(c.fullProvider()); s != nil && s.LateCallBoundMs != nil {
 		w.BoundMs = s.LateCallBoundMs

@@ -40,5 +40,5 @@ func (p *Partition) cannotCancel(namespace, provider string) bool {
 	return p.host.Cancels(chores.Provider{Namespace: namespace, Name: provider}) == wire.Cancels_CANCELS_NO
 }
 
-// CannotCancel implements chores.Source.
-func (l *leadership) CannotCancel(p chores.Provider) bool { return l.cannotCancel(p.Namespace, p.Name) }
+// Cancels implements chores.Source.
+func (l *leadership) Cancels(p chores.Provider) wire.Cancels { return l.host.Cancels(p) }
