@@ -64,7 +64,7 @@ func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *
 	a.outcomes.count.Store(s.ByModel)
 	a.journal.standing = slices.Clone(res.GetDecisions())
 	for _, claim := range res.GetInherited() {
-		a.tokens.inherited = append(a.tokens.inherited, &inheritance{claim: claim, settled: claim.State == committed})
+		a.tokens.inherited = append(a.tokens.inherited, &inheritance{claim: claim, settled: claim.State == committed && !claim.PayloadsLeftOut})
 	}
 	return a
 }

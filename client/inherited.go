@@ -9,7 +9,7 @@ import (
 // inheritance is a claim of an earlier attempt at the step.
 type inheritance struct {
 	claim     *Claim // As last seen.
-	settled   bool   // It needs no more waiting or adopting.
+	settled   bool   // It needs no more waiting or adopting. An adoption also brings payloads that were left out.
 	accounted bool   // It was kept, or handed over.
 	succeeded bool   // Another effect has taken its place.
 
@@ -30,7 +30,7 @@ func (a *Attempt) Briefing() string { return a.begun.GetBriefing() }
 func (a *Attempt) Cancelled() []*Claim { return a.begun.GetCancelled() }
 
 // Earlier returns the claims that earlier attempts at the step left, as they were when
-// this one began. Some may be in doubt; Inherited waits for the facts.
+// this one began. Some may be in doubt, or have PayloadsLeftOut; Inherited waits for the facts, and has them whole.
 func (a *Attempt) Earlier() []*Claim { return a.begun.GetInherited() }
 
 // Inherited returns the effects of earlier attempts at the step that stand. It waits

@@ -281,7 +281,7 @@ func (x *call) showVerdict(c *turnCall) *v1.TurnVerdict {
 	if answer := result.GetClaim(); answer != nil {
 		for _, effect := range append([]*v1.Claim{answer.Claim, answer.AmendedTo, answer.Cancelled}, answer.Needs...) {
 			if effect != nil {
-				effect.Request, effect.Receipt, effect.Amended = nil, nil, nil
+				effect.Request, effect.Receipt, effect.Amended, effect.PayloadsLeftOut = nil, nil, nil, true
 			}
 		}
 		shown.Answer = answer

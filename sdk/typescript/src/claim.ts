@@ -41,6 +41,8 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly request: Request;
   /** Undefined until the effect is known to exist. */
   readonly receipt: Receipt;
+  /** The answer had no room for `request`, `receipt` and `amended`. Never so in a check, or from `inherited`. */
+  readonly payloadsLeftOut: boolean;
   readonly budget: string;
   /** In minor units: reserved until known, then actual. It is NaN if it is unknown, so that no sum can leave it out. */
   readonly amount: number;
@@ -95,6 +97,7 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     get receipt() {
       return decodeReceipt(codec, claim.receipt);
     },
+    payloadsLeftOut: claim.payloadsLeftOut,
     budget: claim.budget,
     amount: claim.amountUnknown ? NaN : Number(claim.amount),
     commitSeq: Number(claim.commitSeq),

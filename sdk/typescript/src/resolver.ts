@@ -16,7 +16,7 @@ export type Rebase = { needs: ReturnType<typeof wireNeeds> } | undefined;
 export class Resolver {
   /** A claim of this attempt may be open with nobody attending to it. */
   loose = false;
-  /** Earlier attempts' claims as last seen. A settled one needs no more waiting or adopting. */
+  /** Earlier attempts' claims as last seen. A settled one needs no more waiting or adopting. An adoption also brings payloads that were left out. */
   readonly #inherited = new Map<string, { claim: Claim; settled: boolean }>();
   readonly #underWay = new Map<string, Promise<unknown>>();
   /** Kept, or handed to a call. */
@@ -31,7 +31,7 @@ export class Resolver {
   ) {
     for (const shown of earlier) {
       const claim = claimOf(life.bridge.codec, shown);
-      this.#inherited.set(claim.token, { claim, settled: claim.state === "committed" });
+      this.#inherited.set(claim.token, { claim, settled: claim.state === "committed" && !claim.payloadsLeftOut });
     }
   }
 

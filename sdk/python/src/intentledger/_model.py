@@ -124,6 +124,8 @@ class Claim:
         self._original_request = message.amended[0].request if message.amended else None
         self._earliest = self.claimed_at - message.worker_lag_ms / 1000
         self._born = born  # By `_clock.now`, for a claim that came with a chore.
+        self.payloads_left_out = message.payloads_left_out
+        """The answer had no room for `request`, `receipt` and `amended`. Never so in a check, or from `inherited`."""
         self.raw_request = message.request
         self.raw_receipt = message.receipt
 

@@ -95,7 +95,11 @@ async def clear(a: AttemptState, wait: Wait, claims: Iterable[Claim], *, every: 
 async def inherited(a: AttemptState, scope: Scope) -> list[Claim]:
     with a.flight(scope):
         await adopt_inherited(a, scope)
-        claims = map(Claim, (await a.refresh(scope)).inherited)
+        claims = []
+        for claim in map(Claim, (await a.refresh(scope)).inherited):
+            with suppress(Kept, Conflict):  # It no longer stands as it did.
+                cut = claim.payloads_left_out and claim.state == "committed"
+                claims.append(await resolve(a, a.wait(scope), claim.token, "hold") if cut else claim)
         return [c for c in claims if c.state == "committed"]
 
 
