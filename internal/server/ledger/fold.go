@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"intentledger/internal/server/ledger/history"
@@ -89,6 +90,11 @@ func (t folder) refold(f *fact, o Observer) {
 // history means the same under the rules of any release. The names in f must be the history's own.
 func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 	t.facts++
+	if f.onlyNotesTime() {
+		t.quietFrom = cmp.Or(t.quietFrom, f.at)
+	} else {
+		t.quietFrom = 0
+	}
 	if t.closure != nil || f.kind == factClosed {
 		t.foldClosure(f, c)
 	}

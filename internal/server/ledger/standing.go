@@ -13,14 +13,20 @@ const standingPerPage = 500
 
 // getStanding lists the effects in force, as they are now, in the order of their commits.
 func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
-	page := &v1.GetStandingResponse{Version: t.End()}
+	page := &v1.GetStandingResponse{Version: cmp.Or(uint64(t.quietFrom), t.End())}
 	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
+	var wanted []*slot
+	if r.Overlapping != nil {
+		for _, subject := range append(otherSpellings(r.Overlapping.Subject), r.Overlapping.Subject) {
+			wanted = append(wanted, new(slotOf(&v1.Intent{Kind: r.Overlapping.Kind, Subject: subject, Span: r.Overlapping.Span})))
+		}
+	}
 	for _, at := range t.effectsAfter(seq, standingPerPage) {
 		if needs >= MaxNeeds || t.env.chunks.HasRead(t.env.tuning().PageReads) {
 			break
 		}
 		c := t.findClaim(t.claimAsOf(at).token)
-		if c.commitSeq == seq+1 && c.state.holds() && (r.Overlapping == nil || c.overlaps(new(slotOf(r.Overlapping)))) {
+		if c.commitSeq == seq+1 && c.state.holds() && (wanted == nil || slices.ContainsFunc(wanted, c.overlaps)) {
 			effect := &v1.StandingEffect{Claim: t.show(c)}
 			for _, base := range t.standingNeeds(c) {
 				effect.Needs = append(effect.Needs, base.tokenText())
@@ -44,6 +50,11 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	page.Totals = totalsByKind(page.TotalsByBudget)
 	page.Uncommitted = uint64(t.active.uncommitted)
 	return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
+}
+
+// onlyNotesTime reports whether a fact logs what the clocks show of a claim in doubt, which changes no page of what stands.
+func (f *fact) onlyNotesTime() bool {
+	return f.kind == factMoved && f.cause == causeNoted && f.status.state == inDoubt
 }
 
 // AddTotal adds to the entry of a kind and budget, in a list that it keeps in order. Two budgets may

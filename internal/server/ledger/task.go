@@ -43,6 +43,7 @@ type folded struct {
 	weight    int      // Bytes of the residents, roughly.
 	effects   []offset // The facts of the newest effects, up to lastEffect.
 	facts     int      // Since the last summary.
+	quietFrom offset   // Where the notes of time begin that end the history, or 0 if no fold has seen any there.
 	ownsNames bool     // See copyNames.
 
 	room room
@@ -165,7 +166,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	*x = t.callAt(unixMs)
 	x.actor, x.tokenIsShared, x.answer = cmd.Actor, cmd.GetReview().GetTokenIsShared(), answer
 	defer func() { *x = call{} }() // Or it would keep the task and the command in memory.
-	result := x.perform(cmd)
+	result := x.perform(x.respelled(cmd))
 	advice.Complete(result.GetError(), x.waitable)
 	if x.stepFinished {
 		t.folder().packFinished()
@@ -211,7 +212,7 @@ func (t *Task) Blocked(cmd *wire.Command) bool {
 		return false
 	}
 	t.env.startJudging()
-	request := cmd.Request()
+	request := t.rulebook().respelled(cmd).Request()
 	blocked := OperationOf(request).blocked
 	return blocked != nil && blocked(t.rulebook(), request)
 }

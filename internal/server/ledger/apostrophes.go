@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// Normalize takes ´ for an apostrophe only inside a name, before a letter from a to z. Elsewhere it leaves
+// the mark, and its results are stored, so they cannot change. A request's subject therefore takes on the spelling
+// that its task already has for it.
+
+const acuteMark = "\u0301"
+
+// otherSpellings returns what Normalize would have made of a subject with the other sign.
+func otherSpellings(subject string) (others []string) {
+	if !strings.Contains(subject, "'") && !strings.Contains(subject, acuteMark) {
+		return nil
+	}
+	name := subject
+	if rest, ok := strings.CutPrefix(subject, acuteMark); ok {
+		name = "'" + rest
+	}
+	// The sign has become a space and the mark, so a space before it is lost.
+	plain := []string{strings.ReplaceAll(name, " "+acuteMark, "'"), strings.ReplaceAll(name, " "+acuteMark, " '")}
+	for _, other := range append(plain, Normalize(strings.ReplaceAll(plain[0], "'", "´"))) {
+		if other != subject && !slices.Contains(others, other) {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// respelled returns a command, or a copy of it whose subjects are spelled as in the task.
+func (t rulebook) respelled(cmd *wire.Command) *wire.Command {
+	ambiguous := false
+	eachIntent(cmd.Request(), func(in *v1.Intent) { ambiguous = ambiguous || otherSpellings(in.GetSubject()) != nil })
+	if !ambiguous {
+		return cmd
+	}
+	cmd = cmd.CloneVT()
+	var earlier []slot
+	eachIntent(cmd.Request(), func(in *v1.Intent) {
+		if otherSpellings(in.GetSubject()) != nil {
+			in.Subject = t.spellingInUse(slotOf(in), earlier)
+			earlier = append(earlier, slotOf(in).atAnyTime())
+		}
+	})
+	return cmd
+}
+
+// spellingInUse is the slot's own subject, unless only another spelling is known to the task or was in the same request.
+func (t rulebook) spellingInUse(s slot, earlier []slot) string {
+	for _, subject := range append([]string{s.subject}, otherSpellings(s.subject)...) {
+		spelled := slot{kind: s.kind, subject: subject}.atAnyTime()
+		held := slices.ContainsFunc(t.holders(&spelled), func(c *claim) bool { return c.heldSlot().subject == subject })
+		if held || slices.Contains(earlier, spelled) || t.changeLog != nil && len(t.changeLog.byTopic[topicOf(&spelled)]) > 0 {
+			return subject
+		}
+	}
+	return s.subject
+}
+
+// eachIntent visits the intents of a request that writes, and nil for some that it leaves out.
+func eachIntent(request any, visit func(*v1.Intent)) {
+	var needs []*v1.Need
+	var requires []*v1.Intent
+	switch r := request.(type) {
+	case *v1.ClaimRequest:
+		visit(r.GetIntent())
+		needs = r.GetNeeds()
+		for _, planned := range r.GetDry().GetBeside() {
+			visit(planned.Intent)
+		}
+	case *v1.ClaimAllRequest:
+		for _, member := range r.Claims {
+			eachIntent(member, visit)
+		}
+	case *v1.CheckTurnRequest:
+		for _, call := range r.Calls {
+			eachIntent(call.Claim, visit)
+		}
+	case *v1.ImportRequest:
+		visit(r.Intent)
+		needs = r.Needs
+	case *v1.ResolveRequest:
+		needs = r.Rebase.GetNeeds()
+	case *v1.CommitRequest:
+		requires = r.Requires
+	case *v1.FinishRequest:
+		requires = r.Requires
+		for _, call := range r.Calls {
+			visit(call.Intent)
+		}
+	}
+	for _, need := range needs {
+		visit(need.Intent)
+	}
+	for _, intent := range requires {
+		visit(intent)
+	}
+}

@@ -1,0 +1,42 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+)
+
+func TestAnAcuteAccentAndAnApostropheNameOneSlot(t *testing.T) {
+	t.Parallel()
+	for _, plain := range []string{"O'Brien", "'t Hooft", "Dell' Orso", "Niccolo'", "Мар'яна", "Ivan 'Ян", "D'Arcy O' Neill"} {
+		acute := strings.ReplaceAll(plain, "'", "´")
+		for first, second := range map[string]string{plain: acute, acute: plain} {
+			for _, tuning := range []*ledger.Tuning{nil, eager} {
+				r := newReplica(t, tuning)
+				claim := func(a *v1.Attempt, kind, subject string) *v1.ClaimRequest {
+					return &v1.ClaimRequest{Attempt: a, ClaimId: kind + subject, Provider: "p", Intent: &v1.Intent{Kind: kind, Subject: subject}}
+				}
+				a := r.begin("first", "a").Attempt
+				token := r.must(claim(a, "room", first)).GetClaim().Claim.Token
+				r.must(&v1.CommitRequest{Attempt: a, Token: token, Finish: true})
+				r.reopen()
+
+				b, room := r.begin("second", "a").Attempt, claim(nil, "room", second).Intent
+				if got := r.must(claim(b, "room", second)).GetClaim().Claim.Token; got != token {
+					t.Errorf("%s has a room, and %s is granted another", first, second)
+				}
+				if got := r.must(&v1.GetStandingRequest{Task: key.Name, Overlapping: room}).GetGetStanding().Effects; len(got) != 1 {
+					t.Errorf("%s has a room, and %s has %v", first, second, got)
+				}
+				charge := claim(b, "charge", "")
+				charge.Needs = []*v1.Need{{Intent: room}}
+				seats := &v1.ClaimAllRequest{Claims: []*v1.ClaimRequest{claim(b, "seat", first), claim(b, "seat", second)}}
+				if verdict(r.run(charge)) != "granted" || plain != "O'Brien" && verdict(r.run(seats)) != "CONFLICT" {
+					t.Errorf("%s and %s are two in a need or in a group", first, second)
+				}
+			}
+		}
+	}
+}
