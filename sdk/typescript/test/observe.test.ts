@@ -113,5 +113,5 @@ test("its change of a budget lands or fails", async () => {
   const lower = async (task: string) => observer.setTask(task, { budgets: { travel: 400 }, version: await observer.setTask(task, { budgets: { travel: 1000 } }) });
   await lower(own);
   await assert.rejects(lower(theirs), { code: "conflict" });
-  assert.deepEqual([(await observer.getTask(own)).budgets.travel?.limit, (await observer.getTask(theirs)).budgets.travel?.limit], [400, 200]);
+  assert.deepEqual([(await observer.getTask(own)).budgets[0]?.limit, (await observer.getTask(theirs)).budgets[0]?.limit], [400, 200]);
 });
