@@ -40,6 +40,8 @@ type exchange struct {
 	keepAliveAt atomic.Int64 // As uptime, or 0 if nothing is owed.
 	sentAt      atomic.Int64 // As uptime.
 
+	submitting sync.Mutex // Held while some of outstanding may not have reached the host.
+
 	// The reader holds this through a whole message, so a loop that sends only tries for it.
 	mu          sync.Mutex
 	outstanding map[uint64]*pending // Submitted, and not yet taken from the outbox.

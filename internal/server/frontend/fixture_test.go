@@ -40,6 +40,7 @@ type fakeHost struct {
 	answer    func(*wire.Command) *wire.Reply
 	directory atomic.Pointer[wire.Directory]
 	submits   atomic.Int64
+	stuck     atomic.Bool
 	freshness *node.Freshness // nil for node.Current
 
 	admitForward node.AdmitForward
@@ -53,6 +54,10 @@ func (h *fakeHost) Directory() *wire.Directory { return h.directory.Load() }
 func (h *fakeHost) Freshness() node.Freshness { return *cmp.Or(h.freshness, new(node.Current)) }
 
 func (h *fakeHost) Replaced() <-chan string { return h.replaced }
+
+func (h *fakeHost) Stuck() bool { return h.stuck.Load() }
+
+func (h *fakeHost) HeldUp(*node.Call) bool { return h.stuck.Load() }
 
 func (h *fakeHost) Sockets() []*socket.Set { return []*socket.Set{h.sockets} }
 

@@ -73,6 +73,8 @@ func (x *exchange) takeIn(ops int, message *v1.ExchangeRequest, addAll func(*int
 	}
 	in := intakes.Get().(*intake)
 	in.exchange, in.ops = x, ops
+	x.submitting.Lock()
+	defer x.submitting.Unlock()
 	abandoned, err := in.accept(message, addAll)
 	if len(in.calls) > 0 {
 		x.host.Submit(in.calls...)

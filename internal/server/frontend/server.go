@@ -38,6 +38,8 @@ import (
 type Host interface {
 	Submit(calls ...*node.Call)
 	Abandon(c *node.Call)
+	Stuck() bool
+	HeldUp(c *node.Call) bool
 	Directory() *wire.Directory
 	Freshness() node.Freshness
 	Vitals(done func(*tally.Vitals))

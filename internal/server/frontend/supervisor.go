@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 )
 
-// A supervisor ends the streams that have stalled, or whose key has been revoked. There is one for
+// A supervisor ends the streams that have stalled, wait for a stuck shard, or whose key has been revoked. There is one for
 // all, so that a stream needs no timer and no goroutine.
 type supervisor struct {
 	mu        sync.Mutex
@@ -76,5 +76,29 @@ func (x *exchange) fault() error {
 	if max(x.arriving.began.elapsed(), x.sending.elapsed()) > x.limits.transfer {
 		return connect.Errorf(connect.CodeUnavailable, "a message took longer than the limit of %v to arrive or to be read", x.limits.transfer)
 	}
+	if x.heldUp() {
+		return errHeldUp
+	}
 	return x.keys.check(x.who)
+}
+
+var errHeldUp = connect.NewError(connect.CodeUnavailable, "a shard of this node is stuck, perhaps on its disk; a write may or may not have landed")
+
+// heldUp reports whether the stream is owed a result that only a stuck shard can give. Its client hears
+// keep-alives and other results meanwhile, so only the stream's end sends it to another node.
+func (x *exchange) heldUp() bool {
+	if !x.host.Stuck() || !x.submitting.TryLock() {
+		return false
+	}
+	defer x.submitting.Unlock()
+	if !x.mu.TryLock() { // The stuck shard may hold either.
+		return false
+	}
+	defer x.mu.Unlock()
+	for _, p := range x.outstanding {
+		if x.host.HeldUp(&p.call) {
+			return true
+		}
+	}
+	return false
 }

@@ -18,6 +18,7 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 		release()
 		done <- reply
 	}}
+	isOp := cmd.GetOp() != nil
 	s.host.Submit(call)
 	supervise := time.NewTicker(superviseEvery)
 	defer supervise.Stop()
@@ -29,7 +30,9 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case <-supervise.C:
-			err = s.keys.check(requestOf(ctx).who)
+			if err = s.keys.check(requestOf(ctx).who); isOp && s.host.HeldUp(call) {
+				err = errHeldUp
+			}
 		}
 	}
 	s.host.Abandon(call)

@@ -214,7 +214,9 @@ func (h *Host) Submit(calls ...*node.Call) {
 	for _, c := range calls {
 		i := run.node.Assign(c)
 		given |= 1 << i
-		if !run.runners[i].add(event{call: c}) {
+		if run.runners[i].turnsAway(c) {
+			go refuseAsStuck(c)
+		} else if !run.runners[i].add(event{call: c}) {
 			go refuse(c)
 		}
 	}

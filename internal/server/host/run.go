@@ -87,6 +87,9 @@ func (r *nodeRun) wait() error {
 	if r.config.Shards == 1 { // Of several, one would make the others' envelopes wait for its passes.
 		r.runners[1].sockets.peers = r.transport.Sockets()
 	}
+	ended := make(chan struct{})
+	defer close(ended)
+	go r.watchLoops(ended)
 	var running sync.WaitGroup
 	for _, each := range r.runners {
 		running.Go(func() { r.end(catchFailure(each.passes)) })

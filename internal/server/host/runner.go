@@ -32,6 +32,8 @@ type runner struct {
 	bytes     int // and their size
 	ended     bool
 	woken     atomic.Bool // The inbox has something that must not wait for a tick.
+
+	looks atomic.Int64 // Of watchLoops, since the latest pass began.
 }
 
 // event is one of: a call to submit, an envelope and its sender's address, or something else to do.
@@ -101,6 +103,7 @@ func (r *runner) passes() error {
 		r.sockets.read(now, r.loop.NextRound(now.Sub(r.run.began)) == 0)
 		taken := r.take(spare)
 		r.passBegan = time.Now()
+		r.looks.Store(0)
 		r.loop.Advance(r.passBegan.Sub(r.run.began), r.passBegan.UnixMilli())
 		r.handle(taken)
 		clear(taken)
