@@ -64,14 +64,21 @@ type grantedGroup []*v1.ClaimRequest
 
 func (m *record) grantGroup(group grantedGroup) answer {
 	texts := make([]string, len(group))
+	s := m.steps[group[0].Attempt.Step]
+	before, after := s.counts, maps.Clone(s.counts)
 	for _, repeatsOnly := range []bool{true, false} {
 		for i, member := range group {
 			p := &plea{ClaimRequest: member, group: group, by: m.running(member.Attempt)}
 			if texts[i] == "" && (!repeatsOnly || m.repeatedBy(p) != nil || m.filling(member.Intent) != nil) {
+				s.counts = maps.Clone(before) // The caller has not seen what the others are handed.
 				texts[i] = m.claim(p).text
+				for c, counts := range s.counts {
+					after[c] = counts || after[c]
+				}
 			}
 		}
 	}
+	s.counts = after
 	return say("group %q", texts)
 }
 

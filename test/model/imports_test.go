@@ -34,6 +34,7 @@ func (m *record) importEffect(r *v1.ImportRequest) answer {
 	c.imported, c.landed, c.final, c.hasReceipt = true, true, true, true
 	m.makeEffect(c)
 	s.counts[c], s.live = true, nil
+	m.listUndoneBy(s)
 	m.saw("imported")
 	return say("ok")
 }

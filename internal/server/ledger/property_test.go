@@ -65,6 +65,7 @@ type witness struct {
 	rivals                            map[stepAndToken]bool // It asked to cancel what another step had.
 	unowned, cancelledByPerson        map[string]bool       // By token.
 	landed, amountIsKnown, feeIsKnown map[string]bool       // By token.
+	saidByPerson                      map[string]bool       // Each manual EXISTS that was recorded.
 }
 
 type stepAndToken struct{ step, token string }
@@ -146,6 +147,8 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 		}
 	}
 	was := w.Claim(cmp.Or(op.GetCommit().GetToken(), cmd.GetSettlement().GetFinding().GetToken()))
+	finding := cmd.GetSettlement().GetFinding()
+	heeded := w.heedsPerson(finding, was)
 	dry := w.Blocked(cmd)
 	outcome := w.applyFromLog(cmd, true)
 	got := verdict(outcome.Result)
@@ -155,6 +158,7 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 	}
 	w.require(want == "" || got == want, "%v got %v, want %s", op, outcome.Result, want)
 	w.require(dry == (outcome.Blocked && !outcome.Changed), "the dry run said %v of %+v", dry, outcome)
+	w.require(!isPersonsExists(finding) || outcome.Changed == heeded, "%v of %v changed the task: %v", finding, was, outcome.Changed)
 	if a != nil && !wasLive {
 		repeat := got == "ok" && (op.GetCommit() != nil || op.GetFinish() != nil || op.GetFail() != nil)
 		w.require(got == "FENCED" || repeat, "a fenced attempt got %s", got)
@@ -164,8 +168,10 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 		w.hear(e, cmd, wasLive)
 	}
 	w.learn(op, outcome.Result, wasLive)
-	w.learnOfFinding(cmd.GetSettlement(), outcome)
-	w.learnOfLateWord(cmd, was, outcome.Changed)
+	if heeded && finding.Corrects != nil {
+		w.learnOfCorrection(finding, was)
+	}
+	w.learnOfLateWord(cmd, was, heeded)
 	if outcome.Changed && w.hasRules() {
 		w.takeLooseEnds()
 	}
@@ -352,7 +358,8 @@ func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
 	// A cluster keeps the rules of the first level until every node is upgraded.
 	t.Run("level 1", func(t *testing.T) { checkPromises(t, release.FirstLevel) })
 	t.Run("level 2", func(t *testing.T) {
-		checkPromises(t, wire.RulesLevel, "overruled: UNDONE", "overruled: UNRESOLVED", "owes an import", "a person cancelled", "a late amount", "a late fee")
+		checkPromises(t, wire.RulesLevel, "overruled: UNDONE", "overruled: UNRESOLVED", "owes an import", "a person cancelled", "a late amount", "a late fee",
+			"a person's finding came again")
 	})
 }
 
@@ -368,7 +375,7 @@ func checkPromises(t *testing.T, level uint32, rare ...string) {
 			kept: map[string]bool{}, rivals: map[stepAndToken]bool{}, counted: map[stepAndToken]uint64{}, atOdds: map[stepAndToken]uint64{},
 			claimedAmounts: map[string]int64{}, epochs: map[string]uint64{}, unread: map[string]bool{}, dropped: map[string]bool{}, leftBehind: map[string]bool{},
 			accounted: map[stepAndToken]uint64{}, unowned: map[string]bool{}, cancelledByPerson: map[string]bool{},
-			landed: map[string]bool{}, amountIsKnown: map[string]bool{}, feeIsKnown: map[string]bool{},
+			landed: map[string]bool{}, amountIsKnown: map[string]bool{}, feeIsKnown: map[string]bool{}, saidByPerson: map[string]bool{},
 		}
 		w.env.Level = level
 		w.heard = w.observe()

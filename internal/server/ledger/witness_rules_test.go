@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -65,9 +67,33 @@ func (w *witness) takeLooseEnds() {
 	}
 }
 
+// heedsPerson predicts whether a finding is a manual EXISTS that is recorded. was is the claim before it.
+func (w *witness) heedsPerson(f *v1.Finding, was *v1.Claim) (heeded bool) {
+	if was == nil || !isPersonsExists(f) {
+		return false
+	}
+	otherReceipt, otherAmount := len(f.Receipt) > 0 && !bytes.Equal(f.Receipt, was.Receipt), f.Amount != nil && *f.Amount != was.Amount
+	if f.Corrects != nil {
+		heeded = in(was, "FOUND", "COMMITTED") && bytes.Equal(was.Receipt, f.Corrects) && (otherReceipt || otherAmount)
+	} else {
+		heeded = in(was, "IN_DOUBT", "VOID") || in(was, "COMMITTED") && slices.Contains(was.LooseEnds, v1.LooseEnd_LOOSE_END_CANCEL_REFUSED)
+	}
+	said := fmt.Sprintf("%s %q %q %t %d", f.Token, f.Receipt, f.Corrects, f.Amount != nil, f.GetAmount())
+	if heeded && w.hasRules() && w.saidByPerson[said] {
+		w.seen["a person's finding came again"]++
+		return false
+	}
+	w.saidByPerson[said] = w.saidByPerson[said] || heeded
+	return heeded
+}
+
+func isPersonsExists(f *v1.Finding) bool {
+	return f.GetManual() && f.Outcome == v1.Outcome_OUTCOME_EXISTS
+}
+
 // learnOfLateWord takes in the first amount, receipt and fee that a claim is given, even by a message that comes
 // too late to move it. was is the claim before the command.
-func (w *witness) learnOfLateWord(cmd *wire.Command, was *v1.Claim, changed bool) {
+func (w *witness) learnOfLateWord(cmd *wire.Command, was *v1.Claim, personIsHeeded bool) {
 	if was == nil || !w.hasRules() {
 		return
 	}
@@ -77,7 +103,7 @@ func (w *witness) learnOfLateWord(cmd *wire.Command, was *v1.Claim, changed bool
 	case commit != nil && (moved || commit.Attempt.Step == c.Step && commit.Attempt.Epoch == c.Epoch && !w.landed[c.Token]):
 		receipt, amount = commit.Receipt, commit.Amount
 		w.landed[c.Token] = w.landed[c.Token] || moved && w.closed == nil && in(c, "COMMITTED")
-	case f.GetOutcome() == v1.Outcome_OUTCOME_EXISTS && (changed || !f.Manual):
+	case f.GetOutcome() == v1.Outcome_OUTCOME_EXISTS && (personIsHeeded || !f.Manual):
 		amount = f.Amount
 	case f.GetOutcome() == v1.Outcome_OUTCOME_CANCELLED && in(c, "COMPENSATED") && f.GetAmount() != 0 && !w.feeIsKnown[c.Token]:
 		w.feeIsKnown[c.Token] = true

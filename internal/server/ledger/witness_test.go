@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/wire"
 )
 
 // The witness's rulings on Claim, and on Begin at a finished step.
@@ -156,14 +154,15 @@ func (w *witness) learnOfSettings(r *v1.SetTaskRequest, version uint64) {
 	w.require(version == w.settingsVersion, "the settings are at version %d, want %d", version, w.settingsVersion)
 }
 
-// learnOfFinding takes in a correction, of which no observer hears.
-func (w *witness) learnOfFinding(s *wire.Settlement, outcome ledger.Outcome) {
-	if s == nil || s.Finding.Corrects == nil || !outcome.Changed {
-		return
+// learnOfCorrection takes in a correction, of which no observer hears.
+func (w *witness) learnOfCorrection(f *v1.Finding, was *v1.Claim) {
+	c := w.claims[was.Fence-1].CloneVT()
+	if len(f.Receipt) > 0 {
+		c.Receipt = f.Receipt
 	}
-	c := outcome.Result.GetSettle().Claims[0]
-	was := w.claims[c.Fence-1]
-	w.require(in(was, "FOUND", "COMMITTED") && c.State == was.State && string(was.Receipt) == string(s.Finding.Corrects), "%v was corrected", was)
+	if f.Amount != nil {
+		c.Amount = *f.Amount
+	}
 	w.claims[c.Fence-1] = c
 	w.seen["corrected"]++
 }
