@@ -13,6 +13,6 @@ The log had only an effect's actual amount, so at first a call that claimed one 
 An SDK now journals a replacement before it has the old effect cancelled, which costs a replacement one more write. A retry's finish is UNMET
 until it has asked for that slot again, or has cancelled the old token to say that it does without.
 
-That covers `replace`, but not a cancel followed by a plain call, whose purpose nobody was told. And a step that is never retried stays
+That covers `replace`. For a cancel that is followed by a plain call, see [J3](bugs/J3-cancelled-charge-is-never-made-again.md). And a step that is never retried stays
 unfinished but unlisted. For that the server would have to list an effect that was cancelled for a replacement, has no committed successor,
 and whose step has no live attempt.

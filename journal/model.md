@@ -90,8 +90,17 @@ In these the ledger was wrong. `together.txt` has a transcript for each.
 
 The first 20,000 trips had shown neither of the first two, which are the worst. Each round found rarer cases, so there are surely more.
 
-One disagreement is left, at seed 7041812. Another step amends a step's effect without a change, the step is retried and finishes without it, and the
-amendment is cancelled. The model says `done`. So does the ledger, until the original is reported as ended, and then it says UNDONE. That is on the safe side.
+At seed 7041812 the ledger was wrong, and the model with it. A retry could finish without its effect that another step had amended with no change, and was `done` after that was cancelled. It now
+inherits the amendment, and `together.txt` has the transcript. At seed 4631 the model was wrong: a rebase may name the effect itself, which is left out.
+
+The first 40,000 seeds then had 21 disagreements. 16 were of two kinds that were the model's mistakes: an import's attempt ends like any other, and a group's members have not seen what the others are handed. These kinds are left:
+
+| seed | the ledger | harm |
+| --- | --- | --- |
+| 28783 | keeps STEP_DIED on an amendment whose finished step is reopened | a needless listing |
+| 6250 | drops STEP_DIED from an ended effect while the step that swapped it runs again | none while that step is live |
+| 26249 | is not STALE over a part that ended during the attempt's own amendment of it | none seen: the Commit showed the effect as disputed, and it is listed |
+| 36702 | is CONFLICT where the model is UNRESOLVED | another refusal |
 
 ## The property test at level 2
 

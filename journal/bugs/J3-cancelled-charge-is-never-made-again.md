@@ -1,15 +1,16 @@
 # J3: A step cancels a charge and dies, and its retry finishes unpaid
 
-Status: open.
+Status: fixed.
 
-The project's own journal or manual admitted this, and a model that read them listed it. A step swaps a paid room, is refused as UNFOUNDED, cancels the charge, and dies
-before its new one. The retry repeats the swap and finishes. The room stands unpaid, and nothing is listed.
+The project's own journal admitted this, and a model that read it listed it. A step swaps a paid room, is refused as UNFOUNDED, cancels the charge, and dies
+before its new one. The retry repeated the swap and finished. The room stood unpaid, and nothing was listed.
 
-The ledger cannot tell that cancellation from a step's wish to do without the charge. Only a replacement says that more is to come; see
-[half-done-changes.md](../half-done-changes.md). The retry is now [told what was cancelled](FA13-retry-is-not-told-what-was-cancelled.md), but nothing makes it act on
-that.
+**Cause.** A step's cancel counted at once as its wish to do without the charge. Only a replacement said that more was to come.
 
-No fix was tried. A retry that inherits a cancelled charge whose needs stand could be refused as UNMET until it pays, or repeats the cancel.
+**Fix.** A charge that a step cancels is UNPAID until the attempt that asked for that finishes, or another charge takes its place. Refusing the retry's Finish was the other
+way, and would have stopped programs that are right today.
 
-[cancelled_charge_is_never_made_again.py](../../test/known/finds/admitted/cancelled_charge_is_never_made_again.py) shows it on real nodes. It passes if the step dies
-before the cancel.
+**Cost.** Such a charge is listed between the cancel and the Finish, and stays so if the step is released and never retried. A charge that is cancelled when none of its
+bookings stands is not listed: a booking that comes later is unpaid as any new one is, which `requires` guards.
+
+Test: `testdata/scenarios/withdrawn.txt`, and test/model.

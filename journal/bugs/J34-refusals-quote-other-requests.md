@@ -1,11 +1,12 @@
 # J34: Refusals quote other calls' requests to the model
 
-Status: open.
+Status: fixed.
 
-The project's own journal or manual admitted this, and a model that read them listed it. The advice for a model quotes the first 160 characters of the request and receipt
-in its way, secrets included. A step's name can also outlast its erasure in Pebble's `MANIFEST`, which was not staged.
+The project's own manual admitted this, and a model that read it listed it. The advice for a model quoted the first 160 characters of the request and receipt in its way, secrets included.
 
-No fix was tried. A tool would need a way to mark fields as secret.
+**Fix.** Summaries, advice and briefings mask card numbers, and the values of JSON fields that are named as secrets. Quoting nothing was ruled out: a model could not tell whether the booking in its way is the one that it wants.
 
-[refusal_quotes_anothers_request.py](../../test/known/finds/admitted/refusal_quotes_anothers_request.py) shows it on real nodes. It passes if the card's number comes
-after those characters.
+A secret under another name is still shown, as the manual says. The program is given the payloads whole, as any key of the namespace may read them. A step's name can also outlast its erasure
+in Pebble's `MANIFEST`, which has been neither staged nor changed.
+
+Test: `TestSecretsInAPayloadAreNotShown`.

@@ -1,11 +1,14 @@
 # J9: a dropped cancellation may have been made
 
-Status: open.
+Status: fixed.
 
-The project's own journal admitted it. A worker cancels an effect and dies, and then no worker has a cancel function. The cancellation is dropped, and the effect counts as
-kept though it is gone. A check cannot find that out, since it does not tell a cancelled effect from a standing one.
+The project's own journal admitted it, and a model listed it. A worker cancels an effect and dies, and then no worker has a cancel function. The cancellation was dropped, and the effect
+counted as kept though it was gone. A check cannot find that out, since it does not tell a cancelled effect from a standing one.
 
-A fix listed every dropped cancellation as CANCEL_REFUSED, and was undone. It also listed those that no worker ever had, depending on whether a poll or the cancel
-came first, which failed a released conformance scenario. Only a leader's memory knows whether a chore was handed out. The next attempt should put that in the settlement.
+**Fix.** The leader's settlement says whether a worker that can cancel may have been handed the chore: the provider had one while the cancellation was under way, or the leader
+took it over from another. Then the effect is listed as CANCEL_REFUSED. If word of the cancellation comes after all, it is LOST as before.
 
-It has not been staged on real nodes. A worker that has polled as able to cancel counts for ten minutes (`cancellersAwayFor`), which is all the time that `test/known` has.
+**Wrong guesses.** Listing every dropped cancellation depended on whether a poll or the cancel came first, and failed a released scenario. "Was handed out" alone has that race too, since a worker with no cancel
+function is handed the chore as well.
+
+Tests: `TestADroppedCancellationSaysWhetherAWorkerMayHaveMadeIt`, and `testdata/scenarios/no_cancel.txt`. It has not been staged on real nodes, where it takes over ten minutes.

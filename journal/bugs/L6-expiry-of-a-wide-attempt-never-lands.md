@@ -1,9 +1,12 @@
 # L6: expiry of a wide attempt never lands
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it in d979f05. A dead attempt with about 500,000 open claims is never fenced.
+An independent tester (a model) found it in d979f05. A dead attempt with about 500,000 open claims was never fenced.
 
-The cause, as the tester read it there: one command moves them all, and outlasts the leader's term. No fix has been tried yet.
+**Cause.** The one command that fences an attempt moves all its open claims, and outlasted the leader's term.
 
-Test: `test/known/run.py L6`.
+**Fix.** An attempt may have 50,000 claims open at once. One more is `resource_exhausted`, which passes as soon as some are committed or failed. It may make any number in all. Fencing in parts would leave
+CLAIMED claims with no live attempt, which a leader of 0.3.0 would never move. An attempt that is already wider at the upgrade is not helped.
+
+Test: `TestAnAttemptHasOnlySoManyCallsUnderWay`.

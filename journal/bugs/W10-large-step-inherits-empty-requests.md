@@ -1,9 +1,7 @@
 # W10: large step inherits empty requests
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it in d979f05. Past 16 MiB, a Python retry inherits effects with no request or receipt, and no mark.
+An independent tester (a model) found it in d979f05. Past 16 MiB, a Python retry inherited effects with no request or receipt, and no mark.
 
-The cause, as the tester read it there: the answer to Begin is cut silently. No fix has been tried yet.
-
-Test: `test/known/run.py W10`.
+Its cause, fix and test are those of [W11](W11-inherited-effects-lose-their-receipts.md).

@@ -1,9 +1,13 @@
 # W11: inherited effects lose their receipts
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it in d979f05. Past 16 MiB, a Go or TypeScript retry inherits effects with no receipt, and no mark.
+An independent tester (a model) found it in d979f05. Past 16 MiB, a Go or TypeScript retry inherited effects with no receipt, and no mark.
 
-The cause, as the tester read it there: the answer to Begin is cut silently. No fix has been tried yet.
+**Cause.** The answer to Begin was cut silently.
 
-Test: `test/known/run.py W11`.
+**Fix.** Every claim that an answer has no room for is marked `payloads_left_out`, and the SDKs show the mark. They fetch such an inherited effect by a provisional adoption, which returns it whole.
+
+**Cost.** One more request for each effect past 16 MiB. The lists that are read with no request, `earlier` and `cancelled`, and a grant's needs, are only marked.
+
+Test: the conformance scenario "a retry inherits its effects whole, though they do not fit in one answer", which failed with all four drivers.

@@ -2,12 +2,12 @@
 
 Status: open.
 
-An independent tester (a model) found it. The hotel's worker had no cancel function. `task close --cancel` counted the room as kept,
-said "It is settled" and exited with 0. The room was listed nowhere.
+An independent tester (a model) found it. The hotel's worker had no cancel function. `task close --cancel` counted the room as kept, said "It is settled" and exited with 0. The room was listed nowhere.
 
-The close lists an effect that it cannot cancel only if a charge needs it.
+**Fixed for an effect with an amount or a span.** The close now lists it as CANCEL_REFUSED, as it did one that a charge needs. `testdata/scenarios/no_cancel.txt` has the case.
 
-A fix listed every such effect, and was undone. The ledger cannot tell a room from a mail, so every closed trip that had sent a mail waited
-for a person, and its payloads were never erased. That also failed a released conformance scenario. A provider would have to say whether its effects matter.
+**Open for one with neither,** which is what the script books. The ledger has nothing by which to tell it from a mail. Listing all was tried and undone: every closed trip that had sent a mail
+waited for a person, and was never erased. The released scenario "a close goes on past an effect that nobody can cancel" also demands that a flight with no amount and no span is not listed, so no rule
+passes both it and the script. A provider would have to say whether its effects matter.
 
 Test: `test/known/run.py X10`.
