@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"intentledger/client"
@@ -48,6 +50,8 @@ func runMCP(ctx context.Context, args []string) error {
 	if *observeOnly {
 		config.ObserveOnly()
 	}
+	// A host that dies closes the pipes, and the calls in progress must still be recorded. The upstream would inherit an Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	starting, cancel := context.WithTimeout(ctx, *timeout)
 	defer cancel()

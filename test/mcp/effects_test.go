@@ -67,6 +67,7 @@ func TestProxy(t *testing.T) {
 		"but only to an agent that can answer":          agentCannotAnswer,
 		"and not after a call was given up on":          noQuestionAfterTimeout,
 		"a polite answer to a no is not a booking":      politeNo,
+		"a late question books nothing":                 lateQuestion,
 		"a late answer books nothing":                   lateAnswer,
 		"a chore's question is not put to the agent":    choreAsks,
 		"notifications pass":                            notifications,

@@ -2,6 +2,7 @@ package mcp
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"intentledger/client"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
@@ -77,4 +79,41 @@ func TestObserveOnlyLogsWhatItWouldHaveRefused(t *testing.T) {
 
 func TestObserveOnlyNeedsNoLedger(t *testing.T) {
 	bookTwiceObserved(t, newWorld(t, []string{fmt.Sprint("127.0.0.1:", clustertest.FreePorts(t, 1))}))
+}
+
+func TestObserveOnlyPassesQuestionsOn(t *testing.T) {
+	addrs := clustertest.Start(t, 1).Addrs()
+	for name, makeItAsk := range map[string]func(*world){
+		"that end their call": func(w *world) { w.runUpstreamThat("asks") },
+		"within a call":       func(w *world) { w.confirmFirst("harbour_book") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, addrs)
+			makeItAsk(w)
+			w.flags = []string{"--observe-only"}
+			asked := w.userAccepts(atOnce())
+			a := w.start()
+			a.expect(harbour("Quayside", object{"reference": "own"}), `ok: .*"id":"B1"`)
+			if asked.Load() != 1 {
+				t.Errorf("the user was asked %d times", asked.Load())
+			}
+			w.awaitEffect()
+			w.flags = nil
+			w.start().expect(harbour("Quayside"), repeated)
+		})
+	}
+}
+
+// awaitEffect returns once an observed call is on record.
+func (w *world) awaitEffect() {
+	ledger, err := client.New(client.Options{Addrs: w.addrs})
+	w.must(err)
+	defer ledger.Close()
+	ctx, stop := context.WithTimeout(w.Context(), time.Minute)
+	defer stop()
+	for effects := 0; effects == 0; time.Sleep(20 * time.Millisecond) {
+		standing, err := ledger.Standing(ctx, "trip-"+w.trip)
+		w.must(err)
+		effects = len(standing.Effects)
+	}
 }

@@ -184,3 +184,31 @@ func politeNo(w *world) {
 	a.expect(summit("Alpine"), `ok`)
 	w.holds("Alpine")
 }
+
+// The booking is stuck until its slot has been freed and filled again, and asks during a later call.
+func lateQuestion(w *world) {
+	w.set("pass", `["elicitation"]`)
+	w.set("timeout", `"3s"`)
+	w.set("providers.harbour.late_call_bound", `"1s"`)
+	outcomes, searching, ended := w.confirmFirst("harbour_book"), make(chan struct{}), make(chan struct{})
+	around(w.Hotels, "harbour_book", func(_ context.Context, _ *mcp.CallToolRequest, askAndBook func() (mcp.Result, error)) (mcp.Result, error) {
+		defer close(ended)
+		select {
+		case <-searching:
+		case <-w.Context().Done():
+		}
+		return askAndBook()
+	})
+	around(w.Hotels, "search_hotels", func(_ context.Context, _ *mcp.CallToolRequest, search func() (mcp.Result, error)) (mcp.Result, error) {
+		close(searching)
+		<-ended
+		return search()
+	})
+	w.userAccepts(atOnce())
+	a := w.start()
+	a.expect(harbour("Quayside"), `error: Not done: .*had no effect`)
+	a.expect(summit("Alpine"), `ok`)
+	a.call(w.Context(), tool("search_hotels"))
+	w.expectUnconfirmed(outcomes)
+	w.holds("Alpine")
+}

@@ -27,7 +27,9 @@ func TestMain(m *testing.M) {
 		if os.Getenv("INTENTLEDGER_KEY") != "" {
 			panic("the upstream was given the ledger's key")
 		}
-		_ = hotels.New().Server.Run(context.Background(), &mcp.StdioTransport{})
+		upstream := hotels.New()
+		giveHabit(upstream, os.Args[len(os.Args)-1])
+		_ = upstream.Server.Run(context.Background(), &mcp.StdioTransport{})
 		return
 	}
 	os.Unsetenv("INTENTLEDGER_CA")
@@ -111,7 +113,7 @@ func (w *world) start() *agent {
 	cmd, log := w.command(), new(bytes.Buffer)
 	cmd.Stderr = log
 	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, w.client).
-		Connect(w.Context(), &mcp.CommandTransport{Command: cmd}, &mcp.ClientSessionOptions{ProtocolVersion: w.protocol})
+		Connect(w.Context(), &mcp.CommandTransport{Command: cmd, MaxLineLength: -1}, &mcp.ClientSessionOptions{ProtocolVersion: w.protocol})
 	if err != nil {
 		w.Fatalf("%v\n%s", err, log)
 	}

@@ -6,56 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect/v2"
-
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/client/checks"
 )
-
-// setProviders gives the cluster the providers' settings, and returns those with chores to serve.
-func (p *Proxy) setProviders(ctx context.Context) (served []client.Provider, err error) {
-	ctx, stop := context.WithTimeout(ctx, p.config.Wait.Duration+slack)
-	defer stop()
-	for _, name := range sorted(p.config.Providers) {
-		conf := p.config.Providers[name]
-		provider := client.Provider{
-			Name: name, LateCallBound: conf.LateCallBound.Duration, Timeout: p.config.Timeout.Duration,
-			Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS, NeedsToken: conf.needsToken(),
-			PendingCheck: conf.PendingCheck.Duration,
-		}
-		// Without a version, a file that is out of date cannot weaken the settings. The SDK logs that.
-		err := p.ledger.SetProvider(ctx, provider)
-		if refused, ok := errors.AsType[*client.Error](err); ok && refused.Code == connect.CodePermissionDenied {
-			p.log.Warn("this key may not set providers, so the cluster's settings apply and not the file's", "provider", name)
-			if err := p.findProvider(ctx, name); err != nil {
-				return nil, fmt.Errorf("providers.%s: %w", name, err)
-			}
-		} else if err != nil {
-			return nil, fmt.Errorf("set providers.%s in the ledger: %w", name, err)
-		}
-		d := duties{p, conf, name}
-		if conf.Check != nil {
-			provider.Check = d.whileFitting((*fitting).provider, d.withCharge(d.check()))
-		}
-		if conf.Cancel != nil {
-			provider.Cancel = d.whileFitting((*fitting).cancel, checks.Cancel(d.undo))
-			provider.CancelsAmendments = true // undo refuses those that it may not cover.
-		}
-		if conf.Check != nil || conf.Cancel != nil {
-			served = append(served, provider)
-		}
-	}
-	return served, nil
-}
-
-// findProvider fails if the provider has not been set, so that the host shows why, and not each of the model's calls.
-// It asks by a poll that takes no chores.
-func (p *Proxy) findProvider(ctx context.Context, name string) error {
-	poll := &v1.PollChoresRequest{Provider: name, Working: []string{"none"}, CannotCancel: p.config.Providers[name].Cancel == nil}
-	_, err := p.ledger.Do(ctx, &v1.Op{Request: &v1.Op_PollChores{PollChores: poll}})
-	return err
-}
 
 // needsToken reports whether the provider is idempotent or fencing.
 func (p *provider) needsToken() bool {

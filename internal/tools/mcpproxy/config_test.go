@@ -88,8 +88,12 @@ func TestMistakesNameTheirKey(t *testing.T) {
 
 func TestAnEmptyPassListPassesNothing(t *testing.T) {
 	c, err := parse([]byte(strings.Replace(sample(t), "{", `{"pass": [],`, 1)))
-	if err != nil || c.Pass == nil || len(c.chooseFeatures(t.Context(), nil)) > 0 {
-		t.Errorf("it reads as the default, or fails: %v", err)
+	if err != nil || c.Pass == nil {
+		t.Fatalf("it reads as the default, or fails: %v", err)
+	}
+	p := &Proxy{config: c}
+	if p.chooseFeatures(t.Context()); len(p.features) > 0 {
+		t.Errorf("it passes %v", p.features)
 	}
 }
 

@@ -23,26 +23,27 @@ var features = []string{elicitation, sampling, logging}
 // ones it ends the call and has the client send it again, which a protected call never is.
 const lastProtocolWithQuestions = "2025-11-25"
 
-// chooseFeatures returns those that the file names, or else those that the agent has and that are safe.
-func (c *Config) chooseFeatures(ctx context.Context, agent *Stdio) []string {
-	if c.Pass != nil || agent == nil {
-		return c.Pass
+// chooseFeatures takes those that the file names, or else those that the agent has and that are safe.
+func (p *Proxy) chooseFeatures(ctx context.Context) {
+	c := p.config
+	if c.Pass != nil || p.agent == nil {
+		p.features, p.asksInCalls = c.Pass, len(c.Pass) > 0
+		return
 	}
-	can := agent.awaitGreeting(ctx)
-	if can == nil {
-		return nil
+	can, initializes := p.agent.awaitGreeting(ctx)
+	if initializes {
+		p.features = []string{logging}
 	}
-	chosen := []string{logging}
-	if c.hasActingChores() && !c.observeOnly {
-		return chosen
+	if !c.observeOnly && (!initializes || c.hasActingChores()) {
+		return
 	}
 	if can.Elicitation != nil {
-		chosen = append(chosen, elicitation)
+		p.features = append(p.features, elicitation)
 	}
 	if can.Sampling != nil {
-		chosen = append(chosen, sampling)
+		p.features = append(p.features, sampling)
 	}
-	return chosen
+	p.asksInCalls = initializes && p.passesQuestions()
 }
 
 // hasActingChores reports whether a chore may cancel or repeat a call. Nobody can answer its questions, so
@@ -59,11 +60,12 @@ func (c *Config) hasActingChores() bool {
 
 func (p *Proxy) passes(feature string) bool { return slices.Contains(p.features, feature) }
 
+func (p *Proxy) passesQuestions() bool { return p.passes(elicitation) || p.passes(sampling) }
+
 // protocols returns the revisions that the proxy speaks on both sides, the newest first.
 func (p *Proxy) protocols() []string {
-	needsOld := len(p.config.Pass) > 0 || p.passes(elicitation) || p.passes(sampling)
 	return slices.DeleteFunc(mcp.SupportedProtocolVersions(), func(revision string) bool {
-		return needsOld && revision > lastProtocolWithQuestions
+		return p.asksInCalls && revision > lastProtocolWithQuestions
 	})
 }
 
@@ -108,13 +110,19 @@ func (p *Proxy) sample(ctx context.Context, req *mcp.CreateMessageRequest) (*mcp
 
 func askAgent[R any](ctx context.Context, p *Proxy, ask func(context.Context, *mcp.ServerSession) (*R, error)) (*R, error) {
 	var reply *R
-	err := p.open.ask(ctx, func(ctx context.Context) (err error) {
+	askSession := func(ctx context.Context) (err error) {
 		for agent := range p.server.Sessions() { // There is at most one.
 			reply, err = ask(ctx, agent)
 			return err
 		}
 		return errNoCall
-	})
+	}
+	var err error
+	if p.config.observeOnly { // No slot is freed, so no answer can come too late.
+		err = askSession(ctx)
+	} else {
+		err = p.open.ask(ctx, askSession)
+	}
 	if err != nil {
 		p.open.noteUnconfirmed()
 		return nil, unwrapped(err)

@@ -34,6 +34,9 @@ func (p *Proxy) observe(ctx context.Context, params *mcp.CallToolParamsRaw) (*mc
 		}
 	}
 	a := send()
+	if _, callsAgain := params.Meta[mcp.MetaKeyProtocolVersion]; callsAgain && errors.Is(a.err, errNeedsInput) {
+		return a.result, nil
+	}
 	return a.result, a.err
 }
 
@@ -55,6 +58,9 @@ func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolPa
 	effect.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 		if _, err := g.ReadToken(); err != nil { // Otherwise a failed call would count as never sent.
 			return nil, err
+		}
+		if errors.Is(send().err, errNeedsInput) { // The call that brings the answers is the one to record.
+			return nil, client.Declined(errNeedsInput)
 		}
 		return p.record(t, send(), g)
 	}

@@ -106,7 +106,7 @@ func (c *call) prepare(ctx context.Context, args object) (err error) {
 	c.cannotSend = c.stillFits(ctx, func(f *fitting) { f.provider(c.tool.Provider) })
 	// A mistake that only the upstream caught would leave a claim in doubt.
 	if schema := c.catalog.Load().schemas[c.params.Name]; schema != nil && c.cannotSend == nil {
-		if err := schema.Validate(withFloats(c.tool.withToken(c.args, tokenStandIn))); err != nil {
+		if err := validate(schema, c.tool.withToken(c.args, tokenStandIn)); err != nil {
 			return correction{notDone("the arguments do not fit the tool's schema: %s. Correct them and call again.", clip(err.Error()))}
 		}
 	}

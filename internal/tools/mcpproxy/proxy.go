@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"golang.org/x/sync/singleflight"
@@ -21,20 +22,26 @@ import (
 
 var identity = &mcp.Implementation{Name: "intentledger", Version: "1"}
 
+// waitsInACall are those for its turn, the list of tools, its grant and its check.
+const waitsInACall = 4
+
 // Proxy is one connection to an upstream server.
 type Proxy struct {
-	config   *Config
-	log      *slog.Logger
-	agent    *Stdio // Nil if it serves only chores.
-	features []string
-	upstream *mcp.ClientSession
-	ledger   *client.Client          // Set by Run.
-	catalog  atomic.Pointer[catalog] // The upstream's tools, as last listed.
-	listings singleflight.Group
-	line     line
-	session  session
-	open     openCalls
-	releases sync.WaitGroup
+	config      *Config
+	log         *slog.Logger
+	agent       *Stdio // Nil if it serves only chores.
+	features    []string
+	asksInCalls bool // Both sides speak a revision in which a server asks during a call.
+	upstream    *mcp.ClientSession
+	ledger      *client.Client          // Set by Run.
+	catalog     atomic.Pointer[catalog] // The upstream's tools, as last listed.
+	listings    singleflight.Group
+	line        line
+	session     session
+	open        openCalls
+	releases    sync.WaitGroup
+
+	providersSet chan struct{} // Closed once the cluster has the providers' settings.
 
 	ready  chan struct{} // Closed once server is set.
 	server *mcp.Server
@@ -43,9 +50,8 @@ type Proxy struct {
 // Connect starts or reaches the upstream, and checks the configuration against its tools.
 // ctx bounds only that. The agent may be nil. The caller must Close the proxy.
 func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*Proxy, error) {
-	p := &Proxy{config: c, log: log, agent: agent, ready: make(chan struct{})}
-	p.features = c.chooseFeatures(ctx, agent)
-	p.open.stopsAfterTimeout = c.Pass == nil
+	p := &Proxy{config: c, log: log, agent: agent, ready: make(chan struct{}), providersSet: make(chan struct{})}
+	p.chooseFeatures(ctx)
 	var err error
 	newest := &mcp.ClientSessionOptions{ProtocolVersion: p.protocols()[0]}
 	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), newest); err != nil {
@@ -61,6 +67,7 @@ func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*P
 		p.Close()
 		return nil, err
 	}
+	p.asksInCalls = p.asksInCalls || p.passesQuestions() && p.upstream.InitializeResult().ProtocolVersion <= lastProtocolWithQuestions
 	p.server = p.newServer()
 	close(p.ready)
 	return p, nil
@@ -75,31 +82,32 @@ func (p *Proxy) Close() { _ = p.upstream.Close() }
 func (p *Proxy) Run(ctx context.Context, ledger *client.Client) error {
 	p.ledger = ledger
 	agent := p.agent
-	providers, err := p.setProviders(ctx)
-	if err != nil {
-		return err
-	}
 	serving, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	// Chores outlast ctx, since a call in progress may be waiting for its check.
+	working, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		why := withoutURL(p.upstream.Wait())
-		if agent != nil { // The call that met a 401, say, is still to be told that it had no effect.
-			agent.awaitToolCalls(slack)
+		stopWork() // Another proxy may be able to do them.
+		if agent != nil {
+			agent.awaitToolCalls(waitsInACall * (p.config.Wait.Duration + slack))
 		}
 		stop(errors.Join(errors.New("the upstream closed its connection"), why))
 	}()
 
-	// Chores outlast ctx, since a call in progress may be waiting for its check.
-	working, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	for _, provider := range providers {
-		workers.Go(func() {
-			if err := ledger.Serve(working, provider); err != nil {
-				stop(fmt.Errorf("providers.%s: %w", provider.Name, err))
-			}
-		})
+	workers.Go(func() {
+		if err := p.serveProviders(working); err != nil && working.Err() == nil {
+			stop(err)
+		}
+	})
+	select { // A host shows why a server has failed to start, but may not show why it has ended.
+	case <-p.providersSet:
+	case <-serving.Done():
+	case <-time.After(slack):
 	}
-	if agent == nil {
+	var err error
+	if agent == nil || serving.Err() != nil {
 		<-serving.Done()
 	} else {
 		agent.arrive, agent.depart = p.arrive, p.depart

@@ -16,16 +16,13 @@ const choreWait = 2 * time.Second
 var (
 	errNoCall       = errors.New("the proxy passes on questions only during a tool call of its agent")
 	errMayBeChore   = errors.New("the proxy passes on no question that may come from a check or a cancellation")
-	errAfterTimeout = errors.New("the proxy passes on no more questions, since a call that it gave up on could still ask")
+	errAfterTimeout = errors.New("the proxy passes on no more questions until it restarts, since a call that it gave up on could still ask")
 	errCallOver     = errors.New("the tool call that asked is over")
 )
 
 // openCalls decides whether the agent may answer a question from the upstream. MCP does not say
 // which call a question comes from, so it is tied to all that were in progress when it came.
 type openCalls struct {
-	// stopsAfterTimeout is for files whose late_call_bound may not allow for the time that a question takes.
-	stopsAfterTimeout bool
-
 	mu      sync.Mutex
 	calls   map[*openCall]struct{}
 	stopped bool
@@ -33,16 +30,17 @@ type openCalls struct {
 
 // An openCall is a tool call that the upstream is working on.
 type openCall struct {
-	chore       bool // It is a check or a cancellation, perhaps for another task and another user.
-	deadline    time.Time
-	ended       chan struct{}
-	answered    bool // Set before ended is closed. If false, the tool may still be running.
-	unconfirmed bool // A question that it may have asked got no yes. Guarded by openCalls.mu.
+	chore          bool // It is a check or a cancellation, perhaps for another task and another user.
+	mustNotAskLate bool // If it is given up on, no more questions pass, since any might be its own.
+	deadline       time.Time
+	ended          chan struct{}
+	answered       bool // Set before ended is closed. If false, the tool may still be running.
+	unconfirmed    bool // A question that it may have asked got no yes. Guarded by openCalls.mu.
 }
 
 // add records a call until end is called, which says whether it is unconfirmed.
-func (o *openCalls) add(chore bool, deadline time.Time) (end func(answered bool) bool) {
-	c := &openCall{chore: chore, deadline: deadline, ended: make(chan struct{})}
+func (o *openCalls) add(c *openCall) (end func(answered bool) bool) {
+	c.ended = make(chan struct{})
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.calls == nil {
@@ -54,7 +52,7 @@ func (o *openCalls) add(chore bool, deadline time.Time) (end func(answered bool)
 		defer o.mu.Unlock()
 		delete(o.calls, c)
 		c.answered = answered
-		o.stopped = o.stopped || o.stopsAfterTimeout && !answered && !chore
+		o.stopped = o.stopped || c.mustNotAskLate && !answered
 		close(c.ended)
 		return c.unconfirmed
 	}

@@ -1,8 +1,11 @@
 package mcpproxy
 
 import (
+	"encoding/json"
 	"maps"
+	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/google/jsonschema-go/jsonschema"
@@ -64,4 +67,57 @@ func validator(schema any) (*jsonschema.Resolved, error) {
 		return nil, err
 	}
 	return resolved, nil
+}
+
+// validate judges multipleOf in decimal. The library divides binary floats, for which 289.02 is no multiple of 0.01.
+func validate(schema *jsonschema.Resolved, args object) error {
+	doc := withFloats(args)
+	err := schema.Validate(doc)
+	var written any
+	if err == nil || json.Unmarshal(encode(schema.Schema()), &written) != nil {
+		return err
+	}
+	var numbers []float64
+	mapLeaves(doc, func(v any) any {
+		if n, ok := v.(float64); ok {
+			numbers = append(numbers, n)
+		}
+		return v
+	})
+	allowMultiples(written, numbers)
+	exact, unusable := validator(written)
+	if unusable != nil {
+		return err
+	}
+	return exact.Validate(doc)
+}
+
+// allowMultiples makes each multipleOf in a schema also accept those of the numbers that are its multiples in decimal.
+func allowMultiples(schema any, numbers []float64) {
+	switch schema := schema.(type) {
+	case []any:
+		for _, part := range schema {
+			allowMultiples(part, numbers)
+		}
+	case object:
+		for _, part := range schema {
+			allowMultiples(part, numbers)
+		}
+		step, has := schema["multipleOf"].(float64)
+		if !has {
+			return
+		}
+		multiples := slices.DeleteFunc(slices.Clone(numbers), func(n float64) bool { return !isMultiple(n, step) })
+		if len(multiples) > 0 {
+			all, _ := schema["allOf"].([]any)
+			schema["allOf"] = append(all, object{"if": object{"enum": multiples}, "else": object{"multipleOf": step}})
+			delete(schema, "multipleOf")
+		}
+	}
+}
+
+func isMultiple(n, step float64) bool {
+	a, isFinite := new(big.Rat).SetString(strconv.FormatFloat(n, 'g', -1, 64))
+	b, _ := new(big.Rat).SetString(strconv.FormatFloat(step, 'g', -1, 64))
+	return isFinite && step != 0 && a.Quo(a, b).IsInt()
 }

@@ -105,6 +105,11 @@ const maxReopens = 3
 // attempt does work in an attempt at a step. If the ledger says that the step is undone, and mayReopen
 // agrees, it reopens the step and does the work again.
 func (p *Proxy) attempt(ctx context.Context, step client.Step, mayReopen func(*client.Undone) bool, work func(*client.Attempt) error) error {
+	select {
+	case <-p.providersSet: // Until then, the cluster may have weaker settings than the file.
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 	step = p.timed(step)
 	view, save := p.session.resume(step.Task)
 	step.Resumes = view

@@ -43,11 +43,11 @@ func NewStdio() *Stdio {
 func (s *Stdio) readLines() {
 	defer close(s.lines)
 	defer close(s.firstLine)
-	in := bufio.NewScanner(os.Stdin)
-	in.Buffer(make([]byte, maxPayload), mcp.DefaultMaxLineLength)
-	for first := true; in.Scan(); {
-		line := bytes.Clone(bytes.TrimSpace(in.Bytes()))
-		if len(line) == 0 {
+	in := bufio.NewReaderSize(os.Stdin, maxPayload)
+	for first := true; s.err == nil; {
+		var line []byte
+		line, s.err = in.ReadBytes('\n') // With no limit, so that the call itself is refused, and not its session.
+		if line = bytes.TrimSpace(line); len(line) == 0 {
 			continue
 		}
 		if first {
@@ -56,18 +56,22 @@ func (s *Stdio) readLines() {
 		}
 		s.lines <- line
 	}
-	s.err = cmp.Or(in.Err(), io.EOF)
 }
 
 // greetingWait is how long the upstream's start waits for the agent's first message. Hosts send that at once.
 const greetingWait = 5 * time.Second
 
-// awaitGreeting returns what the agent can do, if it opens with `initialize`, as in MCP 2025-11-25 and older.
+// awaitGreeting returns what the agent can do, and whether it opens with `initialize`, as in MCP 2025-11-25 and older.
 // The message is still delivered.
-func (s *Stdio) awaitGreeting(ctx context.Context) *mcp.ClientCapabilities {
+func (s *Stdio) awaitGreeting(ctx context.Context) (can *mcp.ClientCapabilities, initializes bool) {
 	var first struct {
 		Method string
-		Params mcp.InitializeParams
+		Params struct {
+			Capabilities *mcp.ClientCapabilities
+			Meta         struct {
+				Capabilities *mcp.ClientCapabilities `json:"io.modelcontextprotocol/clientCapabilities"`
+			} `json:"_meta"`
+		}
 	}
 	select {
 	case line := <-s.firstLine:
@@ -75,10 +79,7 @@ func (s *Stdio) awaitGreeting(ctx context.Context) *mcp.ClientCapabilities {
 	case <-time.After(greetingWait):
 	case <-ctx.Done():
 	}
-	if first.Method != "initialize" {
-		return nil
-	}
-	return cmp.Or(first.Params.Capabilities, new(mcp.ClientCapabilities))
+	return cmp.Or(first.Params.Capabilities, first.Params.Meta.Capabilities, new(mcp.ClientCapabilities)), first.Method == "initialize"
 }
 
 // awaitToolCalls returns once the agent has had an answer to each of its tool calls, or after limit.

@@ -15,9 +15,12 @@ import (
 	"intentledger/client/sendonce"
 )
 
+// noLimit is for the upstream's messages. At a limit the MCP SDK ends the session, with all of its calls.
+const noLimit = -1
+
 func (u *upstreamConfig) transport() mcp.Transport {
 	if u.URL != nil {
-		return &mcp.StreamableClientTransport{Endpoint: u.URL.String(), HTTPClient: &http.Client{
+		return &mcp.StreamableClientTransport{Endpoint: u.URL.String(), MaxEventSize: noLimit, HTTPClient: &http.Client{
 			Transport: httpTransport{headers: u.Headers, once: sendonce.NewTransport(nil)},
 			// A redirect would send the call again, and the headers to another host.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -30,7 +33,7 @@ func (u *upstreamConfig) transport() mcp.Transport {
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stderr = os.Stderr
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "INTENTLEDGER_KEY=") })
-	return &mcp.CommandTransport{Command: cmd}
+	return &mcp.CommandTransport{Command: cmd, MaxLineLength: noLimit}
 }
 
 var errNeedsInput = errors.New("the tool asked for more input, which this proxy cannot pass on")
@@ -45,7 +48,11 @@ var refusedByProtocol = map[int64]error{
 
 // sendForAgent makes the agent's call, once.
 func (p *Proxy) sendForAgent(ctx context.Context, params *mcp.CallToolParamsRaw, args any) answer {
-	return p.send(ctx, &mcp.CallToolParams{Meta: forwardable(params.Meta), Name: params.Name, Arguments: args}, false)
+	call := &mcp.CallToolParams{Meta: forwardable(params.Meta), Name: params.Name, Arguments: args}
+	if p.config.observeOnly {
+		call.InputResponses, call.RequestState = params.InputResponses, params.RequestState
+	}
+	return p.send(ctx, call, false)
 }
 
 // sendForChore makes a call of a check or a cancellation, once.
@@ -58,9 +65,11 @@ func (p *Proxy) send(ctx context.Context, params *mcp.CallToolParams, chore bool
 	defer cancel()
 	ctx, delivery := withDelivery(ctx)
 	deadline, _ := ctx.Deadline()
-	end := p.open.add(chore, deadline)
+	// With pass, the file vouches that a late yes to a read-only tool books nothing.
+	mustNotAskLate := !chore && (p.config.Pass == nil || p.config.Tools[params.Name] != nil)
+	end := p.open.add(&openCall{chore: chore, mustNotAskLate: mustNotAskLate, deadline: deadline})
 	result, err := p.upstream.CallTool(ctx, params)
-	unconfirmed := end(err == nil || upstreamError(err) != nil)
+	unconfirmed := end(err == nil || upstreamError(err) != nil || delivery.neverRan() != nil)
 	a := answer{result: result, err: withoutURL(err), unconfirmed: unconfirmed}
 	switch wire := upstreamError(err); {
 	case err == nil && result.NeedsInput():
