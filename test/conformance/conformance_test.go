@@ -122,7 +122,7 @@ func (s *scenario) complete(args fields) fields {
 	}
 	args["provider"] = s.task + "." + args.text("provider")
 	if args["request_bytes"] != nil {
-		args["request"] = strings.Repeat("x", int(args.number("request_bytes")))
+		args["request"] = strings.Repeat("x", args.number("request_bytes"))
 	}
 	for _, key := range []string{"token", "needs", "replaces", "amends"} {
 		if args[key] != nil {
