@@ -209,6 +209,50 @@ def test_a_graph_does_not_finish_on_an_effect_that_was_cancelled_during_its_paus
             run(graph, Command(resume=1))
 
 
+def pruned(graph):
+    """Leaves each thread only its latest checkpoint, as a retention job does."""
+    for checkpoints in (stored for thread in graph.checkpointer.storage.values() for stored in thread.values()):
+        for old in sorted(checkpoints)[:-1]:
+            del checkpoints[old]
+    return graph
+
+
+def wrapped(graph):
+    return graph.with_retry(retry_if_exception_type=(ConnectionError,))
+
+
+@pytest.mark.parametrize("resumed", [pruned, wrapped])
+def test_a_graph_that_cannot_show_its_past_does_not_go_on_without_its_room(run, book, ledger, task, hotel, resumed):
+    went_on = []
+    graph = saved(book, str, ask, lambda: went_on.append(True))
+    assert run(wrapped(graph) if resumed is wrapped else graph, {"log": []}).interrupts
+    ledger.run(task, "call-off", lambda attempt: attempt.cancel(next(iter(hotel.rooms))).state)
+    with pytest.raises(il.Undone):
+        run(resumed(graph), Command(resume=1))
+    assert not went_on
+
+
+def test_a_wrapped_graph_remembers_its_calls(run, book, hotel):
+    graph = wrapped(saved(book, ask))
+    assert run(graph, {"log": []}).interrupts
+    assert run(graph, Command(resume=1)).result == {"log": ["Larch", 1]}
+
+
+@pytest.mark.parametrize("wrap", [wrapped, lambda graph: graph | (lambda state: state)], ids=["bound", "in a sequence"])
+def test_a_wrapped_graph_does_not_pay_on_an_approval_from_before_a_change(run, book, ledger, task, bank, wrap):
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    def pay(grant):
+        return bank.charge(grant.token, 300 * len(grant.needs))
+
+    ledger.run(task, "book", lambda _: book())
+    graph = wrap(saved(ask, pay))
+    assert run(graph, {"log": []}).interrupts
+    ledger.run(task, "add", lambda _: book("Quay"))
+    with pytest.raises(il.Stale):
+        run(graph, Command(resume=1))
+    assert bank.total() == 0
+
+
 @pytest.mark.parametrize("gone", [None, "cancelled by the run", "cancelled by another step", "ended"])
 def test_a_graph_that_was_paused_with_no_view_goes_on_only_if_its_room_stands(run, ledger, task, book, hotel, gone):
     def as_version_0_1_saved_it():

@@ -31,13 +31,14 @@ class Trip:
 
     def __init__(self, ledger, task, mode):
         self.ledger, self.task, self.mode = ledger, task, mode
+        self.call_id = lambda: uuid.uuid4().hex
 
     def start(self, tools, *calls):
         def model(state):
             if len(state["messages"]) > 1:
                 self.answers = {m.name: m for m in state["messages"] if m.type == "tool"}
                 return {"messages": [AIMessage("Done.")]}
-            turn = [{"id": uuid.uuid4().hex, "name": name, "args": args} for name, args in calls]
+            turn = [{"id": self.call_id(), "name": name, "args": args} for name, args in calls]
             return {"messages": [AIMessage("", tool_calls=turn)]}
 
         def route(state):
@@ -124,6 +125,14 @@ def test_no_call_of_a_turn_is_sent_if_one_would_be_refused(trip, tools, hotel, b
         trip.start(tools, *[("charge", {"cents": 450}), ("book", room)][::order])
     assert unmet.value.result == "Done." and "of this turn" in trip.answers["charge"].content
     assert (hotel.standing(), bank.total()) == (["Larch"] * earlier, 0)
+
+
+@pytest.mark.parametrize("call_id", ["call_0", ""])
+def test_calls_with_one_id_are_still_one_turn(trip, tools, hotel, bank, call_id):
+    trip.call_id = lambda: call_id
+    with pytest.raises(il.Unmet):
+        trip.start(tools, ("book", {"name": "Palace"}), ("charge", {"cents": 450}))
+    assert (hotel.standing(), bank.total()) == ([], 0)
 
 
 def test_calls_that_fit_the_budget_only_one_by_one_are_not_sent(trip, tools, hotel, bank):

@@ -31,3 +31,19 @@ def test_the_late_copy_of_a_refused_replacement_cancels_nothing(ledger, task, ho
         with pytest.raises(il.Conflict):
             asyncio.run_coroutine_threadsafe(send(cluster, late, pb.ClaimResponse), loop).result()
     assert hotel.standing() == ["a room"]
+
+
+def test_a_step_does_not_finish_if_its_required_room_goes_while_the_finish_is_on_its_way(
+    ledger, task, hotel, monkeypatch
+):
+    room, send = il.Intent("lodging"), Cluster.do
+    token = ledger.run(task, "book", lambda a: a.perform(room, hotel.book, provider=hotel.provider).token)
+
+    async def overtaken(cluster, request, *rest, **options):
+        if isinstance(request, pb.FinishRequest) and request.attempt.step == "confirm":
+            await asyncio.to_thread(ledger.run, task, "call-off", lambda a: a.cancel(token).state)
+        return await send(cluster, request, *rest, **options)
+
+    monkeypatch.setattr(Cluster, "do", overtaken)
+    with pytest.raises(il.Unmet):
+        ledger.run(task, "confirm", lambda _: "confirmed", requires=[room])

@@ -16,7 +16,7 @@ from .._values import decode, encode
 
 _KEY = f"{KEY_PREFIX}approval"
 _FIRST_KEY = f"{KEY_PREFIX}approval/first"  # An attempt cannot revise its own decision, so this is another.
-_VIEW_OF_FIRST_BEGIN = "0"
+VIEW_OF_FIRST_BEGIN = "0"
 
 
 class Approval:
@@ -27,7 +27,7 @@ class Approval:
         self._on_record = record is not None
         pause: dict[str, Any] = {} if record is None else decode(record.value)
         if not self._on_record and not is_retry and a.ref.epoch > 1:
-            pause = {"asked": _VIEW_OF_FIRST_BEGIN}
+            pause = {"asked": VIEW_OF_FIRST_BEGIN}
         # If an earlier try of this job paused, nobody has heard of it. Its question has not been answered.
         self.view: str = pause.get("answered" if is_retry and pause.get("job") == job else "asked", "")
 

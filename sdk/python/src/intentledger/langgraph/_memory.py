@@ -57,6 +57,10 @@ def _place() -> Place | None:
     return Place(thread=str(task.get("thread_id")), tasks=tasks, checkpoints=dict(task["checkpoint_map"]))
 
 
+def resumes(input: Any) -> bool:
+    return input is None or isinstance(input, Command)
+
+
 def recall(attempt: Attempt, read: Reader, input: Any, config: RunnableConfig) -> str:
     """Prepares an attempt for a graph with a checkpointer.
 
@@ -104,7 +108,7 @@ class _History:
     def __init__(self, read: Reader, settings: Mapping[str, Any], input: Any) -> None:
         self._settings = settings
         self._read = cache(lambda *address: read(self._address(*address)))
-        self.resumes = input is None or isinstance(input, Command)
+        self.resumes = resumes(input)
         named = settings.get("checkpoint_id")
         self._latest = self._read("", None)
         self.head = self._read("", named)

@@ -7,19 +7,22 @@ from typing import Any, Unpack
 
 from langchain_core.messages import HumanMessage, convert_to_messages
 from langchain_core.runnables import Runnable, RunnableConfig
+from langchain_core.runnables.base import RunnableBindingBase
 from langchain_core.runnables.config import ensure_config, merge_configs
 from langgraph.callbacks import GraphCallbackHandler, GraphInterruptEvent
 from langgraph.checkpoint.base import BaseCheckpointSaver, CheckpointTuple
+from langgraph.pregel import Pregel
 from langgraph.types import Interrupt
 
 from .._adapter import memory
+from .._adapter.approval import VIEW_OF_FIRST_BEGIN
 from .._asyncio import AsyncLedger
 from .._base import BaseAttempt, StepOptions
 from .._blocking import Attempt, Ledger
 from .._engine import Job, Work
 from ..errors import Finished
 from ._ending import ending_job
-from ._memory import checkpoint_metadata, current_task, messages_of, pause_job, recall
+from ._memory import checkpoint_metadata, current_task, messages_of, pause_job, recall, resumes
 
 
 @dataclass(frozen=True)
@@ -68,13 +71,14 @@ def run_graph(
         attempt._state.calls.by_adapter = True
         saver = _saver(graph)
         earlier_view = recall(attempt, saver.get_tuple, input, _whole_config(graph, config)) if saver else ""
+        earlier_view = earlier_view or _view_if_hidden(graph, input)
         input = attempt._engine.run(_briefing_job(attempt, input, earlier_view, brief=brief))
         pauses = _Pauses()
         state = graph.invoke(input, _config_for(attempt, config, pauses))
         if interrupts := pauses.of(state):
             attempt._engine.run(pause_job(attempt, pauses.checkpoint))
             return Run(interrupts=interrupts)
-        attempt._engine.run(ending_job(attempt, graph, state, result))
+        attempt._engine.run(ending_job(attempt, _layers(graph)[-1], state, result))
         return Run(attempt.finish(result(state)))
 
 
@@ -97,7 +101,7 @@ async def arun_graph(
         return Run(done.result)
     async with attempt:
         attempt._state.calls.by_adapter = True
-        earlier_view = ""
+        earlier_view = _view_if_hidden(graph, input)
         if saver := _saver(graph):
             loop = asyncio.get_running_loop()
 
@@ -111,7 +115,7 @@ async def arun_graph(
         if interrupts := pauses.of(state):
             await attempt._engine.arun(pause_job(attempt, pauses.checkpoint))
             return Run(interrupts=interrupts)
-        await attempt._engine.arun(ending_job(attempt, graph, state, result))
+        await attempt._engine.arun(ending_job(attempt, _layers(graph)[-1], state, result))
         return Run(await attempt.finish(result(state)))
 
 
@@ -167,13 +171,23 @@ def _opening_with(briefing: str, message: Any) -> Any:
     return role, prefixed(content)
 
 
+def _layers(graph: Runnable[Any, Any]) -> list[Runnable[Any, Any]]:
+    """A graph's wrappers, such as `with_retry` and `bind` make, and last the graph."""
+    return [graph, *_layers(graph.bound)] if isinstance(graph, RunnableBindingBase) else [graph]
+
+
+def _view_if_hidden(graph: Runnable[Any, Any], input: Any) -> str:
+    """Nobody can tell where a graph that is inside some other Runnable has paused, so it is taken to know the least."""
+    return VIEW_OF_FIRST_BEGIN if resumes(input) and not isinstance(_layers(graph)[-1], Pregel) else ""
+
+
 def _saver(graph: Runnable[Any, Any]) -> BaseCheckpointSaver[Any] | None:
-    saver = getattr(graph, "checkpointer", None)
+    saver = getattr(_layers(graph)[-1], "checkpointer", None)
     return saver if isinstance(saver, BaseCheckpointSaver) else None
 
 
 def _whole_config(graph: Runnable[Any, Any], config: RunnableConfig | None) -> RunnableConfig:
-    return merge_configs(getattr(graph, "config", None), config)
+    return merge_configs(*(getattr(layer, "config", None) for layer in reversed(_layers(graph))), config)
 
 
 def _config_for(attempt: BaseAttempt, config: RunnableConfig | None, pauses: "_Pauses") -> RunnableConfig:
