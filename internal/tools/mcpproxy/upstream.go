@@ -33,7 +33,7 @@ func (u *upstreamConfig) transport() mcp.Transport {
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stderr = os.Stderr
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "INTENTLEDGER_KEY=") })
-	return &mcp.CommandTransport{Command: cmd, MaxLineLength: noLimit}
+	return pipeTransport{&mcp.CommandTransport{Command: cmd, MaxLineLength: noLimit}}
 }
 
 var errNeedsInput = errors.New("the tool asked for more input, which this proxy cannot pass on")
