@@ -42,7 +42,7 @@ func (a *Attempt) Cancel(ctx context.Context, token string) (_ *Claim, err error
 	ctx, span := startSpan(ctx, "cancel", &a.step)
 	defer func() { span.end(err); a.outcomes.cancelled(token, err) }()
 	span.set("token", token)
-	return a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL})
+	return a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, StandsAlone: a.step.StandsAlone})
 }
 
 func (a *Attempt) resolveNow(ctx context.Context, req *v1.ResolveRequest) (*Claim, error) {

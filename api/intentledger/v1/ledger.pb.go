@@ -3502,8 +3502,9 @@ type ResolveRequest struct {
 	// Rises within an attempt. Below one seen for this token, even if refused: CONFLICT.
 	// So a late copy of an abandoned cancel cannot undo an adoption.
 	Seq           uint64  `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
-	Rebase        *Rebase `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"` // With ADOPT: keep the effect on these bases, in place of those that it had.
-	Seen          string  `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`     // As in a Claim.
+	Rebase        *Rebase `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"`                               // With ADOPT: keep the effect on these bases, in place of those that it had.
+	Seen          string  `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`                                   // As in a Claim.
+	StandsAlone   bool    `protobuf:"varint,9,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so a charge that it cancels is done without at once.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3592,6 +3593,13 @@ func (x *ResolveRequest) GetSeen() string {
 		return x.Seen
 	}
 	return ""
+}
+
+func (x *ResolveRequest) GetStandsAlone() bool {
+	if x != nil {
+		return x.StandsAlone
+	}
+	return false
 }
 
 type Rebase struct {
@@ -5552,7 +5560,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\bdeclined\x18\x03 \x01(\bR\bdeclined\"T\n" +
 	"\fFailResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
-	"\x06advice\x18\x02 \x01(\tR\x06advice\"\xa9\x02\n" +
+	"\x06advice\x18\x02 \x01(\tR\x06advice\"\xcc\x02\n" +
 	"\x0eResolveRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12;\n" +
@@ -5563,7 +5571,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\vprovisional\x18\x05 \x01(\bR\vprovisional\x12\x10\n" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n" +
 	"\x06rebase\x18\a \x01(\v2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n" +
-	"\x04seen\x18\b \x01(\tR\x04seen\"5\n" +
+	"\x04seen\x18\b \x01(\tR\x04seen\x12!\n" +
+	"\fstands_alone\x18\t \x01(\bR\vstandsAlone\"5\n" +
 	"\x06Rebase\x12+\n" +
 	"\x05needs\x18\x01 \x03(\v2\x15.intentledger.v1.NeedR\x05needs\"?\n" +
 	"\x0fResolveResponse\x12,\n" +

@@ -964,6 +964,7 @@ func (m *ResolveRequest) CloneVT() *ResolveRequest {
 	r.Seq = m.Seq
 	r.Rebase = m.Rebase.CloneVT()
 	r.Seen = m.Seen
+	r.StandsAlone = m.StandsAlone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3022,6 +3023,9 @@ func (this *ResolveRequest) EqualVT(that *ResolveRequest) bool {
 		return false
 	}
 	if this.Seen != that.Seen {
+		return false
+	}
+	if this.StandsAlone != that.StandsAlone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6657,6 +6661,16 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StandsAlone {
+		i--
+		if m.StandsAlone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Seen) > 0 {
 		i -= len(m.Seen)
 		copy(dAtA[i:], m.Seen)
@@ -9368,6 +9382,9 @@ func (m *ResolveRequest) SizeVT() (n int) {
 	l = len(m.Seen)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StandsAlone {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17002,6 +17019,26 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Seen = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandsAlone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28167,6 +28204,26 @@ func (m *ResolveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Seen = stringValue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsAlone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandsAlone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

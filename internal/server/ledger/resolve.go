@@ -162,7 +162,7 @@ func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim)
 		f := x.moveBy(s, c, to, causeAdopt)
 		if to == cancelling {
 			f.cause, f.status.cancelledBy = causeCancel, s.began
-			f.status.flags |= x.withdrawal(c)
+			f.status.flags |= x.withdrawal(c, r)
 		}
 		x.record(&f, nil, c)
 	}

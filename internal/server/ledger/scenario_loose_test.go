@@ -16,13 +16,15 @@ import (
 //	look ID                remembers the version of an open claim, for a finding that is as-seen
 //	totals [kind=]         by budget and by kind, of all effects or of those that overlap a kind
 //	refunded COMMAND       what a dry run shows
-//	claim ... [zero alone]; finish ... [leave-unfounded]; mark ... [amount=]
+//	claim ... [zero alone]; cancel ... [alone]; finish ... [leave-unfounded]; mark ... [amount=]
 //	finding ... [receipt-only covers-all covers-part as-seen]
 //	import ... [subject= request= needs= on-loss replaces=ID amends=ID no-amount no-request observed pending]
 func (s *script) addLooseFields(w words, request any) any {
 	switch r := request.(type) {
 	case *v1.ClaimRequest:
 		r.AmountIsZero, r.StandsAlone = w.has("zero"), w.has("alone")
+	case *v1.ResolveRequest:
+		r.StandsAlone = w.has("alone")
 	case *v1.FinishRequest:
 		r.LeaveUnfounded = w.has("leave-unfounded")
 	case *v1.MarkRequest:

@@ -1,11 +1,15 @@
 package ledger
 
+import v1 "intentledger/api/intentledger/v1"
+
 // A step that cancels a charge may mean to do without it, or to pay anew. Only the Finish of an attempt that asked for
 // the cancellation shows which. Until then the charge is unpaid, so it stays listed if a retry knows nothing of either.
 
-// withdrawal returns the flag, if any, of an effect that a step begins to cancel.
-func (t rulebook) withdrawal(c *claim) flags {
-	if n := t.graph.at(c.at); t.notes() && len(n.needs)+len(n.wants) > 0 && c.provider != shadowProvider {
+// withdrawal returns the flag, if any, of an effect that a step begins to cancel. A step that stands alone has no Finish
+// to wait for. An older client says that only in its claims.
+func (t rulebook) withdrawal(c *claim, r *v1.ResolveRequest) flags {
+	standsAlone := r.StandsAlone || c.flags.has(flagStandsAlone)
+	if n := t.graph.at(c.at); t.notes() && !standsAlone && len(n.needs)+len(n.wants) > 0 && c.provider != shadowProvider {
 		return flagWithdrawn
 	}
 	return 0
