@@ -1,4 +1,5 @@
 import asyncio
+import gc
 
 import pytest
 from conftest import eventually
@@ -44,3 +45,15 @@ def test_a_close_cancels_the_effects_and_the_first_one_stands(ledger, task, hote
 def test_bad_input(ledger, bad):
     with pytest.raises(il.Invalid):
         ledger.close_task(**bad)
+
+
+def test_closing_tasks_keeps_no_memory(ledger, task):
+    def objects_after(numbers):
+        for number in numbers:
+            ledger.history(f"{task}-{number}")
+            ledger.close_task(f"{task}-{number}")
+        gc.collect()
+        return len(gc.get_objects())
+
+    warm = objects_after(range(50))
+    assert objects_after(range(50, 550)) - warm < 1000
