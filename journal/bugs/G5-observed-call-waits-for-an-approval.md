@@ -1,9 +1,11 @@
 # G5: observed call waits for an approval
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. Under the OpenAI Agents SDK an observed call waits for another's approval.
 
-The cause, as the tester read it there: the adapter does not ask whether the run is observed. No fix has been tried yet.
+**Cause.** The adapter pauses a turn whole, and did not ask whether the run is observed.
 
-Test: `test/known/run.py G5`.
+**Fix.** It does so only under protection.
+
+Test: `test_a_call_does_not_wait_for_the_approval_of_another` in `sdk/python/tests/test_observe_only.py`.

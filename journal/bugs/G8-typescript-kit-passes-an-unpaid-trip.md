@@ -1,9 +1,11 @@
 # G8: TypeScript kit passes an unpaid trip
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. The TypeScript testing kit passes an agent that never pays on a real cluster.
 
-The cause, as the tester read it there: it turns `finish` off. No fix has been tried yet.
+**Cause.** The kit turned `finish` off in the first run.
 
-Test: `test/known/run.py G8`.
+**Fix.** It no longer does.
+
+Test: "a commit that finishes its step does so in the first run too" in `sdk/typescript/test/testing.test.ts`.

@@ -1,9 +1,11 @@
 # P15: proxy dies of progress
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. The proxy dies if its host goes during a call that reports progress.
 
-The cause, as the tester read it there: SIGPIPE is not ignored. No fix has been tried yet.
+**Cause.** A write to the closed pipe raised SIGPIPE.
 
-Test: `test/known/run.py P15`.
+**Fix.** The command catches that signal. It does not ignore it, since its upstream would inherit that.
+
+Test: "to record a call whose host died" in `test/mcp/exits_test.go`.

@@ -1,9 +1,13 @@
 # P16: proxy exits in an outage
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. The proxy exits if it starts with no majority.
 
-The cause, as the tester read it there: it needs the ledger before it serves. No fix has been tried yet.
+**Cause.** It set its providers before it served, and gave up after one wait.
 
-Test: `test/known/run.py P16`.
+**Fix.** It sets them in the background, for as long as that takes. Protected calls and chores wait for that, since the cluster may have weaker settings than the file. A refused key still ends it.
+
+**Cost.** A wrong address no longer ends the proxy. It logs that the ledger does not answer.
+
+Test: `TestAProxyThatStartsInAnOutageServesOnceItIsOver`.

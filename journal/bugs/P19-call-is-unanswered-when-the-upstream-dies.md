@@ -1,9 +1,11 @@
 # P19: call is unanswered when the upstream dies
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. The proxy leaves a call unanswered when its upstream dies.
 
-The cause, as the tester read it there: it exits before the call's wait for a check ends. No fix has been tried yet.
+**Cause.** It gave its calls 2 s before it exited, and they wait 20 s for a check.
 
-Test: `test/known/run.py P19`.
+**Fix.** It waits as long as a call can, and stops taking chores meanwhile, so that another proxy gets the check.
+
+Test: "to answer a call whose upstream died" in `test/mcp/exits_test.go`.

@@ -1,9 +1,11 @@
 # P20: valid price is refused
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. The proxy refuses valid prices under `multipleOf`.
 
-The cause, as the tester read it there: it validates binary floats. No fix has been tried yet.
+**Cause.** The schema library divides binary floats.
 
-Test: `test/known/run.py P20`.
+**Fix.** Arguments that fail are judged again, by a schema in which each `multipleOf` also accepts their decimal multiples. Dropping the keyword was ruled out: a bad price would reach the upstream, and leave a claim in doubt.
+
+Test: "with a price that is a decimal's multiple" in `test/mcp/exits_test.go`.
