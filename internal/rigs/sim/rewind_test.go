@@ -77,6 +77,33 @@ func TestACopyThatTurnsUpAfterARecoveryIsMerged(t *testing.T) {
 	})
 }
 
+// The front door judges keys on the node's copy once a read of the directory has succeeded.
+func TestANodeWithARivalCopyPassesNoReadUntilTheyAreMerged(t *testing.T) {
+	play(t, set(4, 3, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			late := r.others(r.holders(directory.Group)...)[0]
+			r.copyInTurn(r.holders(directory.Group), r.lengthenBound)
+			late.retired = true
+			r.putBack(nil)
+			r.awaitHold()
+			r.resume()
+			r.revokeKey()
+			r.drops = func(_, _ *machine, m *wire.GroupMessage) bool { // The directory can be read, and cannot merge.
+				return m.Group == directory.Group && len(m.GetRaft().GetEntries()) > 0
+			}
+			late.retired, late.restored = false, true
+			late.start()
+			for end := r.now + 500*ms; r.now < end; r.sleep(5 * ms) {
+				read := r.try(late, wire.ReadDirectoryCommand(), 100*ms).GetDirectory()
+				if read != nil && !directory.Includes(late.process.dir.Directory, read.Version) {
+					r.fail(checkDurable, "%v passes a read of version %d, which its own copy lacks", late, read.Version)
+				}
+			}
+			r.drops = nil
+		})
+	})
+}
+
 func TestTheOnlyCopyIsKeptThoughTheDirectorySaysThatItHasMoved(t *testing.T) {
 	play(t, set(3, 1, 3), func(s scene) {
 		s.afterwards(func(r *rewind) {

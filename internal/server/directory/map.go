@@ -33,7 +33,7 @@ func (m *Map) Next(d *wire.Directory) *Map {
 	old := m.GetProviders()
 	for i, p := range d.Providers {
 		if i >= len(old) || p != old[i] {
-			next.recentProviders[nameOf(p)] = &wire.Provider{Settings: heeded(p.Settings), Cancels: p.Cancels}
+			next.recentProviders[nameOf(p)] = &wire.Provider{Settings: Heeded(p.Settings), Cancels: p.Cancels}
 		}
 	}
 	if len(next.recentProviders) > maxRecentProviders {

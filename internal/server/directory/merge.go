@@ -76,7 +76,7 @@ func (d draft) mergeProvider(other *wire.Provider, newer bool) {
 	if newer {
 		d.Providers[place], other = other, d.Providers[place]
 	}
-	current, lost := heeded(d.Providers[place].Settings), heeded(other.Settings)
+	current, lost := Heeded(d.Providers[place].Settings), Heeded(other.Settings)
 	merged := wire.StricterOf(current, lost)
 	if merged.EqualVT(current) && (lost.Version < current.Version || lost.EqualVT(current)) {
 		return

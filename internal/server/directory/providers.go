@@ -54,7 +54,7 @@ func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.R
 	if !known {
 		return d.addProvider(namespace, asked)
 	}
-	current := heeded(d.Providers[place].Settings)
+	current := Heeded(d.Providers[place].Settings)
 	if ifVersion != nil && *ifVersion != current.Version {
 		return refuseStaleEdit(current, asked)
 	}
@@ -93,7 +93,7 @@ func conflict(message string, version uint64) *v1.Result {
 
 // replaceSettings stores next if it differs from what stands, and gives it its version.
 func (d draft) replaceSettings(place int, next *v1.SetProviderRequest) {
-	current := heeded(d.Providers[place].Settings)
+	current := Heeded(d.Providers[place].Settings)
 	next.Version = current.Version
 	if next.EqualVT(current) {
 		return
@@ -128,9 +128,9 @@ func providerSet(settings *v1.SetProviderRequest) *v1.Result {
 	return &v1.Result{Response: &v1.Result_SetProvider{SetProvider: &v1.SetProviderResponse{Version: settings.Version}}}
 }
 
-// heeded corrects settings that format 1 stored. They have no version, and may have a bound of 0,
+// Heeded corrects settings that format 1 stored. They have no version, and may have a bound of 0,
 // with which one miss would free a slot. A leader of level 1 also stores the condition of a request.
-func heeded(s *v1.SetProviderRequest) *v1.SetProviderRequest {
+func Heeded(s *v1.SetProviderRequest) *v1.SetProviderRequest {
 	if s.Version != 0 && s.IfVersion == nil {
 		return s
 	}
@@ -146,7 +146,7 @@ func heeded(s *v1.SetProviderRequest) *v1.SetProviderRequest {
 func Providers(d *wire.Directory, namespace string) (list []*v1.SetProviderRequest) {
 	for _, p := range d.GetProviders() {
 		if p.Namespace == namespace {
-			list = append(list, heeded(p.Settings))
+			list = append(list, Heeded(p.Settings))
 		}
 	}
 	return list

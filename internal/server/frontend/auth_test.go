@@ -194,3 +194,15 @@ func TestNodeTellsTheDirectoryOfItsFirstKey(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatTakesNoKeyIsNotReady(t *testing.T) {
+	for _, secure := range []bool{true, false} {
+		for _, freshness := range []node.Freshness{node.Borrowed, node.Stored, node.Current} {
+			f := start(t, setup{secure: secure, freshness: &freshness, answer: answerAll})
+			why := f.metrics.Unready(t.Context())
+			if takesKeys := !secure || freshness == node.Current; (why == nil) != takesKeys {
+				t.Errorf("with keys %v and freshness %d, it says %v", secure, freshness, why)
+			}
+		}
+	}
+}

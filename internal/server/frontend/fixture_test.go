@@ -63,7 +63,7 @@ func (h *fakeHost) Sockets() []*socket.Set { return []*socket.Set{h.sockets} }
 
 func (h *fakeHost) LimitForwards(admit node.AdmitForward) { h.admitForward = admit }
 
-func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{}) }
+func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{Member: true}) }
 
 func (h *fakeHost) Submit(calls ...*node.Call) {
 	h.submits.Add(1)
@@ -124,15 +124,16 @@ type fixture struct {
 }
 
 type setup struct {
-	answer func(*wire.Command) *wire.Reply
-	limits func(*limits)
-	secure bool
+	answer    func(*wire.Command) *wire.Reply
+	limits    func(*limits)
+	secure    bool
+	freshness *node.Freshness
 }
 
 // start serves on a free port. When the test ends it checks that nothing has leaked from
 // any quota.
 func start(t testing.TB, s setup) *fixture {
-	f := &fixture{t: t, fake: &fakeHost{answer: s.answer, replaced: make(chan string), held: map[*node.Call]bool{}}}
+	f := &fixture{t: t, fake: &fakeHost{answer: s.answer, freshness: s.freshness, replaced: make(chan string), held: map[*node.Call]bool{}}}
 	f.fake.directory.Store(&wire.Directory{})
 	f.fake.sockets = must(socket.NewSet(socket.Pace{CheckEvery: time.Millisecond}))
 	t.Cleanup(f.fake.sockets.Close)

@@ -72,7 +72,8 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 
 // restoreProvider leaves the stricter of each setting, if a worker has set the provider meanwhile.
 func (b backupService) restoreProvider(ctx context.Context, p *v1.CatalogProvider) error {
-	p.Settings.Version = 0 // The old cluster's could match by chance, and so allow a weakening.
+	// Both are the old cluster's. One could match by chance, and so allow a weakening. The other would have it refused whole.
+	p.Settings.Version, p.Settings.IfVersion = 0, nil
 	_, err := b.s.command(ctx, wire.ForOp(p.Namespace, wire.OpOf(p.Settings)))
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition { // CONFLICT
 		return nil

@@ -93,7 +93,6 @@ func newServer(c Config, l limits) *Server {
 		host:        c.Host,
 		log:         c.Log,
 		limits:      l,
-		metrics:     metrics.New(c.Host.Vitals),
 		connections: newConnections(l.connections),
 		requests:    budget.NewCount("node", l.requests, "open requests"),
 		streams:     budget.NewCount("node", l.streams, "streams"),
@@ -103,6 +102,7 @@ func newServer(c Config, l limits) *Server {
 		streamRoom:  budget.New("stream", l.stream),
 		crowded:     rate.Sometimes{Interval: 10 * time.Second},
 	}
+	s.metrics = metrics.New(s.vitals)
 	s.arriving.Full(budget.Plain).Refusal.RetryAfterMs = budget.RetryLargeAfterMs
 	if c.Certs != nil {
 		s.tls, s.keys = c.Certs.ClientTLS(), newKeyring(c.Host, c.Certs.FirstKey)
@@ -169,6 +169,14 @@ func newServer(c Config, l limits) *Server {
 		},
 	}
 	return s
+}
+
+// vitals adds what only the front door knows to the host's.
+func (s *Server) vitals(done func(*tally.Vitals)) {
+	s.host.Vitals(func(v *tally.Vitals) {
+		v.TakesNoKey = s.keys != nil && s.host.Freshness() < node.Current
+		done(v)
+	})
 }
 
 // Serve serves on l until Close, after which it returns nil.

@@ -104,6 +104,8 @@ func (m *Metrics) unready(ctx context.Context, mustBeWhole bool) error {
 		return errors.New("this node holds no partition, and reaches none")
 	case v.Rebuilding: // Whoever waits for this node to be ready would go on to replace the next.
 		return errors.New("this node has lost its data, and is being rebuilt")
+	case v.TakesNoKey:
+		return errors.New("this node has not read the directory since it started, so it takes no key")
 	case v.Recovering && mustBeWhole:
 		return errors.New("one of this node's replicas is not whole; intentledger status says what it waits for")
 	}

@@ -117,6 +117,10 @@ func (c *Call) Finish(reply *wire.Reply) {
 	}
 	if reply.Directory != nil {
 		c.shard.Learn(reply.Directory)
+		if c.Command.GetReadDirectory() != nil && !directory.Includes(c.shard.dir.Directory, reply.Directory.Version) {
+			// Its caller would take this node's copy for current.
+			reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "this node's copy of the directory is from before a recovery, and is being merged")}
+		}
 	}
 	if c.Command == nil && c.request.Encoded() { // It was shed, or the like, before it was judged.
 		c.Reuser.Answered(wire.Encode(reply.Result))

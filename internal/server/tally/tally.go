@@ -21,6 +21,7 @@ type Vitals struct {
 	Rebuilding                      bool // A replica here has lost its data.
 	Recovering                      bool // A group counts on a replica here that is not whole.
 	ShardStuck                      bool // A shard's loop does not answer, so its part of these values is old.
+	TakesNoKey                      bool // It asks for keys, and cannot tell which were revoked.
 	Stranded                        bool // The node holds no partition, and reaches no partition's leader.
 
 	ScrubProgress     float64 // From 0 to 1.

@@ -80,10 +80,10 @@ func checkProvidersKept(before, now *v1.Catalog) error {
 	}
 	providers := map[chores.Provider]*v1.SetProviderRequest{}
 	for _, p := range now.GetProviders() {
-		providers[nameOf(p)] = p.Settings
+		providers[nameOf(p)] = directory.Heeded(p.Settings)
 	}
 	for _, old := range before.GetProviders() {
-		if settings := providers[nameOf(old)]; settings.GetVersion() <= old.Settings.GetVersion() && !settings.EqualVT(old.Settings) {
+		if settings := providers[nameOf(old)]; settings.GetVersion() <= old.Settings.GetVersion() && !settings.EqualVT(directory.Heeded(old.Settings)) {
 			return connect.Errorf(connect.CodeDataLoss, "the directory lacks version %d of provider %q in namespace %q",
 				old.Settings.GetVersion(), old.Settings.GetName(), old.Namespace)
 		}
