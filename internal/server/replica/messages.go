@@ -28,6 +28,8 @@ func (r *Replica) sendRaft(m *pb.Message) {
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.raft.Progress(m.GetTo()).Match)
 		out.Lags = out.Match < r.lag.overdue
+	case pb.MsgHeartbeatResp:
+		out.Idle = r.isIdle()
 	case pb.MsgTimeoutNow:
 		out.Handoff, r.orderedIn = r.makeHandoff(), r.term
 	case pb.MsgSnap:
@@ -88,6 +90,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		}
 	case pb.MsgHeartbeatResp:
 		r.heardFollower(from, in)
+		if r.leads() && in.Term == r.term {
+			r.followers.NoteIdle(from, in.Idle)
+		}
 	case pb.MsgPreVote, pb.MsgVote:
 		candidate := storage.Point{Index: in.Index, Term: in.LogTerm}
 		r.heardCandidate(from, in.Term, candidate)

@@ -188,15 +188,16 @@ type Replica struct {
 	mover           members.Mover
 	reportSettledAt time.Duration
 
-	standing  *standing.Standing
-	timer     *election.Timer
-	followers *election.Followers // nil until the replica first leads
-	sender    *snapshot.Sender
-	receiver  *snapshot.Receiver
-	heartbeat heartbeat
-	lag       lag
-	handoff   handoff
-	applyRuns applyRuns
+	standing   *standing.Standing
+	timer      *election.Timer
+	followers  *election.Followers // nil until the replica first leads
+	sender     *snapshot.Sender
+	receiver   *snapshot.Receiver
+	heartbeat  heartbeat
+	deliveries deliveries
+	lag        lag
+	handoff    handoff
+	applyRuns  applyRuns
 
 	// orderedIn is the last term in which it told a successor to campaign. On a slow disk, the successor's
 	// new term shows well before its request for a vote.

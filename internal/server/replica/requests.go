@@ -11,6 +11,7 @@ import (
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/peers"
+	"intentledger/internal/server/replica/members"
 	"intentledger/internal/server/sched"
 	"intentledger/internal/server/storage"
 )
@@ -289,6 +290,9 @@ func (r *Replica) tickRequests(now time.Duration) {
 // AwaitTransfer says that a long transfer to or from a member is getting on. A leader whose entries may be
 // part of it, or behind it, is not stuck.
 func (r *Replica) AwaitTransfer(member uint64) {
+	if r.leads() && members.Votes(r.config, member) {
+		r.deliveries.movedAt = r.host.Now()
+	}
 	if r.serving && len(r.proposals) > 0 && r.running() && r.raft.Progress(member).State == tracker.StateReplicate {
 		r.movedAt = r.host.Now()
 	}

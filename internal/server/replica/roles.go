@@ -47,6 +47,7 @@ func (r *Replica) observe(rd raft.Ready) {
 		r.timer.ElectionEnded()
 		r.heartbeat.dueAt = r.host.Now() + election.HeartbeatEvery
 		r.heartbeat.applied = r.applied.Index
+		r.deliveries.since = r.host.Now()
 		r.lag = lag{nextOverdue: r.applied.Index}
 		r.lag.lead(r.host.Now(), r.applied.Index)
 		r.followers = election.NewFollowers(r.host, r.self, members.Voters(r.config))
@@ -146,7 +147,7 @@ func (r *Replica) campaign() {
 func (r *Replica) mayCampaign() bool {
 	eligible := members.Votes(r.config, r.self) && r.standing.MayVoteFor(r.synced)
 	knowsTime := r.host.ClockCompared() || len(r.config.Voters) == 1
-	return eligible && knowsTime && !r.leaving && !r.host.DiskStalled()
+	return eligible && knowsTime && !r.leaving && !r.host.DiskStalled() && r.host.Now() >= r.deliveries.campaignAt
 }
 
 func (r *Replica) tickFollower() {
@@ -196,7 +197,7 @@ func (r *Replica) standIn() {
 func (r *Replica) askToLead() {
 	_, _, commit := r.log.HardState()
 	upToDate := r.applied.Index >= min(commit, r.synced.Index)
-	if upToDate && !r.host.Resting() {
+	if upToDate && !r.host.Resting() && r.host.Now() >= r.deliveries.reclaimAt {
 		r.raft.AskToLead()
 	}
 }
@@ -209,6 +210,7 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.raft.Resign()
 	case now >= r.heartbeat.dueAt:
 		r.sendHeartbeats(now, quorum)
+		r.makeWayIfUndelivered(now)
 	}
 }
 

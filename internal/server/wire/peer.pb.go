@@ -963,6 +963,7 @@ type RaftMessage struct {
 	Handoff       *Handoff               `protobuf:"bytes,12,opt,name=handoff,proto3" json:"handoff,omitempty"`  // In the order to campaign that hands leadership over.
 	Damaged       bool                   `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"` // The sender's state has holes, so it could not serve.
 	Lags          bool                   `protobuf:"varint,40,opt,name=lags,proto3" json:"lags,omitempty"`       // In a heartbeat: the follower lacks entries that were committed a while ago.
+	Idle          bool                   `protobuf:"varint,41,opt,name=idle,proto3" json:"idle,omitempty"`       // In the answer to a heartbeat: the follower has stored all that it was sent, and could lead.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1092,13 @@ func (x *RaftMessage) GetDamaged() bool {
 func (x *RaftMessage) GetLags() bool {
 	if x != nil {
 		return x.Lags
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIdle() bool {
+	if x != nil {
+		return x.Idle
 	}
 	return false
 }
@@ -1919,7 +1927,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04kind\"7\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x06R\x06number\"\xba\x03\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"\xce\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1936,7 +1944,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\aapplied\x18\v \x01(\v2\x1b.intentledger.wire.PositionR\aapplied\x124\n" +
 	"\ahandoff\x18\f \x01(\v2\x1a.intentledger.wire.HandoffR\ahandoff\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12\x12\n" +
-	"\x04lags\x18( \x01(\bR\x04lags\"G\n" +
+	"\x04lags\x18( \x01(\bR\x04lags\x12\x12\n" +
+	"\x04idle\x18) \x01(\bR\x04idle\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

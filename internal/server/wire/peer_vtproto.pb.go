@@ -356,6 +356,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Handoff = m.Handoff.CloneVT()
 	r.Damaged = m.Damaged
 	r.Lags = m.Lags
+	r.Idle = m.Idle
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1333,6 +1334,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.Lags != that.Lags {
+		return false
+	}
+	if this.Idle != that.Idle {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2708,6 +2712,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Idle {
+		i--
+		if m.Idle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Lags {
 		i--
 		if m.Lags {
@@ -3981,6 +3997,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Lags {
+		n += 3
+	}
+	if m.Idle {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6766,6 +6785,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lags = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Idle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10975,6 +11014,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lags = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Idle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

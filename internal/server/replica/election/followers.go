@@ -12,11 +12,12 @@ type Followers struct {
 	self    uint64
 	heardAt map[uint64]time.Duration
 	damaged map[uint64]bool
+	idle    map[uint64]bool
 }
 
 // NewFollowers counts the voters as heard just now, so that a new leader has time to reach them.
 func NewFollowers(host Host, self uint64, voters []uint64) *Followers {
-	f := &Followers{host: host, self: self, heardAt: map[uint64]time.Duration{}, damaged: map[uint64]bool{}}
+	f := &Followers{host: host, self: self, heardAt: map[uint64]time.Duration{}, damaged: map[uint64]bool{}, idle: map[uint64]bool{}}
 	for _, id := range voters {
 		f.heardAt[id] = host.Now()
 	}
@@ -27,6 +28,14 @@ func NewFollowers(host Host, self uint64, voters []uint64) *Followers {
 func (f *Followers) Heard(id uint64, damaged bool) {
 	f.heardAt[id] = f.host.Now()
 	f.damaged[id] = damaged
+}
+
+// NoteIdle takes a follower's word on whether it has nothing left to store.
+func (f *Followers) NoteIdle(id uint64, idle bool) { f.idle[id] = idle }
+
+// Idle reports whether a follower answers, is not busy, and last said that it had nothing left to store.
+func (f *Followers) Idle(id uint64) bool {
+	return f.idle[id] && f.silence(id) <= resignAfter && !f.host.Busy(id)
 }
 
 // Damaged reports whether a follower last said that it could not serve.
