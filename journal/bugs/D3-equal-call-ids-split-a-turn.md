@@ -4,5 +4,8 @@ Status: fixed.
 
 An independent tester (a model) found it in d979f05. Two calls with one id were not one turn, so a charge went beside a refused room.
 
-The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
-checked that a test in the project would fail without that.
+**Cause.** A turn's members were kept by id.
+
+**Fix.** Since 4eab22e a turn is the list of its message's calls, and a call takes the first waiting member with its id and name.
+
+**Test.** `test_calls_with_one_id_are_still_one_turn`, which fails if calls that share an id are left out of each other's turns.

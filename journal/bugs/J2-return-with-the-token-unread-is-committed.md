@@ -1,10 +1,15 @@
 # J2: a return with the token unread is committed
 
-Status: open.
+Status: fixed.
 
-The project's own journal admitted it. A tool that returns with its token unread, such as `return "needs a manager"`, is committed as a charge.
+The project's own journal admitted it. A tool that returned with its token unread, such as `return "needs a manager"`, was committed as a charge, and listed nowhere.
 
-The fix of [P1](P1-check-sends-a-call-after-a-deadline.md) does not cure it. To decline the claim is not safe, since the tool may have called with no key. The ledger now knows at the commit that the token is
-unread, so it could list the claim for a person. That was not tried, for lack of time.
+**Cause.** A return counted as a receipt, though the ledger knew that the tool had never asked for its token.
 
-Shown on real nodes by [return_with_unread_token_is_a_charge.py](../../test/known/finds/admitted/return_with_unread_token_is_a_charge.py). It passes if the tool raises.
+**Fix.** The ledger lists such a commit as CONTRADICTED, for every SDK. A person's CANCELLED then makes the step Undone, and KEPT clears it.
+The caller still gets what its tool returned. The other ways are worse: a decline would charge again on every retry of a tool that calls with no key,
+and a check at an idempotent provider would make the charge that the tool had refused.
+
+**Cost.** A tool that rightly makes no call, or never sends its token to a provider that needs one, is listed each time.
+
+**Tests.** The last case of `unread.txt`, `test_a_tool_that_returns_with_its_token_unread_is_listed`, and the rule in test/model.

@@ -1,9 +1,11 @@
 # P14: granted call outwaits every limit
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it in d979f05. A granted Python call can wait without limit for a renewal.
+An independent tester (a model) found it in d979f05. A granted Python call could wait without limit for a renewal.
 
-The cause, as the tester read it there: that wait has no deadline. No fix has been tried yet.
+**Cause.** A call goes out only on a fresh lease, and the wait for one had no deadline.
 
-Test: `test/known/run.py P14`.
+**Fix.** After the client's `timeout` the grant is given back, and the call raises `Unavailable`. TypeScript's wait already ends with its retry limit, and Go's with its context.
+
+**Test.** `test_a_granted_call_waits_for_a_renewal_no_longer_than_the_timeout` in `sdk/python/tests/test_interruptions.py`.

@@ -1,15 +1,17 @@
 # P5: another tool is handed the first one's effect
 
-Status: open.
+Status: fixed.
 
-An independent tester (a model) found it in d979f05. `book_economy(flight)` and `book_business(flight)` name one slot at one provider, with no amount.
-The default request is the arguments alone, so the second passes for a repeat of the first. TypeScript's default has the same gap, and its tools have no names.
+An independent tester (a model) found it in d979f05. `book_economy(flight)` and `book_business(flight)` name one slot at one provider, with no amount. The second passed for a repeat of the first.
 
-No fix was built. Putting the function's name in the request has three costs, each of which is wrong money for programs that work today:
+**Cause.** The default request is the arguments alone.
 
-- No stored request has the name, so every retry across the upgrade would differ, and under `swap` book again.
-- A function that is renamed, or a booking tool and a change tool that ask for the same room, would differ in the same way. So would a retry in another SDK.
-- A check that sends `claim.request` on, as an old worker's does, would send the name with it.
+**Fix.** A claim has a `tool` beside its request, whose hash a grant keeps from level 3 on. Two calls differ if both name a tool, and the names differ.
+Python sends the function's name unless the tool has a `request`. If only the tool differs the two may still be the same thing, so the ledger
+swaps and replaces nothing, and answers DIFFERS. Putting the name in the request was rejected: every retry across the upgrade would have differed, and checks would have sent it on.
 
-A field of the claim beside the request, compared only when both sides have one, would avoid the first and the last. It needs a new stored fact, and leaves the second.
-Until then, the manual says that such tools must each be given a `request` that says what they book.
+**Cost.** Four bytes a claim. A retry through a tool that was renamed is refused as Differs, until the tool is given a `request`.
+
+**What is left.** Effects from before level 3 have no name. Nor can two functions with one name be told apart, or tools that have none.
+
+**Tests.** `tools.txt`, and `test_another_tool_with_the_same_arguments_is_another_call`.

@@ -2,7 +2,10 @@
 
 Status: fixed.
 
-An independent tester (a model) found it in d979f05. The proxy recorded a decline as a room.
+An independent tester (a model) found it in d979f05. The proxy recorded a decline as a room, if the answer had `"structuredContent": null`.
 
-The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
-checked that a test in the project would fail without that.
+**Cause.** The MCP library gives a null that is not nil, and the text was read only if there was no structured content.
+
+**Fix.** Since 4eab22e a path is looked for in both.
+
+**Test.** `declineBesideNull` in test/mcp, which fails if structured content hides the text.

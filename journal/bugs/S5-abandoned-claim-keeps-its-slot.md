@@ -1,25 +1,20 @@
 # S5: on a slow cluster an abandoned claim keeps its slot
 
-Status: open.
+Status: fixed.
 
-It is fixed in the Go SDK, and not in Python or TypeScript. An independent tester (a model) saw "open claims: got 1" once in
+An independent tester (a model) saw "open claims: got 1" once in
 `anAbandonedClaimHoldsNoSlot`, with 32 busy loops on one core.
 
 **Cause.** If a caller stops waiting for a `Claim`, the SDK repeats it to learn its token, and declines it. It gave that 2 s. After that the claim kept
 its slot from other steps until its own attempt ran into it or ended. If the attempt died first, the claim was in doubt. I found this by reading, and forced it in a test.
 I did not see the tester's failure again, so it may have had another cause too.
 
-**Fix, in Go.** The caller still waits for 2 s at most, and the withdrawal goes on for as long as the attempt lives.
-Python's `_withdraw` and TypeScript's `#withdraw` still stop after 2 s.
+**Fix.** In all three SDKs: the caller still waits for 2 s at most, and the withdrawal goes on for as long as the attempt lives.
 
-**Test.** `TestAClaimIsWithdrawnHoweverLateItsAnswersCome`. The old test now waits for the withdrawal if `Perform` has used up its 2 s, and is otherwise as it was.
+**Tests.** `TestAClaimIsWithdrawnHoweverLateItsAnswersCome`, and its twins in `test_interruptions.py` and `attempts.test.ts`. The old test now waits for the withdrawal if `Perform` has used up its 2 s, and is otherwise as it was.
 
 ## "paid true, sent false" is no wrong answer
 
 The same tester saw that in `aReadThatRacesWithAFenceIsOneOrTheOther`. The mark that a token is read lands, its answer is lost, and the attempt is fenced.
 The tool cannot be given the token, since the claim may as well be void. The check then makes the call, once, and it is on record, as after a crash between the read and the send.
 `TestAReadWhoseAnswerIsLostIsMadeGoodByTheCheck` forces that. The old test now excuses only a task whose mark had an unanswered copy, and still demands that what is paid is on record.
-
-## On real nodes
-
-[abandoned_claim_keeps_its_slot.py](../../test/known/finds/admitted/abandoned_claim_keeps_its_slot.py) shows it in Python, with both followers frozen for 4 s. It passes if they wake at once.

@@ -4,5 +4,8 @@ Status: fixed.
 
 An independent tester (a model) found it in d979f05. A step that was once told KEPT stayed done after another step amended its room.
 
-The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
-checked that a test in the project would fail without that.
+**Cause.** The effect still named that step as its canceller, so the step was taken to have done without it.
+
+**Fix.** Since 4eab22e the commit of an amendment clears its base's canceller, in `succession.go`.
+
+**Test.** The last case of `undone.txt`, which fails without that line.

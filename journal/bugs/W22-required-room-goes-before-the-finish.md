@@ -4,5 +4,8 @@ Status: fixed.
 
 An independent tester (a model) found it in d979f05. A Python step finished though its required room had just been cancelled.
 
-The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
-checked that a test in the project would fail without that.
+**Cause.** The SDK read what stood, and then sent its `Finish`.
+
+**Fix.** Since 4eab22e the `Finish` carries `requires`, and the ledger judges both in one write.
+
+**Tests.** `test_a_step_does_not_finish_if_its_required_room_goes_while_the_finish_is_on_its_way`, and `turns.txt`. Both fail if the ledger ignores `requires`.

@@ -4,5 +4,8 @@ Status: fixed.
 
 An independent tester (a model) found it in d979f05. After a crash, a retry took three equal amendments for one.
 
-The tester's script was right on 4eab22e, which rewrote that code; see [the shared causes](causes.md). Nobody has yet traced which change mended it, or
-checked that a test in the project would fail without that.
+**Cause.** The SDK took every equal call for a repeat.
+
+**Fix.** Since 4eab22e the ledger judges repeats for all SDKs, and hands each earlier amendment out once. See [the shared causes](causes.md#guessed-repeats).
+
+**Test.** The first and last cases of `once.txt`. That file fails if `repeatedAmendment` does not ask `mayRepeat`.

@@ -12,6 +12,7 @@ import pytest
 from conftest import eventually
 
 import intentledger as il
+from intentledger._adapter.tools import keep_effect
 
 ROOM, CHARGE = il.Intent("lodging"), il.Intent("payment")
 
@@ -453,3 +454,10 @@ def test_a_bad_report_is_refused(client, attempt, make):
         client.report(token, "succeeded")
     with pytest.raises(il.NotFound):
         client.report(("B" if token[0] == "A" else "A") + token[1:], "ended")
+
+
+def test_a_models_empty_list_does_not_untie_a_charge_whose_room_stands(ledger, task, make):
+    with ledger.begin(task, "trip") as attempt:
+        room, charge = make(attempt, "Harbour"), make(attempt, "charge", CHARGE, needs=[ROOM])
+        keep_effect(charge.token, needs=[])
+    assert ledger.standing(task).needs[charge.token] == [room.token]
