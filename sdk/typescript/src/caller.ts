@@ -93,6 +93,7 @@ export class Caller {
   }
 
   async #recordReceipt(flight: Flight, granted: Granted, accepted: Accepted<unknown>, state: GrantState, lastWord?: LastWord): Promise<Rest> {
+    if (state.withoutToken) await state.reportUnread();
     try {
       const claim = await this.#commit(flight, granted, accepted, state.chargedFor(granted.claim.token), lastWord);
       this.resolver.note(claim);

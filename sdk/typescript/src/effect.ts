@@ -38,6 +38,8 @@ export interface Effect<Receipt> {
   provider: string | AnyProvider;
   /** Journaled before the call. It must be enough for the provider's check to look the call up or to repeat it. It may be a function, like `amount`. */
   request?: unknown;
+  /** @internal The name of the tool that asks, if the request is only its arguments. Another tool's equal call differs. */
+  tool?: string;
   budget?: string;
   /** In minor units. A function works it out from the needs. It may run more than once, and must do nothing else. */
   amount?: number | ((basis: Basis) => number);

@@ -26,6 +26,7 @@ export class GrantState {
   readonly #stop = new Stop();
   #state: "unread" | "read" | "sealed" = "unread";
   #markingRead: Promise<void> | undefined;
+  #markingUnread: Promise<void> | undefined;
 
   constructor(
     private readonly group: readonly Granted[],
@@ -114,6 +115,11 @@ export class GrantState {
   sealIfUnused(): boolean {
     if (this.#kind && this.#state !== "read") this.#state = "sealed";
     return this.#state === "sealed";
+  }
+
+  /** For a call that returned with no token. A fencing provider's grant starts as read, and the ledger lists a commit only if it knows better. */
+  async reportUnread(): Promise<void> {
+    if (this.#kind === "fencing") await (this.#markingUnread ??= this.#mark(false).catch(ignore));
   }
 
   /** The Commit carries the amount too. This is for a call whose answer is lost. */

@@ -32,18 +32,19 @@ export interface Tool<Args, Receipt> {
 }
 
 /** For each protected tool, the effect that a call would ask for. An adapter judges calls by it before they start. */
-export const foresight = new WeakMap<object, (args: unknown, context: unknown) => Omit<Effect<unknown>, "finish">>();
+export const foresight = new WeakMap<object, (args: unknown, context: unknown, calledAs: string) => Omit<Effect<unknown>, "finish">>();
 
 export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
   return typeof from === "function" ? (from as (args: Args) => T)(args) : from;
 }
 
-export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, signal?: AbortSignal): Effect<Receipt> {
+export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, name: string | undefined, signal?: AbortSignal): Effect<Receipt> {
   const { request, amount } = tool;
   return {
     intent: valueFor(tool.intent, args),
     provider: valueFor(tool.provider, args),
     request: (basis: Basis) => (request ? request(args, basis) : args),
+    tool: request ? undefined : name,
     budget: valueFor(tool.budget, args),
     amount: typeof amount === "function" ? (basis) => amount(args, basis) : amount,
     ifDiffers: tool.ifDiffers,

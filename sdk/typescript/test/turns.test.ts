@@ -96,6 +96,15 @@ for (const { it } of suites) {
     assert.equal((await run([[["cancel_effect", { token: room?.token }]], [keep], "the charge stays"], change, { step: "drop" })).result, "the charge stays");
   });
 
+  it("another tool's call with equal arguments is not handed the first one's effect", async ({ hotel, tools, run }) => {
+    const both = { tools: { book: tools().book, book_suite: tools().book, charge: tools().charge } };
+    await assert.rejects(run([[harbour], fail], both), /the model is down/);
+    const retry = run([[["book_suite", harbour[1]], pay], [harbour], "booked"], both, { allowUndone: true });
+    await retry;
+    assert.match(retry.model.heard(), /^book_suite: Not done: this need is already met in another way(.*\n)*charge: Not done(.*\n)*book: room-1/m);
+    assert.equal(hotel.calls, 1);
+  });
+
   it("a run does not end as done once its room has ended", async ({ step, run }) => {
     const webhook = async () => ledger.report((await ledger.standing(step.task)).effects[0]?.token ?? "", "ended").then(() => "booked");
     await assert.rejects(run([[harbour], webhook]), { code: "stale" });

@@ -155,3 +155,12 @@ test("a charge goes once the guard beside it has passed, and a guard's own call 
   });
   assert.equal(hotel.calls, 3);
 });
+
+test("a call that returns with its token unread at a fencing provider is listed", async () => {
+  const { step, stay, task } = await trip();
+  await ledger.run(step, async (attempt) => {
+    await attempt.perform(stay);
+    await attempt.perform({ ...stay, intent: { kind: "payment" }, call: () => "needs a manager" });
+  });
+  assert.deepEqual((await ledger.getTask(task)).open.map(({ receipt, looseEnds }) => [receipt, looseEnds]), [["needs a manager", ["contradicted"]]]);
+});

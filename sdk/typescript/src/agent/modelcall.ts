@@ -10,6 +10,7 @@ import type { Member, Turn } from "./turn.js";
 /** One tool call of a conversation, from its start to its answer. */
 export class ModelCall implements ToolCall {
   readonly id;
+  readonly tool;
   readonly life;
   readonly #effects: Claim[] = [];
   readonly #notes: string[] = [];
@@ -26,6 +27,7 @@ export class ModelCall implements ToolCall {
     private readonly outer?: ToolCall,
   ) {
     this.id = member.id;
+    this.tool = member.tool;
     this.life = conversation.attempt.parts.life;
     turn.move(member, "started");
   }

@@ -58,6 +58,6 @@ export function withContext<Input, Context, Args, Receipt>(
   const foresee = foresight.get(protectedTool);
   if (!foresee) throw invalid("withContext takes a function that ledger.protect returned");
   const execute = (input: Input, options: { context: Context }) => protectedTool(argsOf(input, options.context), options as CallOptions);
-  foresight.set(execute, (input, context) => foresee(argsOf(input as Input, context as Context), context));
+  foresight.set(execute, (input, context, calledAs) => foresee(argsOf(input as Input, context as Context), context, calledAs));
   return execute;
 }
