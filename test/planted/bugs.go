@@ -113,7 +113,8 @@ var bugs = append([]bug{
 
 	// Releases.
 	{"a level that rises before every member knows it", []edit{
-		{"directory/level.go", "levelKnownFor:\n\t\t\treturn 0", "levelKnownFor || known.level == 0:\nif len(m.known) == 0 {\nreturn 0\n}"},
+		{"directory/level.go", "; !member.Removed {", "; !member.Removed && known.level != 0 && now-known.at <= levelKnownFor {"},
+		{"directory/level.go", "if all.at < all.since ||", "if all.level == math.MaxUint32 ||"},
 	}},
 	{"a node that goes on at a level that it does not know", []edit{
 		{"shard/level.go", "return level <= s.Level", "return true"},
