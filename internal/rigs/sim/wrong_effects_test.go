@@ -121,8 +121,15 @@ func TestACloseGetsPastAProviderWithNoCancel(t *testing.T) {
 		// No worker has polled yet, so the close begins with the cancellation that nobody can make.
 		s.close(trip, true, 0)
 		s.openOffice()
-		s.within(10*time.Second, "the close has settled", func() bool { return s.describe(trip).Settled })
+		s.within(10*time.Second, "only the ticket is left, for a person", func() bool {
+			closure := s.describe(trip)
+			return closure.EffectsLeft == 0 && closure.Waiting == 1 && closure.ForPerson == 1
+		})
 		s.lists(trip, older, ticket.token, older)
+		s.do(&v1.SettleRequest{Findings: []*v1.Finding{{
+			Task: g.attempt.Task, Token: ticket.token, Outcome: v1.Outcome_OUTCOME_KEPT, Manual: true, Note: "no refund",
+		}}})
+		s.expect(s.describe(trip).Settled, "the close has not settled once the ticket is written off")
 
 		g = s.begin(s.tripIn(1), "ticket", time.Minute)
 		ticket = s.claim(g, "final", slot{kind: "flight"})
