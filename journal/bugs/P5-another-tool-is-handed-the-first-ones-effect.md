@@ -12,6 +12,6 @@ swaps and replaces nothing, and answers DIFFERS. Putting the name in the request
 
 **Cost.** Four bytes a claim. A retry through a tool that was renamed is refused as Differs, until the tool is given a `request`.
 
-**What is left.** Effects from before level 3 have no name. Nor can two functions with one name be told apart, or tools that have none.
+**What is left** is [P23](P23-tools-with-one-name-pass-for-each-other.md). Effects from before level 3 have no name. Nor can two functions with one name be told apart, or tools that have none.
 
 **Tests.** `tools.txt`, and `test_another_tool_with_the_same_arguments_is_another_call`.
