@@ -17,6 +17,9 @@ func (c *call) replyTo(ctx context.Context, done client.Performed, err error) re
 		return c.replyToEffect(ctx, done)
 	case c.unseen != nil && errors.Is(err, client.ErrNotPerformed):
 		return refused(c.unseen)
+	case a == nil && c.askedForToken && !errors.Is(err, client.ErrSealed) && !errors.Is(err, client.ErrNotPerformed):
+		return refused(failure("Outcome unknown: the call has not been sent, but the ledger could not be told so, and may yet have it made. " +
+			"Do not try an alternative. Repeat this exact call later, which is safe, or tell the user."))
 	case a == nil:
 		return refused(c.refusal(ctx, err))
 	case errors.Is(a.neverRan, errMisfit):

@@ -35,10 +35,11 @@ type call struct {
 	history []*client.Claim     // The task's effects, each as it was committed and as it was changed. Read only if they bear on the call.
 	unseen  *mcp.CallToolResult // Why the call gave its grant back, if it did.
 
-	cannotSend error           // Why the upstream must not be called now. A repeat is still replayed.
-	answer     *answer         // Set once the upstream has been called.
-	before     []*client.Claim // For an amendment: the task's claims when it began,
-	target     *client.Claim   // and the effect that it changes.
+	cannotSend    error           // Why the upstream must not be called now. A repeat is still replayed.
+	askedForToken bool            // From then on a check may make the call, unless the ledger has voided its claim.
+	answer        *answer         // Set once the upstream has been called.
+	before        []*client.Claim // For an amendment: the task's claims when it began,
+	target        *client.Claim   // and the effect that it changes.
 }
 
 // A correction is a refusal that the proxy makes by itself, in words for the model.
@@ -62,11 +63,16 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	deadline := time.AfterFunc(patience, func() { stop(errNoAnswer) })
 	defer deadline.Stop()
 	c.effect.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+		token, err := c.readToken(g)
+		if err != nil {
+			return nil, err
+		}
 		if !detach() || !deadline.Stop() {
 			return nil, client.Declined(errNoAnswer)
 		}
 		defer deadline.Reset(patience)
-		return c.sendOnce(ctx, g)
+		c.answer = new(c.sendForAgent(ctx, c.params, c.tool.withToken(c.args, token)))
+		return c.record(c.tool, *c.answer, g)
 	}
 	var done client.Performed
 	err = p.attempt(ctx, c.step, c.mayReopen, func(a *client.Attempt) (err error) {
@@ -126,7 +132,7 @@ func (c *call) prepare(ctx context.Context, args object) (err error) {
 
 // mayReopen lets the call go on in spite of changes that its model made, or has been shown.
 func (c *call) mayReopen(undone *client.Undone) bool {
-	if c.answer != nil {
+	if c.answer != nil || c.askedForToken {
 		return false
 	}
 	if c.added[despite] == confirmation(undone) {
@@ -162,7 +168,7 @@ func (c *call) run(ctx context.Context, a *client.Attempt) (client.Performed, er
 		return client.Performed{}, err
 	}
 	done, err := a.Perform(ctx, e)
-	if err != nil && c.answer == nil && c.unseen == nil && c.mend(ctx, &e, err) {
+	if err != nil && c.answer == nil && !c.askedForToken && c.unseen == nil && c.mend(ctx, &e, err) {
 		return a.Perform(ctx, e)
 	}
 	return done, err
@@ -221,20 +227,17 @@ func keep(ctx context.Context, a *client.Attempt, effects []*client.Claim) error
 	return keeps.Wait()
 }
 
-func (c *call) sendOnce(ctx context.Context, g *client.Grant) ([]byte, error) {
+// readToken comes last of all that may keep a granted call from being sent. It may wait for the ledger.
+func (c *call) readToken(g *client.Grant) (string, error) {
 	if c.cannotSend != nil {
 		c.answer = &answer{err: c.cannotSend, neverRan: c.cannotSend}
-		return nil, client.Declined(c.cannotSend)
+		return "", client.Declined(c.cannotSend)
 	}
 	if c.unseen = c.refuseUnseen(g.Needs); c.unseen != nil {
-		return nil, client.Declined(nil)
+		return "", client.Declined(nil)
 	}
-	token, err := g.ReadToken()
-	if err != nil {
-		return nil, err
-	}
-	c.answer = new(c.sendForAgent(ctx, c.params, c.tool.withToken(c.args, token)))
-	return c.record(c.tool, *c.answer, g)
+	c.askedForToken = true
+	return g.ReadToken()
 }
 
 // record gives the grant what an answer says, and returns the verdict on it.
