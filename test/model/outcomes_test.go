@@ -17,10 +17,10 @@ func (m *record) mark(r *v1.MarkRequest) answer {
 		return m.refuse("CONFLICT", "Mark")
 	}
 	if r.Amount != nil {
-		if increase := *r.Amount - c.amount; increase > 0 && !r.Read && !m.fits(c.asked.Budget, increase, c.intent(), c.base) {
+		if increase := *r.Amount - c.amount; increase > 0 && !r.Read && !c.confirmed && !m.fits(c.asked.Budget, increase, c.intent(), c.base) {
 			return m.refuse("OVER_BUDGET", "Mark")
 		}
-		c.amount, c.amountUnknown = *r.Amount, false
+		c.setAmount(*r.Amount)
 		return say("ok")
 	}
 	c.read = c.read || r.Read
@@ -75,7 +75,7 @@ func (m *record) takeEvidence(c *claim, r *v1.CommitRequest) {
 // learn takes in a provider's answer that the effect exists.
 func (c *claim) learn(amount *int64, pending bool) {
 	if amount != nil {
-		c.amount, c.amountUnknown = *amount, false
+		c.setAmount(*amount)
 	}
 	c.final = c.final || !pending
 	c.pending = !c.final

@@ -4,10 +4,14 @@ package model
 func (m *record) noteRefunds(c *claim, p *plea) {
 	b := p.base
 	if p.how == amend {
-		if b.needs != nil && !m.reprices(c, p) {
-			c.refund = max(b.amount-c.amount, 0)
+		reprices := m.reprices(c, p)
+		c.countRefund = func() {
+			if c.refund = 0; b.needs != nil && !reprices() {
+				c.refund = max(b.amount-c.amount, 0)
+			}
+			c.refunded = b.refunded + c.refund
 		}
-		c.refunded = b.refunded + c.refund
+		c.countRefund()
 		return
 	}
 	if b == nil && p.Needs != nil {
@@ -32,16 +36,21 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 	}
 }
 
-// reprices reports whether an amendment only follows the price of what its base needs.
-func (m *record) reprices(c *claim, p *plea) bool {
-	price := m.priceOfNeeds(c) - p.base.refunded
-	switch by := m.unfoundedBy(p.base); {
-	case !m.unfounded(p.base):
-		return p.Needs != nil && c.amount == price
-	case p.Needs != nil || c.amount == price:
-		return true
-	default:
-		return by != nil && by.step == p.by.step && price < p.base.amount
+// reprices returns the test of whether an amendment only follows the price of what its base needs.
+func (m *record) reprices(c *claim, p *plea) func() bool {
+	price := func() int64 { return m.priceOfNeeds(c) - p.base.refunded }
+	unfounded, by := m.unfounded(p.base), m.unfoundedBy(p.base)
+	atAnyAmount := unfounded && (p.Needs != nil || by != nil && by.step == p.by.step && price() < p.base.amount)
+	atThePrice := unfounded || p.Needs != nil
+	return func() bool { return atAnyAmount || atThePrice && c.amount == price() }
+}
+
+// setAmount takes an actual amount, which is also the word on what an amendment gave back.
+func (c *claim) setAmount(amount int64) {
+	changed := amount != c.amount
+	c.amount, c.amountUnknown = amount, false
+	if changed && c.countRefund != nil {
+		c.countRefund()
 	}
 }
 

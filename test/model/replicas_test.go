@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	clusterLevel = 2
+	clusterLevel = 3
 	nowMs        = 1_800_000_000_000
 )
 

@@ -38,6 +38,9 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	if f.kind == factMoved {
 		x.noteChange(c, &was, f)
 		x.noteUnfounded(c, &was, f.cause)
+		if c.amount != was.amount {
+			x.recountRefund(c)
+		}
 	}
 }
 

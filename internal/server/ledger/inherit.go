@@ -37,7 +37,14 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherite
 	if !x.notes() {
 		return inherited, 0
 	}
-	if refunded := x.refundedBefore(c, base, len(needs) > 0); refunded > 0 {
+	var refunded int64
+	if amends {
+		rule := x.refundRule(c, base, len(needs) > 0)
+		refunded, inherited = x.refundedWith(c, base, rule), inherited|rule
+	} else {
+		refunded = x.refundedBefore(c, base)
+	}
+	if refunded > 0 {
 		x.note(0, c.at, &wire.Note{Refunded: refunded})
 	}
 	if amends && len(needs) == 0 {

@@ -10,20 +10,25 @@ import (
 
 // These flags are stored from levelOfNotes on.
 const (
-	flagStepDied       flags = 1 << (32 + iota) // The attempt that made or cancelled it died, and no other has begun.
-	flagLost                                    // It has gone or is going, though nobody asked to do without it.
-	flagUnpaid                                  // The same, for a claim with needs, while some of those stand.
-	flagOutgrown                                // It is unfounded only because its needs match more effects than they did.
-	flagUntold                                  // It was added to what other claims need, and some of those have yet to be marked.
-	flagCancelRefused                           // Its provider answered a cancellation with KEPT.
-	flagWrittenOff                              // A person has accepted that it stands unwanted.
-	flagUnproven                                // Its cancellation is not known to have undone all of it.
-	flagContradicted                            // A report disagrees with the record.
-	flagAmountUnknown                           // Nobody has said what its amount is.
-	flagRequestUnknown                          // It was imported without its request.
-	flagImported                                // It was made outside the ledger.
-	flagStandsAlone                             // Its step never finishes.
-	flagWithdrawn                               // It had needs when a step cancelled it, and that step has yet to finish on that.
+	flagStepDied           flags = 1 << (32 + iota) // The attempt that made or cancelled it died, and no other has begun.
+	flagLost                                        // It has gone or is going, though nobody asked to do without it.
+	flagUnpaid                                      // The same, for a claim with needs, while some of those stand.
+	flagOutgrown                                    // It is unfounded only because its needs match more effects than they did.
+	flagUntold                                      // It was added to what other claims need, and some of those have yet to be marked.
+	flagCancelRefused                               // Its provider answered a cancellation with KEPT.
+	flagWrittenOff                                  // A person has accepted that it stands unwanted.
+	flagUnproven                                    // Its cancellation is not known to have undone all of it.
+	flagContradicted                                // A report disagrees with the record.
+	flagAmountUnknown                               // Nobody has said what its amount is.
+	flagRequestUnknown                              // It was imported without its request.
+	flagImported                                    // It was made outside the ledger.
+	flagStandsAlone                                 // Its step never finishes.
+	flagWithdrawn                                   // It had needs when a step cancelled it, and that step has yet to finish on that.
+	flagOverruled                                   // A person has found that it exists, after a report that it had ended.
+	flagReceiptCorrected                            // Its receipt is a person's correction.
+	flagOtherAmount                                 // It is AMENDED, and a report of another amount for it has been listed.
+	flagRefunds                                     // It is an amendment, and what it takes off its base is a refund,
+	flagRefundsUnlessPrice                          // or is one unless it leaves the price of its needs.
 )
 
 // looseEnds returns the flags for which a claim in this status is listed.
@@ -185,7 +190,7 @@ func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 			return c.state, c.flags &^ statedByExists(c, finding)
 		case !stands && ends.has(flagContradicted):
 			// Its slot may have been filled since, so it is cancelled like any effect that turns up late.
-			return stray, c.flags&^(ends|flagEnded) | flagEndListed
+			return stray, c.flags&^(ends|flagEnded) | flagEndListed | flagOverruled
 		}
 	}
 	return c.state, c.flags

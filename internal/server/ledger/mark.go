@@ -25,9 +25,8 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 	}
 	f := x.move(c, claimed, causeNoted)
 	switch {
-	case r.Amount != nil && c.flags.has(flagConfirmed) && !c.flags.has(flagAmountUnknown):
-		// Its provider has reported the result already.
-	case r.Amount != nil && !r.Read && !x.fitsAt(c, *r.Amount):
+	case r.Amount != nil && x.hasReportedAmount(c):
+	case r.Amount != nil && !r.Read && !c.flags.has(flagConfirmed) && !x.fitsAt(c, *r.Amount):
 		b := x.budgets.Find(c.budget)
 		return x.refuse(v1.Reason_REASON_OVER_BUDGET, nil, "%d does not fit in budget %s of %s: %d reserved and %d spent of %d",
 			*r.Amount, b.Name, x.key.Name, b.Reserved.Shown(), b.Spent.Shown(), b.Amount)
@@ -45,6 +44,11 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_Mark{Mark: &v1.MarkResponse{}}}
+}
+
+// hasReportedAmount is true of any confirmed claim at level 1, which does not record where an amount is from.
+func (t rulebook) hasReportedAmount(c *claim) bool {
+	return c.flags.has(flagAmountReported) || c.flags.has(flagConfirmed) && !t.notes()
 }
 
 // fitsAt reports whether a CLAIMED claim would fit its budget with another amount.

@@ -3,21 +3,14 @@ package ledger
 import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/wire"
 )
 
 // A charge remembers what was given back of it for other reasons than the price of its needs, and passes that
 // sum to the claim that takes its place. A new charge can then be priced without taking the refunds back.
 
-// refundedBefore is the refunded of a claim whose needs have just been recorded. base may be nil.
-func (t rulebook) refundedBefore(c, base *claim, namesNeeds bool) int64 {
-	if t.graph.amendedBy(c.at) != 0 {
-		n := t.graph.at(base.at)
-		total := budgets.SumOf(n.refunded)
-		if c.amount < base.amount && len(n.needs)+len(n.wants) > 0 && !t.reprices(c, base, namesNeeds) {
-			total.Add(budgets.SumOf(base.amount - c.amount))
-		}
-		return total.Shown()
-	}
+// refundedBefore is the refunded of a claim that amends nothing, and whose needs have just been recorded. base may be nil.
+func (t rulebook) refundedBefore(c, base *claim) int64 {
 	if base == nil {
 		base = t.mostRefundedIn(new(c.heldSlot()))
 	}
@@ -32,14 +25,42 @@ func (t rulebook) refundedBefore(c, base *claim, namesNeeds bool) int64 {
 	return refunded
 }
 
-// reprices reports whether an amendment lowers a charge because its needs cost less now, which is no refund.
-func (t rulebook) reprices(c, base *claim, namesNeeds bool) bool {
-	price, unfounded := t.priceOfNeeds(c)-t.graph.at(base.at).refunded, base.flags.has(flagUnfounded)
-	if namesNeeds {
-		return unfounded || c.amount == price
-	}
+// refundRule says, at an amendment's grant, whether what it takes off is a refund. It is none if it only follows
+// its needs, which cost less now. The actual amount may come much later.
+func (t rulebook) refundRule(c, base *claim, namesNeeds bool) flags {
+	n, unfounded := t.graph.at(base.at), base.flags.has(flagUnfounded)
 	mendsOwnChange := base.blamed != 0 && t.stepNameOf(base.blamed) == c.stepName
-	return unfounded && (c.amount == price || mendsOwnChange && price < base.amount)
+	switch {
+	case len(n.needs)+len(n.wants) == 0, unfounded && namesNeeds, unfounded && mendsOwnChange && t.priceAfter(c, base) < base.amount:
+		return 0
+	case unfounded || namesNeeds:
+		return flagRefundsUnlessPrice
+	}
+	return flagRefunds
+}
+
+// refundedWith is the refunded of an amendment, at the amount that it has now.
+func (t rulebook) refundedWith(c, base *claim, rule flags) int64 {
+	total := budgets.SumOf(t.graph.at(base.at).refunded)
+	if c.amount < base.amount && (rule.has(flagRefunds) || rule.has(flagRefundsUnlessPrice) && c.amount != t.priceAfter(c, base)) {
+		total.Add(budgets.SumOf(base.amount - c.amount))
+	}
+	return total.Shown()
+}
+
+// recountRefund follows a change of a claim's amount.
+func (x *call) recountRefund(c *claim) {
+	if !c.flags.has(flagRefunds|flagRefundsUnlessPrice) || x.env.Level < wire.ToolsLevel {
+		return
+	}
+	if refunded := x.refundedWith(c, x.baseOf(c), c.flags); refunded != x.graph.at(c.at).refunded {
+		x.note(0, c.at, &wire.Note{Refunded: refunded, Unrefunded: refunded == 0})
+	}
+}
+
+// priceAfter is the price of an amendment's needs, less its base's refunds.
+func (t rulebook) priceAfter(c, base *claim) int64 {
+	return t.priceOfNeeds(c) - t.graph.at(base.at).refunded
 }
 
 // priceOfNeeds adds up the COMMITTED effects that a claim's needs name now.
@@ -98,11 +119,10 @@ func (t rulebook) refundedSince(c *claim) int64 {
 }
 
 // mostRefundedIn picks among the unpaid effects whose place a claim for a slot would take. It is nil if none had a refund.
-// One that a step simply cancelled passes nothing on.
 func (t rulebook) mostRefundedIn(s *slot) (most *claim) {
 	var refunded int64
 	for _, lost := range t.lostIn(s) {
-		if n := t.graph.at(lost.at); n.refunded > refunded && !lost.flags.has(flagWithdrawn) {
+		if n := t.graph.at(lost.at); n.refunded > refunded {
 			most, refunded = lost, n.refunded
 		}
 	}

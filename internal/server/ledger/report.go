@@ -31,6 +31,9 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	case v1.Report_REPORT_CONFIRMED:
 		x.confirm(c, r)
 	case v1.Report_REPORT_ENDED:
+		if c.flags.has(flagOverruled) && c.state.holds() {
+			break // It may be a copy. Only the answer to its cancellation, or a person, can end the effect now.
+		}
 		undoFailed := c.state == duplicate && c.flags.has(flagUndoFailed)
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
 		if undoFailed && c.state == compensated {

@@ -125,7 +125,7 @@ func (x *call) correct(c *claim, finding *v1.Finding) (refusal *v1.Result, refus
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and its receipt is no longer the one to be corrected", c), true
 	case !x.comesTooLate(c, finding):
 		f := x.findingFact(c, c.state, finding)
-		x.hear(&f, c, word{receipt: finding.Receipt, amount: finding.Amount, from: fromCorrection})
+		x.hear(&f, c, word{receipt: finding.Receipt, amount: finding.Amount, from: fromCorrection, winsTies: true})
 		x.record(&f, nil, c)
 	}
 	return nil, false

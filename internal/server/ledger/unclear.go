@@ -124,8 +124,8 @@ func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 		}
 	case !otherAmount:
 	case c.state == amended:
-		if heir := x.heir(c); heir.state == committed && !c.flags.has(flagConfirmed) {
-			x.setFlags(c, c.flags|flagConfirmed)
+		if heir := x.heir(c); heir.state == committed && !c.flags.has(flagOtherAmount) {
+			x.setFlags(c, c.flags|flagConfirmed|flagOtherAmount)
 			x.contradict(heir, heir.flags)
 		}
 	case x.amountSource(c) == fromReport:

@@ -72,7 +72,7 @@ func (n *noted) code(c *codec) {
 
 // foldNodeNote is the part of foldNoted that a claim's node keeps.
 func (t folder) foldNodeNote(f *fact, note *wire.Note) {
-	if note.Wants == nil && note.Refunded == 0 && !note.Unowned && !note.Shared && !note.Unfounded {
+	if note.Wants == nil && note.Refunded == 0 && !note.Unrefunded && !note.Unowned && !note.Shared && !note.Unfounded {
 		return
 	}
 	if t.graph == nil {
@@ -88,7 +88,7 @@ func (t folder) foldNodeNote(f *fact, note *wire.Note) {
 		}
 		t.graph.setWants(at, wants, c.wantsIndex())
 	}
-	if note.Refunded != 0 {
+	if note.Refunded != 0 || note.Unrefunded {
 		t.graph.edit(at).refunded = note.Refunded
 	}
 	if note.Unowned {

@@ -38,7 +38,7 @@ var sources = [...]struct {
 	fromPendingAnswer: {flagAmountPending, flagReceiptPending, 1},
 	fromFinalAnswer:   {flagAmountFinal, 0, 3},
 	fromReport:        {flagAmountReported, flagReceiptReported, 2},
-	fromCorrection:    {flagAmountReported, 0, 4},
+	fromCorrection:    {flagAmountReported, flagReceiptCorrected, 4},
 }
 
 func answerOf(receipt []byte, amount *int64, pending bool) word {
@@ -68,6 +68,8 @@ func (c *claim) receiptSource() source {
 	switch {
 	case c.receipt == 0:
 		return fromNobody
+	case c.flags.has(flagReceiptCorrected):
+		return fromCorrection
 	case c.flags.has(flagReceiptReported):
 		return fromReport
 	case c.flags.has(flagReceiptPending | flagPending):

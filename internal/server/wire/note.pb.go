@@ -91,6 +91,7 @@ type Note struct {
 	Unowned        bool                   `protobuf:"varint,18,opt,name=unowned,proto3" json:"unowned,omitempty"`                                   // The claim was imported with no step, so every step that claims its kind owes it.
 	Shared         bool                   `protobuf:"varint,19,opt,name=shared,proto3" json:"shared,omitempty"`                                     // The claim was handed to another step.
 	Unfounded      bool                   `protobuf:"varint,20,opt,name=unfounded,proto3" json:"unfounded,omitempty"`                               // The claim has just become unfounded, or lost another base.
+	Unrefunded     bool                   `protobuf:"varint,21,opt,name=unrefunded,proto3" json:"unrefunded,omitempty"`                             // The claim's refunded is 0 after all. From level 3 on.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -202,6 +203,13 @@ func (x *Note) GetUnfounded() bool {
 	return false
 }
 
+func (x *Note) GetUnrefunded() bool {
+	if x != nil {
+		return x.Unrefunded
+	}
+	return false
+}
+
 type Wants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Intents       []*v1.Intent           `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
@@ -250,7 +258,7 @@ var File_wire_note_proto protoreflect.FileDescriptor
 
 const file_wire_note_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xf6\x02\n" +
+	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\x96\x03\n" +
 	"\x04Note\x121\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x19.intentledger.wire.ChangeR\x06change\x12\x1a\n" +
 	"\breopened\x18\x02 \x01(\bR\breopened\x12\x19\n" +
@@ -265,7 +273,10 @@ const file_wire_note_proto_rawDesc = "" +
 	"\brefunded\x18\x11 \x01(\x03R\brefunded\x12\x18\n" +
 	"\aunowned\x18\x12 \x01(\bR\aunowned\x12\x16\n" +
 	"\x06shared\x18\x13 \x01(\bR\x06shared\x12\x1c\n" +
-	"\tunfounded\x18\x14 \x01(\bR\tunfounded\":\n" +
+	"\tunfounded\x18\x14 \x01(\bR\tunfounded\x12\x1e\n" +
+	"\n" +
+	"unrefunded\x18\x15 \x01(\bR\n" +
+	"unrefunded\":\n" +
 	"\x05Wants\x121\n" +
 	"\aintents\x18\x01 \x03(\v2\x17.intentledger.v1.IntentR\aintents*b\n" +
 	"\x06Change\x12\x16\n" +

@@ -38,6 +38,7 @@ func (m *Note) CloneVT() *Note {
 	r.Unowned = m.Unowned
 	r.Shared = m.Shared
 	r.Unfounded = m.Unfounded
+	r.Unrefunded = m.Unrefunded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -113,6 +114,9 @@ func (this *Note) EqualVT(that *Note) bool {
 		return false
 	}
 	if this.Unfounded != that.Unfounded {
+		return false
+	}
+	if this.Unrefunded != that.Unrefunded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -191,6 +195,18 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unrefunded {
+		i--
+		if m.Unrefunded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Unfounded {
 		i--
@@ -394,6 +410,9 @@ func (m *Note) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Unfounded {
+		n += 3
+	}
+	if m.Unrefunded {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -687,6 +706,26 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unfounded = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrefunded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrefunded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1071,6 +1110,26 @@ func (m *Note) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unfounded = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrefunded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrefunded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
