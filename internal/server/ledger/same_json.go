@@ -2,11 +2,12 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
+	"crypto/sha256"
 	"encoding/json"
-	"reflect"
+	"hash/maphash"
+	"slices"
 	"strconv"
-	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -19,73 +20,152 @@ func samePayload(a, b []byte) bool {
 	if bytes.Equal(a, b) {
 		return true
 	}
-	first, ok := jsonValue(a)
-	if !ok {
-		return false
-	}
-	second, ok := jsonValue(b)
-	return ok && reflect.DeepEqual(first, second)
+	first := valueOf(a)
+	return first.ok && first == valueOf(b)
 }
 
-// jsonValue is not ok for a text whose reading would lose something. A bare number may be a code, such as 12E45.
-func jsonValue(text []byte) (value any, ok bool) {
-	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' || !json.Valid(text) {
-		return nil, false
-	}
-	tokens := json.NewDecoder(bytes.NewReader(text))
-	tokens.UseNumber()
-	return nextValue(tokens)
+// A jsonValue is not ok for a text whose reading would lose something. A bare number may be a code, such as 12E45.
+type jsonValue struct {
+	digest [sha256.Size]byte
+	ok     bool
 }
 
-// nextValue reads from valid JSON.
-func nextValue(tokens *json.Decoder) (value any, ok bool) {
-	token, _ := tokens.Token()
-	switch token := token.(type) {
-	case json.Number:
-		return numberOf(string(token))
-	case string:
-		return token, !strings.ContainsRune(token, utf8.RuneError) // The decoder puts that for half a character.
-	case json.Delim:
-		return members(tokens, token)
+// One command may compare a request hundreds of times, on its shard's loop. So the latest values are kept, by their texts' hashes.
+const valuesKept = 4096
+
+var (
+	valuesMu    sync.Mutex
+	values      = map[[2]uint64]jsonValue{}
+	valuesSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+)
+
+func valueOf(text []byte) jsonValue {
+	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' {
+		return jsonValue{}
 	}
-	return token, true
+	key := [2]uint64{maphash.Bytes(valuesSeeds[0], text), maphash.Bytes(valuesSeeds[1], text)}
+	valuesMu.Lock()
+	value, known := values[key]
+	valuesMu.Unlock()
+	if known {
+		return value
+	}
+	if json.Valid(text) {
+		p := plainForm{rest: text, out: make([]byte, 0, 2*len(text))}
+		p.value()
+		value = jsonValue{sha256.Sum256(p.out), !p.lossy}
+	}
+	valuesMu.Lock()
+	defer valuesMu.Unlock()
+	if len(values) >= valuesKept {
+		clear(values)
+	}
+	values[key] = value
+	return value
 }
 
-func members(tokens *json.Decoder, opening json.Delim) (value any, ok bool) {
-	var parts []any
-	for tokens.More() {
-		part, ok := nextValue(tokens)
-		if !ok {
-			return nil, false
+// A plainForm turns valid JSON into bytes that every spelling of its value shares. encoding/json would take
+// tens of times as long, and round large numbers.
+type plainForm struct {
+	rest, out []byte
+	members   []plainMember // Of the objects that are open.
+	lossy     bool
+}
+
+// A plainMember is a name and its value, by their places in out.
+type plainMember struct{ from, valueAt, to int }
+
+// next passes white space and separators, and returns the byte after them.
+func (p *plainForm) next() byte {
+	for p.rest[0] <= ' ' || p.rest[0] == ',' || p.rest[0] == ':' {
+		p.rest = p.rest[1:]
+	}
+	return p.rest[0]
+}
+
+func (p *plainForm) copyByte() { p.out, p.rest = append(p.out, p.rest[0]), p.rest[1:] }
+
+func (p *plainForm) value() {
+	switch first := p.next(); first {
+	case '{':
+		p.object()
+	case '[':
+		for p.copyByte(); p.next() != ']'; {
+			p.value()
 		}
-		parts = append(parts, part)
+		p.copyByte()
+	case '"':
+		p.text()
+	default:
+		end := bytes.IndexAny(p.rest, ",]} \t\r\n")
+		if first >= 'a' {
+			p.out = append(p.out, first) // true, false or null
+		} else {
+			p.number(p.rest[:end])
+		}
+		p.rest = p.rest[end:]
 	}
-	_, _ = tokens.Token() // The closing bracket.
-	if opening == '[' {
-		return parts, true
-	}
-	fields := map[any]any{}
-	for i := 0; i < len(parts); i += 2 {
-		fields[parts[i]] = parts[i+1]
-	}
-	return fields, 2*len(fields) == len(parts) // Readers differ over a name that is given twice.
 }
 
-// An exactNumber is digits, with no zero at either end, times a power of ten.
-type exactNumber struct {
-	negative bool
-	digits   string
-	power    int
+func (p *plainForm) object() {
+	p.copyByte()
+	outer, from := len(p.members), len(p.out)
+	for p.next() != '}' {
+		m := plainMember{from: len(p.out)}
+		p.text()
+		m.valueAt = len(p.out)
+		p.value()
+		m.to = len(p.out)
+		p.members = append(p.members, m)
+	}
+	members, to := p.members[outer:], len(p.out)
+	byName := func(a, b plainMember) int { return bytes.Compare(p.out[a.from:a.valueAt], p.out[b.from:b.valueAt]) }
+	slices.SortFunc(members, byName)
+	for i, m := range members {
+		p.lossy = p.lossy || i > 0 && byName(members[i-1], m) == 0 // Readers differ over a name that is given twice.
+		p.out = append(p.out, p.out[m.from:m.to]...)
+	}
+	// Its digest takes its place, so that no level of nesting copies those within it again.
+	digest := sha256.Sum256(p.out[to:])
+	p.out, p.members = append(p.out[:from], digest[:]...), p.members[:outer]
+	p.copyByte()
 }
 
-func numberOf(text string) (n exactNumber, ok bool) {
-	mantissa, exponent, _ := strings.Cut(strings.ToLower(text), "e")
-	power, err := strconv.ParseInt(cmp.Or(exponent, "0"), 10, 16)
-	mantissa, negative := strings.CutPrefix(mantissa, "-")
-	whole, fraction, _ := strings.Cut(mantissa, ".")
-	digits := strings.TrimRight(whole+fraction, "0")
-	if digits == "" {
-		return exactNumber{}, true
+func (p *plainForm) text() {
+	end, escaped := 1, false
+	for ; p.rest[end] != '"'; end++ {
+		if p.rest[end] == '\\' {
+			end, escaped = end+1, true
+		}
 	}
-	return exactNumber{negative, strings.TrimLeft(digits, "0"), int(power) + len(whole) - len(digits)}, err == nil
+	text := p.rest[1:end]
+	if escaped {
+		var decoded string
+		_ = json.Unmarshal(p.rest[:end+1], &decoded) // It is valid.
+		text = []byte(decoded)
+	}
+	p.lossy = p.lossy || bytes.ContainsRune(text, utf8.RuneError) // That also finds bad bytes, and half a character.
+	p.out = strconv.AppendInt(append(p.out, '"'), int64(len(text)), 10)
+	p.out, p.rest = append(append(p.out, '"'), text...), p.rest[end+1:]
+}
+
+// number writes digits, with no zero at either end, and the power of ten that they are multiplied by.
+func (p *plainForm) number(text []byte) {
+	var power int64
+	var tooLarge error
+	if e := bytes.IndexAny(text, "eE"); e >= 0 {
+		power, tooLarge = strconv.ParseInt(string(text[e+1:]), 10, 16)
+		text = text[:e]
+	}
+	text, negative := bytes.CutPrefix(text, []byte("-"))
+	whole, fraction, _ := bytes.Cut(text, []byte("."))
+	p.out = append(p.out, '#')
+	from := len(p.out)
+	p.out = append(append(p.out, whole...), fraction...)
+	digits := bytes.TrimRight(p.out[from:], "0")
+	power += int64(len(whole) - len(digits))
+	if p.out = append(p.out[:from], bytes.TrimLeft(digits, "0")...); len(digits) > 0 {
+		p.out = strconv.AppendBool(strconv.AppendInt(append(p.out, 'e'), power, 10), negative)
+		p.lossy = p.lossy || tooLarge != nil
+	}
 }

@@ -61,3 +61,18 @@ func TestGeneratedRequestsAreTheSameIfTheirValuesAre(t *testing.T) {
 		}
 	}
 }
+
+// A group or a turn compares each of a hundred requests with many others, on its shard's loop.
+func TestComparingLargeRequestsAllocatesLittleAndReadsEachOnce(t *testing.T) {
+	request := func(note int) []byte {
+		return fmt.Appendf(nil, `{"rows":[%s0],"note":%d}`, strings.Repeat(`{"qty":1,"id":17,"price":100.0},`, 1500), note)
+	}
+	first, note := request(0), 0
+	if n := testing.AllocsPerRun(5, func() { note++; samePayload(first, request(note)) }); n > 100 {
+		t.Errorf("comparing a new request takes %v allocations", n)
+	}
+	second := request(-1)
+	if n := testing.AllocsPerRun(5, func() { samePayload(first, second) }); n > 0 {
+		t.Errorf("comparing two known requests takes %v allocations", n)
+	}
+}

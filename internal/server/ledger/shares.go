@@ -1,6 +1,10 @@
 package ledger
 
-import "intentledger/internal/server/ledger/budgets"
+import (
+	"iter"
+
+	"intentledger/internal/server/ledger/budgets"
+)
 
 // An effect that was cancelled for a replacement keeps its amount of the budget until that is made, or others
 // could spend it meanwhile. A task may have thousands under way, so the fold keeps their sum. It is not stored.
@@ -56,12 +60,35 @@ func (t rulebook) sharesKept(budget string, v *claimVerdict) budgets.Sum {
 	for _, c := range v.dry.cancelled {
 		leaveOut(c)
 	}
-	for first := range t.searches(&v.slot) {
-		for at := range g.vacatedSlots.reaching(first, v.slot.from, v.slot.to) {
-			if c := t.activeAt(at); c != nil && c.overlaps(&v.slot) && !v.dry.cancels(c) {
-				leaveOut(c)
+	for c := range t.vacatedIn(&v.slot) {
+		if !v.dry.cancels(c) {
+			leaveOut(c)
+		}
+	}
+	// A replacement beside the claim is counted by its own amount, and only the rest of its share is still kept.
+	usedUp := map[offset]bool{}
+	for _, p := range v.dry.beside {
+		unspent := p.amount
+		for c := range t.vacatedIn(&p.slot) {
+			if c.budget == budget && p.budget == budget && !usedUp[c.at] && !v.dry.cancels(c) && !c.overlaps(&v.slot) {
+				used := min(g.shareOf[c.at], unspent)
+				kept.Add(budgets.SumOf(-used))
+				usedUp[c.at], unspent = true, unspent-used
 			}
 		}
 	}
 	return kept
+}
+
+// vacatedIn yields the effects that were cancelled for a replacement, and whose place a claim for a slot would take.
+func (t rulebook) vacatedIn(s *slot) iter.Seq[*claim] {
+	return func(yield func(*claim) bool) {
+		for first := range t.searches(s) {
+			for at := range t.graph.vacatedSlots.reaching(first, s.from, s.to) {
+				if c := t.activeAt(at); c != nil && c.overlaps(s) && !yield(c) {
+					return
+				}
+			}
+		}
+	}
 }

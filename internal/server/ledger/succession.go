@@ -120,6 +120,9 @@ func (t rulebook) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	case how == relReplaces && base.state.holds() && v.follows.Seq < v.step.lastSeq(base):
 		v.unfit = "this attempt has asked something else of it since"
 		return claimBaseUnfit
+	case how == relAmends && v.dry.removes(base):
+		v.unfit = "it would have been cancelled by then"
+		return claimBaseUnfit
 	case how == relAmends && len(t.unrepeatedAmendments(base, r, v)) > 0 && !v.mendsOwnChange(base):
 		return claimDrifts
 	}

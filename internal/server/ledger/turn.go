@@ -142,6 +142,8 @@ func (u *turn) judge(c *turnCall) {
 		v.ruling, v.others = claimBaseUnsettled, []*claim{u.openSuccessor(effect)}
 	case effect.state == amended:
 		v.ruling, v.others = claimBaseFollowed, []*claim{u.heir(effect)}
+	case c.Cancel != "" && hasClaim(u.dry.amended, effect):
+		v.ruling, v.unfit = claimBaseUnfit, "an earlier call of the turn amends it"
 	case c.Keep != "" && (!effect.stands() || u.dry.cancels(effect)):
 		v.ruling = claimKeepsNothing
 	case c.Keep != "":
@@ -166,6 +168,13 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	v.losesNeed = len(r.Needs) < needs
 	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
 	v.ruling = u.ruleOnClaim(r, v)
+	if v.ruling == claimGranted && u.losesNeededToken(r) {
+		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
+		v.ruling = u.ruleOnClaim(r, v)
+	}
+	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && !amends(r) && earlier.verdict.slot != v.slot {
+		v.ruling, v.unfit, v.others = claimBaseUnfit, "an earlier call of the turn takes its place", []*claim{v.base}
+	}
 	if v.ruling == claimExists && v.repeated != nil {
 		u.dry.kept = append(u.dry.kept, v.repeated)
 		if !u.leavesEffectOwed(r, v) {
@@ -178,6 +187,29 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
 		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, r.Amount})
 	}
+}
+
+// plannedFor returns the earlier call that would follow an effect, or nil.
+func (u *turn) plannedFor(base *claim) *turnCall {
+	for _, c := range u.planned {
+		if base != nil && c.verdict.ruling == claimGranted && c.verdict.base != nil && c.verdict.base.at == base.at {
+			return c
+		}
+	}
+	return nil
+}
+
+// losesNeededToken reports whether an earlier call would give an effect that is needed by its token another amount or intent.
+func (u *turn) losesNeededToken(r *v1.ClaimRequest) bool {
+	return slices.ContainsFunc(r.Needs, func(need *v1.Need) bool {
+		base := u.findClaimByText(need.Token)
+		c := u.plannedFor(base)
+		if c == nil || !amends(c.request) {
+			return false
+		}
+		namesTotal := c.request.Amount != 0 || c.request.AmountIsZero
+		return namesTotal && c.request.Amount != base.amount || c.verdict.slot != base.heldSlot()
+	})
 }
 
 func sameClaim(a, b *v1.ClaimRequest) bool {
