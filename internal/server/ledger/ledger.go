@@ -83,6 +83,7 @@ type Env struct {
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
 
+	requests jsonValues
 	awake    awakeTasks
 	recalled recalled
 	chunks   history.Chunks

@@ -36,7 +36,7 @@ func (t rulebook) sameRequest(c *claim, r *v1.ClaimRequest) (payload, amount boo
 	var granted fact
 	t.readKind(c.at, factGranted, &granted)
 	sameTool := granted.terms.tool == 0 || r.Tool == "" || granted.terms.tool == hashTool(r.Tool)
-	return c.provider == r.Provider && sameTool && samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+	return c.provider == r.Provider && sameTool && t.env.requests.samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
 }
 
 // hashTool is 0 only for no name. It is stored, and so never changes. Case and separators do not count, since

@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"slices"
 	"strconv"
-	"sync"
 	"unicode/utf8"
 )
 
@@ -16,12 +15,12 @@ const maxComparedBytes = 64 << 10
 
 // samePayload reports whether two requests are the same bytes, or spell the same JSON object or array. Languages
 // differ in the order of keys, in what they escape and in how they write a number, and a model may write 300 or 300.0.
-func samePayload(a, b []byte) bool {
+func (known *jsonValues) samePayload(a, b []byte) bool {
 	if bytes.Equal(a, b) {
 		return true
 	}
-	first := valueOf(a)
-	return first.ok && first == valueOf(b)
+	first := known.of(a)
+	return first.ok && first == known.of(b)
 }
 
 // A jsonValue is not ok for a text whose reading would lose something. A bare number may be a code, such as 12E45.
@@ -30,24 +29,21 @@ type jsonValue struct {
 	ok     bool
 }
 
-// One command may compare a request hundreds of times, on its shard's loop. So the latest values are kept, by their texts' hashes.
-const valuesKept = 4096
+// jsonValues keeps the latest values by their texts' hashes, since one command may compare a request hundreds of times.
+type jsonValues map[[2]uint64]jsonValue
 
-var (
-	valuesMu    sync.Mutex
-	values      = map[[2]uint64]jsonValue{}
-	valuesSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
-)
+const valuesKept = 512
 
-func valueOf(text []byte) jsonValue {
+// The seeds change no answer. Nobody knows them, so nobody can choose two texts with one key.
+var valuesSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func (known *jsonValues) of(text []byte) jsonValue {
 	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' {
 		return jsonValue{}
 	}
 	key := [2]uint64{maphash.Bytes(valuesSeeds[0], text), maphash.Bytes(valuesSeeds[1], text)}
-	valuesMu.Lock()
-	value, known := values[key]
-	valuesMu.Unlock()
-	if known {
+	value, found := (*known)[key]
+	if found {
 		return value
 	}
 	if json.Valid(text) {
@@ -55,12 +51,10 @@ func valueOf(text []byte) jsonValue {
 		p.value()
 		value = jsonValue{sha256.Sum256(p.out), !p.lossy}
 	}
-	valuesMu.Lock()
-	defer valuesMu.Unlock()
-	if len(values) >= valuesKept {
-		clear(values)
+	if *known == nil || len(*known) >= valuesKept {
+		*known = jsonValues{}
 	}
-	values[key] = value
+	(*known)[key] = value
 	return value
 }
 

@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+var samePayload = new(jsonValues).samePayload
+
 func TestRequestsAreTheSameInAnySpellingAndOnlyThen(t *testing.T) {
 	for _, pair := range [][2]string{
 		{`{"price":300}`, `{"price":300.0}`},

@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"iter"
-
-	"intentledger/internal/server/ledger/budgets"
-)
+import "intentledger/internal/server/ledger/budgets"
 
 // An effect that was cancelled for a replacement keeps its amount of the budget until that is made, or others
 // could spend it meanwhile. A task may have thousands under way, so the fold keeps their sum. It is not stored.
@@ -60,7 +56,7 @@ func (t rulebook) sharesKept(budget string, v *claimVerdict) budgets.Sum {
 	for _, c := range v.dry.cancelled {
 		leaveOut(c)
 	}
-	for c := range t.vacatedIn(&v.slot) {
+	for _, c := range t.vacatedIn(v.slot) {
 		if !v.dry.cancels(c) {
 			leaveOut(c)
 		}
@@ -69,7 +65,7 @@ func (t rulebook) sharesKept(budget string, v *claimVerdict) budgets.Sum {
 	usedUp := map[offset]bool{}
 	for _, p := range v.dry.beside {
 		unspent := p.amount
-		for c := range t.vacatedIn(&p.slot) {
+		for _, c := range t.vacatedIn(p.slot) {
 			if c.budget == budget && p.budget == budget && !usedUp[c.at] && !v.dry.cancels(c) && !c.overlaps(&v.slot) {
 				used := min(g.shareOf[c.at], unspent)
 				kept.Add(budgets.SumOf(-used))
@@ -80,15 +76,14 @@ func (t rulebook) sharesKept(budget string, v *claimVerdict) budgets.Sum {
 	return kept
 }
 
-// vacatedIn yields the effects that were cancelled for a replacement, and whose place a claim for a slot would take.
-func (t rulebook) vacatedIn(s *slot) iter.Seq[*claim] {
-	return func(yield func(*claim) bool) {
-		for first := range t.searches(s) {
-			for at := range t.graph.vacatedSlots.reaching(first, s.from, s.to) {
-				if c := t.activeAt(at); c != nil && c.overlaps(s) && !yield(c) {
-					return
-				}
+// vacatedIn lists the effects that were cancelled for a replacement, and whose place a claim for a slot would take.
+func (t rulebook) vacatedIn(s slot) (vacated []*claim) {
+	for first := range t.searches(&s) {
+		for at := range t.graph.vacatedSlots.reaching(first, s.from, s.to) {
+			if c := t.activeAt(at); c != nil && c.overlaps(&s) {
+				vacated = append(vacated, c)
 			}
 		}
 	}
+	return vacated
 }

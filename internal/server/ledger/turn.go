@@ -158,7 +158,7 @@ func (u *turn) judge(c *turnCall) {
 func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	r, v := c.request, &c.verdict
 	v.slot, v.unpriced = slotOf(r.Intent), c.Unpriced
-	if slices.ContainsFunc(u.planned, func(other *turnCall) bool { return other.verdict.ruling == claimGranted && sameClaim(other.request, r) }) {
+	if slices.ContainsFunc(u.planned, func(other *turnCall) bool { return other.verdict.ruling == claimGranted && u.sameClaim(other.request, r) }) {
 		v.plannedTwice = true // It will be handed what the first makes.
 		return
 	}
@@ -212,8 +212,8 @@ func (u *turn) losesNeededToken(r *v1.ClaimRequest) bool {
 	})
 }
 
-func sameClaim(a, b *v1.ClaimRequest) bool {
-	return a.Intent.EqualVT(b.Intent) && a.Provider == b.Provider && a.Amount == b.Amount && samePayload(a.Request, b.Request) && !amends(b)
+func (u *turn) sameClaim(a, b *v1.ClaimRequest) bool {
+	return a.Intent.EqualVT(b.Intent) && a.Provider == b.Provider && a.Amount == b.Amount && u.env.requests.samePayload(a.Request, b.Request) && !amends(b)
 }
 
 // changes reports whether the calls so far would book or cancel something that a need names.
