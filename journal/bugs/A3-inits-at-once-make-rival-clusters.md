@@ -11,5 +11,4 @@ Asking for every member's backing would let one node that has just lost its netw
 
 **Test.** `TestInitAtEveryNodeAtOnceMakesOneCluster`.
 
-**Cost.** One round trip. Backing is kept in memory, and lapses when its maker has been silent for 4 s. So a founder that dies before it has told anyone, and is in nobody's
-`--join`, can later wake alone in a cluster of its own. Nodes of the last release are not asked.
+**Cost.** One round trip. Nodes of the last release are not asked. Backing used to lapse after 4 s of silence, which was [I4](I4-cut-during-init-makes-two-clusters.md).

@@ -59,12 +59,62 @@ func TestInitAtEveryNodeAtOnceMakesOneCluster(t *testing.T) {
 	})
 }
 
+// initFor repeats Init at a machine, as the command does, and reports whether that created a cluster.
+func (s scene) initFor(d time.Duration, m *machine) bool {
+	for end := s.now + d; s.now < end; s.sleep(100 * ms) {
+		if reply := s.try(m, s.initCommand(), 20*time.Second); definite(reply) {
+			return reply.Init != nil
+		}
+	}
+	return false
+}
+
+// beginFounding returns once the machine has the others' backing, and cannot store the cluster.
+func (s scene) beginFounding(m *machine) {
+	m.hang(node.StateLane)
+	m.process.submit(s.initCommand(), func(*wire.Reply) {})
+	s.sleep(500 * ms)
+}
+
+func TestNodesThatBackedASilentFounderCreateNoOtherCluster(t *testing.T) {
+	playFounding(t, set(5, 3, 2), func(s scene) {
+		founder := s.machines[2] // It is in nobody's --join.
+		s.beginFounding(founder)
+		mend := s.part(founder)
+		founder.unhang(node.StateLane)
+		s.expect(!s.initFor(10*time.Second, s.machines[s.IntN(2)]), "a second cluster was created")
+		mend()
+		s.allServeOneCluster()
+	})
+}
+
+func TestAFounderThatRestartsWithNoClusterFreesItsBackers(t *testing.T) {
+	playFounding(t, set(5, 3, 2), func(s scene) {
+		founder := s.machines[2]
+		s.beginFounding(founder)
+		founder.cutPower()
+		founder.unhang(node.StateLane)
+		s.sleep(6 * time.Second)
+		founder.start()
+		s.expect(s.initFor(10*time.Second, s.machines[0]), "no cluster was created")
+		s.allServeOneCluster()
+	})
+}
+
+func TestAMajorityThatIsCutOffFromItsJoinAddressesCreatesNoCluster(t *testing.T) {
+	playFounding(t, set(7, 3, 2), func(s scene) {
+		mend := s.part(s.machines[2:6]...)
+		s.expect(!s.initFor(6*time.Second, s.machines[2]), "a cluster was created that the other side knows nothing of")
+		s.expect(s.initFor(10*time.Second, s.machines[0]), "the other side created no cluster")
+		mend()
+		s.allServeOneCluster()
+	})
+}
+
 func TestFoundersThatRestartBeforeTheyHearOfTheClusterStillFormIt(t *testing.T) {
 	playFounding(t, set(3, 3, 2), func(s scene) {
 		first := s.machines[0]
-		first.hang(node.StateLane)
-		first.process.submit(s.initCommand(), func(*wire.Reply) {})
-		s.sleep(500 * ms)
+		s.beginFounding(first)
 		mend := s.part(first)
 		first.unhang(node.StateLane)
 		s.within(time.Second, "one node has stored the cluster", func() bool { return first.process.dir != nil })

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -10,8 +9,12 @@ import (
 )
 
 // Init may be sent to several nodes at once. So a node first makes a bid, in its greetings, and creates the
-// cluster only once a majority of the members back that. A node backs one bid at a time, until its maker
-// withdraws it or is gone. Of two that meet, the one with the higher run is withdrawn.
+// cluster only once a majority of the members back that, and a majority of its --join addresses. Two sides of a
+// cut may count different members, but they share those addresses. Of two bids that meet, the one with the
+// higher run is withdrawn.
+//
+// A node backs one bid at a time, until its maker withdraws it or restarts with no cluster. Silence ends
+// no backing, since the maker may have created the cluster.
 
 const (
 	// A bid that has found no majority by this time is withdrawn. Its client may try again.
@@ -65,9 +68,6 @@ func (n *control) weighBid(from string, run uint64, g *wire.Greeting) {
 }
 
 func (n *control) tickBid() {
-	if maker := n.met[n.backedAddr]; n.backedAddr != "" && (maker == nil || n.now-maker.heardAt > 2*metFor) {
-		n.backs, n.backedAddr = nil, ""
-	}
 	switch {
 	case n.bidCall == nil:
 	case n.hasBacking():
@@ -81,7 +81,20 @@ func (n *control) tickBid() {
 }
 
 func (n *control) hasBacking() bool {
+	var seeds []*acquaintance
+	for _, addr := range n.config.Join {
+		seeds = append(seeds, n.meet(addr))
+	}
 	others := n.acquaintances()
-	backers := slices.DeleteFunc(slices.Clone(others), func(a *acquaintance) bool { return !a.backs.EqualVT(n.backs) && a.level >= biddingLevel })
-	return 1+len(backers) > (1+len(others))/2
+	return 1+n.backers(others) > (1+len(others))/2 && (len(seeds) == 0 || n.backers(seeds) > len(seeds)/2)
+}
+
+// backers counts those of some nodes that back this node's bid, or are not asked to.
+func (n *control) backers(nodes []*acquaintance) (count int) {
+	for _, a := range nodes {
+		if a.run == n.Run || a.backs.EqualVT(n.backs) || a.member != nil && a.level < biddingLevel {
+			count++
+		}
+	}
+	return count
 }

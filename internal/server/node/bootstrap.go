@@ -102,10 +102,11 @@ func (n *control) tickBootstrap() {
 		n.meet(addr)
 	}
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		switch a, joins := n.met[addr], slices.Contains(n.config.Join, addr); {
-		case !joins && n.now-a.heardAt > 2*metFor:
+		a, joins := n.met[addr], slices.Contains(n.config.Join, addr)
+		switch needed := joins || addr == n.backedAddr; {
+		case !needed && n.now-a.heardAt > 2*metFor:
 			delete(n.met, addr)
-		case joins || surveys || a.inside:
+		case needed || surveys || a.inside:
 			greeting := n.greeting(surveys)
 			greeting.Dialed, greeting.Joins = addr, joins
 			n.SendTo(addr, &wire.Envelope{Greeting: greeting})

@@ -38,6 +38,11 @@ func (n *control) draftCluster(c *Call) *wire.Directory {
 		c.Fail(connect.CodeFailedPrecondition, "%s", refusalOverData(holders))
 		return nil
 	}
+	if n.backedAddr != "" && !n.fresh(n.met[n.backedAddr]) {
+		c.Fail(connect.CodeUnavailable, "the node with peer address %s began to create the cluster, and has not answered since. "+
+			"Bring it back. If it is gone for good, stop all the other nodes, and start them again", n.backedAddr)
+		return nil
+	}
 	// A silent address may be a member of the very cluster whose data this node has lost.
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
 		if a := n.met[addr]; !n.fresh(a) || !a.surveyed {
