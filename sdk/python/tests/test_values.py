@@ -2,14 +2,17 @@
 
 import dataclasses
 import datetime
+import inspect
 import json
 import random
+from collections.abc import Iterable
 from typing import Annotated
 
 import pydantic
 import pytest
 
 import intentledger as il
+from intentledger._injected import default_request
 from intentledger._values import decode, encode
 
 
@@ -117,3 +120,73 @@ def test_a_retry_that_spells_a_number_otherwise_repeats_its_call(ledger, task, h
     with ledger.begin(task, "book"):
         first = book(300)
     assert ledger.run(task, "book", lambda _: book(300.0)) == first
+
+
+def test_a_subclass_is_stored_whole_whatever_its_base_lacks():
+    class Method(pydantic.BaseModel):
+        pass
+
+    class Card(Method):
+        number: str
+
+    class OpenPayee(Payee, extra="allow"):
+        pass
+
+    @dataclasses.dataclass
+    class Place:
+        pass
+
+    @dataclasses.dataclass
+    class Table(Place):
+        number: int
+
+    class Bill(pydantic.BaseModel):
+        method: Method
+        payee: Payee
+        place: Place
+
+    stored = decode(request(Bill(method=Card(number="42"), payee=OpenPayee(name="a", iban="1"), place=Table(7))))
+    assert stored == {"method": {"number": "42"}, "payee": {"name": "a", "iban": "1"}, "place": {"number": 7}}
+
+
+def test_a_mask_is_refused_wherever_it_ends_up():
+    class Voucher(pydantic.BaseModel):
+        code: pydantic.SecretBytes
+
+    class Nested(pydantic.BaseModel):
+        card: pydantic.SecretStr
+
+        @pydantic.model_serializer(mode="wrap")
+        def nest(self, plain):
+            return {"payment": plain(self)}
+
+    class Shown(pydantic.BaseModel):
+        card: str
+        key: pydantic.SecretStr = pydantic.Field(exclude=True)
+
+    for model in Voucher(code=b"1"), Nested(card="1"):
+        with pytest.raises(ValueError, match="would be stored as its mask"):
+            request(model)
+    assert decode(request(Shown(card="*" * 10, key="k"))) == {"card": "*" * 10}
+
+
+def test_an_iterator_is_refused_and_not_used_up():
+    class Party(pydantic.BaseModel):
+        guests: Iterable[str]
+
+    party = Party(guests=["ada", "bob"])
+    with pytest.raises(ValueError, match="can be read only once"):
+        request([party])
+    assert list(party.guests) == ["ada", "bob"]
+
+
+def test_a_field_of_the_graphs_state_is_never_left_out():
+    from langgraph.prebuilt import InjectedState
+
+    def book(guests: Annotated[object, InjectedState("guests")]):
+        pass
+
+    of = default_request(book, inspect.signature(book))
+    assert decode(request(of({"guests": {"bob", "ada"}}))) == {"guests": ["ada", "bob"]}
+    with pytest.raises(TypeError, match="timedelta is not JSON"):
+        request(of({"guests": datetime.timedelta(1)}))

@@ -19,7 +19,7 @@ const utf8 = new TextDecoder("utf-8", { fatal: true });
  * what JavaScript would garble: an integer that no number holds is a bigint, and what is not JSON a Uint8Array.
  */
 export const json: Codec = {
-  encode: (value) => (value === undefined ? new Uint8Array() : Buffer.from(stringify(value))),
+  encode: (value) => toBytes(value, canonical),
   decode: (bytes) => parse(bytes, BigInt),
 };
 
@@ -27,8 +27,14 @@ export const json: Codec = {
 const LONG = randomUUID();
 const STRINGS_AND_NUMBERS = /"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g;
 
-function stringify(value: unknown): string {
-  return JSON.stringify(value, canonical).replace(new RegExp(`"${LONG}(-?\\d+)"`, "g"), "$1");
+function toBytes(value: unknown, replacer: typeof canonical): Uint8Array {
+  if (value === undefined) return new Uint8Array();
+  return Buffer.from(JSON.stringify(value, replacer).replace(new RegExp(`"${LONG}(-?\\d+)"`, "g"), "$1"));
+}
+
+/** A number may print as an integer that it does not hold, and the other way round. */
+function isLong(token: string): boolean {
+  return /^-?\d{16,}$/.test(token) && (String(Number(token)) !== token || BigInt(Number(token)) !== BigInt(token));
 }
 
 function parse(bytes: Uint8Array, long: (digits: string) => unknown): unknown {
@@ -37,7 +43,7 @@ function parse(bytes: Uint8Array, long: (digits: string) => unknown): unknown {
     const text = utf8.decode(bytes);
     const value: unknown = JSON.parse(text);
     if (!/\d{16}/.test(text)) return value;
-    const marked = text.replace(STRINGS_AND_NUMBERS, (token) => (/^-?\d+$/.test(token) && String(Number(token)) !== token && token !== "-0" ? `"${LONG}${token}"` : token));
+    const marked = text.replace(STRINGS_AND_NUMBERS, (token) => (isLong(token) ? `"${LONG}${token}"` : token));
     return JSON.parse(marked, (_key, part: unknown) => (typeof part === "string" && part.startsWith(LONG) ? long(part.slice(LONG.length)) : part));
   } catch {
     return bytes.slice();
@@ -85,6 +91,25 @@ export function encode(codec: Codec, field: string, value: unknown): Uint8Array 
   if (!(bytes instanceof Uint8Array)) throw invalid(`the codec gave no Uint8Array for the ${field}`);
   if (bytes.length > MAX_PAYLOAD) throw invalid(`the ${field} is ${bytes.length} bytes, and the limit is ${MAX_PAYLOAD}`);
   return bytes;
+}
+
+/** A check sends a request again, and a retry's is compared with it. So it must hold the whole call. */
+export function encodeRequest(codec: Codec, value: unknown): Uint8Array {
+  return encode(codec === json ? { ...json, encode: (request) => toBytes(request, refuseHidden) } : codec, "request", value);
+}
+
+/** Refuses an object with no toJSON whose class keeps its data where JSON cannot see it. */
+function refuseHidden(key: string, value: unknown): unknown {
+  const shown = canonical(key, value);
+  if (typeof value !== "object" || value === null || Array.isArray(value)) return shown;
+  for (let kind: unknown = Object.getPrototypeOf(value); kind !== null && kind !== Object.prototype; kind = Object.getPrototypeOf(kind)) {
+    const getters = Object.entries(Object.getOwnPropertyDescriptors(kind)).filter(([name, member]) => "get" in member && name !== "__proto__");
+    const { constructor } = kind as object;
+    if (/\bthis\.#\w+\s*[^\w\s(]/.test(String(constructor)) || (getters.length > 0 && Object.keys(value).length === 0)) {
+      throw new TypeError(`a ${constructor.name} has private fields, which JSON leaves out. Give it a toJSON, or give the tool a request`);
+    }
+  }
+  return shown;
 }
 
 export function isStorable(codec: Codec, value: unknown): boolean {

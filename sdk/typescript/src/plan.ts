@@ -1,7 +1,7 @@
 // Checks an effect, and encodes it as the fields of a Claim.
 import type { RequestOf } from "./bridge.js";
 import { type Intent, wireIntent } from "./claim.js";
-import { type Codec, encode } from "./codec.js";
+import { type Codec, encodeRequest } from "./codec.js";
 import { type Effect, POLICIES } from "./effect.js";
 import { invalid } from "./errors.js";
 import { IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
@@ -54,7 +54,7 @@ function priceOf(codec: Codec, { request, amount }: Terms, basis: Basis) {
   // A function that gives nothing, as for an argument that a model left out, must not slip past the budget as 0.
   const stated = amount === undefined ? undefined : integer("amount", typeof amount === "function" ? amount(basis) : amount);
   const value = typeof request === "function" ? (request as (basis: Basis) => unknown)(basis) : request;
-  return { request: encode(codec, "request", value), amount: stated, amountIsZero: stated === 0n };
+  return { request: encodeRequest(codec, value), amount: stated, amountIsZero: stated === 0n };
 }
 
 /** Undefined unless the effect names the one that it replaces, is swapped for or amends. */

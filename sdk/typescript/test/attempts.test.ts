@@ -204,3 +204,24 @@ test("an abandoned claim is withdrawn however late its answers come", async (t) 
     await eventually(async () => (await ledger.getTask(task)).open.length === 0);
   });
 });
+
+test("a request with private fields is refused before the claim", async () => {
+  class Card {
+    #number = "4242";
+    brand = "visa";
+    digits() {
+      return this.#number;
+    }
+  }
+  class Stay {
+    nights = 2;
+    get days() {
+      return this.nights + 1;
+    }
+  }
+  const { step, stay } = await trip();
+  await ledger.run(step, async (attempt) => {
+    await assert.rejects(attempt.perform({ ...stay, request: { cards: [new Card()] } }), { code: "invalid", message: /Card has private fields/ });
+    await attempt.perform({ ...stay, request: [new Stay(), new Date(0)] });
+  });
+});

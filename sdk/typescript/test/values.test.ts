@@ -32,6 +32,11 @@ test("equal values have equal bytes, and none is silently lost", () => {
   assert.deepEqual(json.decode(new Uint8Array([0xff, 0])), new Uint8Array([0xff, 0]));
 });
 
+test("an integer comes back whole, though a number would print like it", () => {
+  for (const id of [1234567890123456800n, -1234567890123456800n, 2n ** 60n]) assert.deepEqual(json.decode(json.encode({ id })), { id });
+  assert.deepEqual(json.decode(json.encode([2 ** 53, -0.5])), [2 ** 53, -0.5]);
+});
+
 test("bad options are refused by name", () => {
   const cases: [LedgerOptions, RegExp][] = [
     [{ addrs: [] }, /addrs is empty/],

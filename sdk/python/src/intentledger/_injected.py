@@ -30,8 +30,9 @@ def default_request(tool: Callable[..., Any], signature: inspect.Signature) -> C
     def request(arguments: Mapping[str, Any]) -> dict[str, Any]:
         wanted = {name: found for name, found in markers().items() if not any(map(_of_one_run, found))}
         # An application may inject the user's id, which a check needs, or its database client.
-        injected = {name for name, found in wanted.items() if any("InjectedToolArg" in _names(m) for m in found)}
-        return {name: arguments[name] for name in wanted if name not in injected or _storable(arguments[name])}
+        injected = {name for name, found in wanted.items() if any(map(_may_be_a_client, found))}
+        values = {name: _as_stored(arguments[name], found) for name, found in wanted.items()}
+        return {name: value for name, value in values.items() if name not in injected or _storable(value)}
 
     return request
 
@@ -73,9 +74,21 @@ def _is_a_framework_context(kind: type) -> bool:
     return kind.__name__.endswith("Context") and kind.__module__.startswith(_PACKAGES_WITH_A_CONTEXT)
 
 
+def _as_stored(value: Any, markers: list[Any]) -> Any:
+    """An injected set is stored as a sorted list, since the tool's caller cannot pass one in its place."""
+    is_injected = any("InjectedToolArg" in _names(marker) for marker in markers)
+    return sorted(value, key=repr) if is_injected and isinstance(value, set | frozenset) else value
+
+
+def _may_be_a_client(marker: Any) -> bool:
+    """A graph's state is data, so a field of it that cannot be stored must be refused."""
+    return "InjectedToolArg" in _names(marker) and "InjectedState" not in _names(marker)
+
+
 def _storable(value: Any) -> bool:
     try:
-        encode(value)
+        with suppress(ValueError):  # The request is refused for that.
+            encode(value, is_request=True)
     except TypeError:
         return False
     return True

@@ -7,8 +7,10 @@ So the model is walked beside its JSON, which is mended there. Pydantic is impor
 
 import dataclasses
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
+
+_MASK = "**********"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -19,15 +21,23 @@ class Dumper:
     """A check sends a request again, so it must hold no mask. Its bytes stay text where they can, as in stored ones."""
 
     def dump(self, model: Any) -> Any:
-        return self._mend(model, _own_json(model))
+        parts = list(_parts(model)) if self.is_request else []
+        if any(isinstance(part, Iterator) for part in parts):
+            raise ValueError("it holds an iterator, which can be read only once. Declare the field as a list")
+        dumped = self._mend(model, _own_json(model))
+        texts = {part for part in _parts(dumped) if isinstance(part, str)} if parts else set()
+        for secret in (part for part in parts if hasattr(part, "get_secret_value")):
+            if secret.get_secret_value() and not texts.isdisjoint(
+                {str(secret), _MASK} - {str(secret.get_secret_value())}
+            ):
+                raise ValueError(
+                    f"a {type(secret).__name__} would be stored as its mask, so two calls could not be told apart. "
+                    "Give the tool a `request`, or mark the field `exclude=True` if it is only a credential"
+                )
+        return dumped
 
     def _mend(self, value: Any, dumped: Any) -> Any:
         if hasattr(value, "get_secret_value"):
-            if self.is_request and dumped == str(value) != value.get_secret_value():
-                raise ValueError(
-                    f"a {type(value).__name__} would be stored as its mask, so two calls could not be told apart. "
-                    "Give the tool a `request`, or mark the field `exclude=True` if it is only a credential"
-                )
             return dumped
         if isinstance(value, bytes) and not self.is_request and dumped == value.decode(errors="replace"):
             return value
@@ -56,6 +66,22 @@ class Dumper:
         return item if isinstance(item, int | float) else 0, self.spell(item)
 
 
+def _parts(value: Any) -> Iterator[Any]:
+    """A value and all that it holds, less the fields that are excluded."""
+    yield value
+    held: Iterable[Any] = ()
+    if isinstance(value, Mapping):
+        held = value.values()
+    elif isinstance(value, list | tuple | deque | set | frozenset):
+        held = value
+    elif names := _field_names(type(value)):
+        fields = getattr(type(value), "model_fields", {})
+        held = [getattr(value, name, None) for name in names if not getattr(fields.get(name), "exclude", False)]
+        held = [*held, getattr(value, "model_extra", None)]
+    for part in held:
+        yield from _parts(part)
+
+
 def _is_root(value: Any) -> bool:
     return getattr(value, "__pydantic_root_model__", False)
 
@@ -67,7 +93,8 @@ def _field_names(kind: type) -> set[str]:
 def _is_cut_to_a_base(value: Any, dumped: Mapping[str, Any]) -> bool:
     """Pydantic dumps a field by its declared type, whatever its value's class adds."""
     own, *bases = map(_field_names, type(value).__mro__)
-    return any(base and base < own and dumped.keys().isdisjoint(own - base) for base in bases)
+    own |= set(getattr(value, "model_extra", None) or ())
+    return any((base or not dumped) and base < own and dumped.keys().isdisjoint(own - base) for base in bases)
 
 
 def _own_json(value: Any) -> Any:
