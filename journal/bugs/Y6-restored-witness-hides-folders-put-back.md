@@ -1,10 +1,14 @@
 # Y6: two folders that are put back with their witnesses bring no hold
 
-Status: open.
+Status: fixed.
 
 A tester (a model) found it while trying to break the fixes of 0.3.0. Two nodes' folders were put back together with `/dev/shm`, and 10 of 10 committed slots were granted again.
 
-A copied witness is only cleared, which makes this [J32](J32-two-copies-go-back-across-a-reboot.md). It could count as proof of an old disk. That was not built yet:
-a copy is known by its ctime, which some kernels change by themselves, so ordinary restarts might then bring holds. That needs measuring first.
+**Cause.** A copied witness was only cleared. It is known by its ctime, which some kernels move by themselves when a swapped-out page is stored into, so that alone proves nothing.
 
-Test: `test/known/run.py Y6`.
+**Fix.** Nothing maps the label while the node runs, so no kernel moves its ctime. A third file, the seal, records that. If the witness and the label have both changed, they were put back,
+and the disk counts as old, even across a reboot.
+
+**Tests.** `TestAWitnessThatIsPutBackShowsThatItsFolderIsOld` failed without the fix. `TestAWitnessWhoseCtimeAloneHasMovedContradictsNothing` guards ordinary restarts.
+
+**Cost.** A `touch` or `chown` of both files looks the same. It brings a hold if a majority then restarts together.

@@ -118,6 +118,67 @@ func TestRetentionCountsOnlyTimeThatHasPassed(t *testing.T) {
 	}
 }
 
+func TestANodeThatMissedItsPeersWrongClocksErasesNothing(t *testing.T) {
+	type away func(s scene, m *machine) (comeBack func())
+	down := func(_ scene, m *machine) func() { m.kill(); return m.start }
+	cutOff := func(s scene, m *machine) func() {
+		rest := s.others(m)
+		mendOut, mendIn := s.cut([]*machine{m}, rest), s.cut(rest, []*machine{m})
+		return func() { mendOut(); mendIn() }
+	}
+	for how, goAway := range map[string]away{"down": down, "cut off": cutOff} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(sprintf("%s, restarts %v", how, restarts), func(t *testing.T) {
+				play(t, set(3, 3, 1), func(s scene) {
+					absent, b, c := s.trio()
+					setBoth := func(by time.Duration) {
+						if restarts {
+							b.kill()
+							c.kill()
+							defer s.startSlowly(b, c)
+						}
+						setClock(by, b, c)
+					}
+					trip := s.tripIn(1)
+					s.book(trip)
+					comeBack := goAway(s, absent)
+					setBoth(-2 * week)
+					s.sleep(4 * time.Second)
+					s.close(trip, false, time.Minute)
+					setBoth(0)
+					s.sleep(4 * time.Second)
+					comeBack()
+					s.settle()
+					s.keeps(trip)
+				})
+			})
+		}
+	}
+}
+
+// Two nodes boot with the time at which they stopped, and have it put right by another restart.
+func TestTimeThatANodeSawPassAloneDoesNotCount(t *testing.T) {
+	const retention, outage = 40 * time.Second, 130 * time.Second
+	play(t, set(3, 3, 1), func(s scene) {
+		alone, b, c := s.trio()
+		trip := s.tripIn(1)
+		s.book(trip)
+		b.kill()
+		c.kill()
+		s.sleep(outage)
+		alone.kill()
+		setClock(-outage, b, c)
+		s.startSlowly(b, c)
+		s.close(trip, false, retention)
+		b.kill()
+		c.kill()
+		setClock(0, b, c)
+		s.startSlowly(alone, b, c)
+		s.settle()
+		s.keeps(trip)
+	})
+}
+
 func TestRetentionCountsTheTimeThatAPeerSawPass(t *testing.T) {
 	const retention = 20 * time.Second
 	play(t, set(3, 3, 1), func(s scene) {

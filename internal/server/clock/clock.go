@@ -2,7 +2,7 @@
 //
 // Times in the log decide how old a provider's key is, and when a task may shrink. So a node whose
 // wall clock is far from the median of its own and its neighbours' goes by that median instead. That is
-// the vote in this file. time.go holds it from a node's start on, and seen.go guards against all clocks being wrong.
+// the vote in this file. time.go holds it from a node's start on, and seen.go and steps.go guard against all clocks being wrong.
 package clock
 
 import (

@@ -18,8 +18,11 @@ const (
 
 // PassedMs is how much time is known to have passed since a stamp.
 func PassedMs(s *wire.SeenTime, sinceMs int64) int64 {
-	passed := s.GetNowMs() - sinceMs
-	for _, gap := range s.GetGaps() {
+	passed, gaps := s.GetNowMs()-sinceMs, s.GetGaps()
+	for _, step := range s.GetSteps().GetSkipped() {
+		gaps = with(gaps, step.FromMs, step.ToMs)
+	}
+	for _, gap := range gaps {
 		passed -= max(gap.ToMs-max(gap.FromMs, sinceMs), 0)
 	}
 	return max(passed, 0)
@@ -30,7 +33,7 @@ func advance(s *wire.SeenTime, nowMs, elapsedMs int64) *wire.SeenTime {
 	if s == nil {
 		return &wire.SeenTime{FromMs: nowMs, NowMs: nowMs}
 	}
-	next := &wire.SeenTime{FromMs: min(s.FromMs, nowMs), NowMs: nowMs, Gaps: s.Gaps}
+	next := &wire.SeenTime{FromMs: min(s.FromMs, nowMs), NowMs: nowMs, Gaps: s.Gaps, Steps: s.Steps}
 	switch expectedMs := s.NowMs + elapsedMs; {
 	case nowMs < s.NowMs:
 		next.Gaps = without(s.Gaps, nowMs, s.NowMs)
@@ -51,6 +54,25 @@ func seenFromMs(s *wire.SeenTime) int64 {
 		return s.FromMs
 	}
 	return max(s.FromMs, s.Gaps[len(s.Gaps)-1].ToMs)
+}
+
+// with adds a stretch to the gaps, and joins those that it touches.
+func with(gaps []*wire.TimeGap, fromMs, toMs int64) []*wire.TimeGap {
+	if fromMs >= toMs {
+		return gaps
+	}
+	var before, after []*wire.TimeGap
+	for _, gap := range gaps {
+		switch {
+		case gap.ToMs < fromMs:
+			before = append(before, gap)
+		case gap.FromMs > toMs:
+			after = append(after, gap)
+		default:
+			fromMs, toMs = min(fromMs, gap.FromMs), max(toMs, gap.ToMs)
+		}
+	}
+	return slices.Concat(before, []*wire.TimeGap{{FromMs: fromMs, ToMs: toMs}}, after)
 }
 
 // without returns what is left of the gaps outside a stretch.

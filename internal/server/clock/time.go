@@ -47,8 +47,11 @@ type Keeper struct {
 	confirmed bool // Two clocks have agreed on the time.
 	peers     map[uint64]peerClock
 	seenAt    time.Duration // On the loop's clock.
-	// The node may have stamped tasks by a clock that was behind until then, so no peer can vouch for that gap.
-	caughtUpMs int64
+	heard     []uint64      // At the last vote.
+	cutOff    bool          // Most neighbours are not heard, and may go by another time.
+
+	stepsAt      time.Duration // The steady uptime at which steps were last looked for.
+	stepsCounted bool          // That has been done since the node started.
 }
 
 type peerClock struct {
@@ -59,6 +62,9 @@ type peerClock struct {
 
 // NewKeeper takes the node's first reading, and its stored record, which may be nil.
 func NewKeeper(r Reading, seen *wire.SeenTime) *Keeper {
+	if seen != nil && seen.Steps == nil {
+		seen.Steps = &wire.ClockSteps{NowMs: seen.NowMs}
+	}
 	return &Keeper{Time: Time{Seen: seen, last: r, steady: r.Uptime, agreed: OffsetOf(r.WallMs, r.Uptime)}, peers: map[uint64]peerClock{}}
 }
 
@@ -79,7 +85,7 @@ func (k *Keeper) Hear(e *wire.Envelope) {
 	}
 	k.peers[e.From] = peer
 	if s := k.Seen; e.Clock != nil && len(s.GetGaps()) > 0 {
-		k.Seen = &wire.SeenTime{FromMs: s.FromMs, NowMs: s.NowMs, Gaps: without(s.Gaps, max(e.Clock.SeenFromMs, k.caughtUpMs), e.Clock.AgreedMs)}
+		k.Seen = &wire.SeenTime{FromMs: s.FromMs, NowMs: s.NowMs, Gaps: without(s.Gaps, e.Clock.SeenFromMs, e.Clock.AgreedMs), Steps: s.Steps}
 	}
 }
 
@@ -88,7 +94,7 @@ func (k *Keeper) Word() *wire.ClockWord {
 	if k.seenAt == 0 {
 		return nil
 	}
-	return &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen)}
+	return &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen), Skipped: k.Seen.Steps.GetSkipped()}
 }
 
 // Vote agrees on the time with the members that have been heard of late.
@@ -100,7 +106,8 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 			peers, walls = append(peers, peer), append(walls, peer.wall)
 		}
 	}
-	own, before, mayHaveLed := OffsetOf(k.last.WallMs, k.steady), k.agreed, k.Compared
+	own, before := OffsetOf(k.last.WallMs, k.steady), k.agreed
+	k.heard, k.cutOff = heard, 2*len(peers) < neighbours
 	k.everHeard = k.everHeard || len(peers) > 0
 	k.Compared = k.everHeard || neighbours == 0
 	if k.confirmed || len(peers) == 0 {
@@ -116,9 +123,6 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 	k.Doubt = 0
 	if !k.confirmed {
 		k.Doubt = time.Duration(k.agreed - earliest)
-	}
-	if mayHaveLed && time.Duration(k.agreed-before) > tolerance {
-		k.caughtUpMs = k.UnixMs(k.last)
 	}
 }
 
@@ -138,13 +142,36 @@ func (k *Keeper) tieBreaker(peers []peerClock) (o Offset, isConfirmed bool) {
 }
 
 // Count moves Seen on. now is on the loop's clock, which counts neither pauses nor jumps. It reports whether
-// the time has gone back, after which Seen must be stored at once.
-func (k *Keeper) Count(now time.Duration) (wentBack bool) {
-	nowMs, elapsedMs := k.UnixMs(k.last), int64(0)
+// the time has stepped, here or at a peer, after which Seen must be stored at once.
+func (k *Keeper) Count(now time.Duration) (stepped bool) {
+	before, nowMs, elapsedMs := k.Seen, k.UnixMs(k.last), int64(0)
 	if k.seenAt != 0 {
 		elapsedMs = (now - k.seenAt).Milliseconds()
 	}
-	wentBack = nowMs+leastStepMs <= k.Seen.GetNowMs()
-	k.Seen, k.seenAt = advance(k.Seen, nowMs, elapsedMs), max(now, 1)
-	return wentBack
+	seen := advance(before, nowMs, elapsedMs)
+	if k.cutOff && before != nil {
+		seen.Gaps = with(seen.Gaps, before.NowMs, nowMs)
+	}
+	if k.Compared {
+		seen.Steps, stepped = k.countSteps(seen.Steps, nowMs)
+	}
+	k.Seen, k.seenAt = seen, max(now, 1)
+	return stepped || nowMs+leastStepMs <= before.GetNowMs()
+}
+
+// countSteps takes no steps from a peer that goes by another time. It may be about to undo them.
+func (k *Keeper) countSteps(steps *wire.ClockSteps, nowMs int64) (_ *wire.ClockSteps, stepped bool) {
+	if !k.stepsCounted {
+		k.stepsAt = k.steady
+	}
+	steps, stepped = noteSteps(steps, nowMs, (k.steady - k.stepsAt).Milliseconds(), !k.stepsCounted)
+	k.stepsAt, k.stepsCounted = k.steady, true
+	for _, id := range k.heard {
+		if peer := k.peers[id]; len(peer.word.GetSkipped()) > 0 && !peer.agreed.Outvotes(OffsetOf(nowMs, k.steady)) {
+			var news bool
+			steps, news = learnSteps(steps, peer.word.Skipped)
+			stepped = stepped || news
+		}
+	}
+	return steps, stepped
 }

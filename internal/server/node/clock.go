@@ -47,7 +47,7 @@ func (n *control) tickClock() {
 	if n.now >= n.readingsStaleUntil {
 		n.voteOnTime()
 	}
-	if wentBack := n.keeper.Count(n.now); wentBack {
+	if stepped := n.keeper.Count(n.now); stepped {
 		n.saveSeenAt = n.now
 	}
 	n.set.SetTime(n.keeper.Time)

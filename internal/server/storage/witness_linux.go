@@ -18,14 +18,19 @@ const (
 	// labelSuffix names the file that holds a witness's label. The witness itself cannot grow: a
 	// release of level 1 would clear it at every start.
 	labelSuffix = "-log"
-	copied      = -1
+	// sealSuffix names a file that holds the ctime of the label's. Some kernels move a witness's ctime by themselves,
+	// as when its page has been swapped out. Nothing maps the label while the node runs, so they never move both.
+	sealSuffix = "-seal"
+
+	changed = -1 // The witness's file is not as the node left it.
+	copied  = -2 // Nor is the label's, so both have been put back.
 )
 
 // A witnessLabel has the size of a Witness. It is zero if only a release of level 1 has used the witness.
 type witnessLabel struct {
 	logID uint64 // The log that the witness is about.
 	// changedAt is the ctime of the witness's file. A store into its mapped page leaves that as it is,
-	// while a copy has another one, and no tool can set it. While a log is being opened, it is 0 or copied.
+	// while a copy has another one, and no tool can set it. While a log is being opened, it is 0, changed or copied.
 	changedAt int64
 }
 
@@ -47,8 +52,8 @@ func mapWitness(identity string) (*Witness, func() error, error) {
 	path := witnessPath(identity)
 	page, release, err := mapAndLock(path)
 	if err == nil {
-		if withMapped(path+labelSuffix, func(label *witnessLabel) error { return noteIfCopied(path, label) }) == nil {
-			return (*Witness)(unsafe.Pointer(&page[0])), release, nil
+		if witness := (*Witness)(unsafe.Pointer(&page[0])); noteIfCopied(witness, path) == nil {
+			return witness, release, nil
 		}
 		_ = release()
 	}
@@ -108,27 +113,46 @@ func withMapped[T Witness | witnessLabel](path string, use func(*T) error) error
 	return errors.Join(use((*T)(unsafe.Pointer(&page[0]))), unix.Munmap(page))
 }
 
-// noteIfCopied comes before any store into the witness, which some kernels count as a change of its file.
-func noteIfCopied(path string, label *witnessLabel) error {
+func ctimeOf(path string) (int64, error) {
 	var st unix.Stat_t
-	if err := unix.Stat(path, &st); err != nil {
+	err := unix.Stat(path, &st)
+	return st.Ctim.Nano(), err
+}
+
+// noteIfCopied comes before any store into the witness or its label, which some kernels count as a change of the file.
+// It breaks the seal first, so that its own store does not pass for a copy at the next start.
+func noteIfCopied(w *Witness, path string) error {
+	witnessAt, err := ctimeOf(path)
+	if err != nil {
 		return err
 	}
-	if label.changedAt != 0 && label.changedAt != st.Ctim.Nano() {
-		label.changedAt = copied
-	} else {
-		label.changedAt = 0
+	labelAt, err := ctimeOf(path + labelSuffix)
+	labelChanged := false
+	if err == nil {
+		_ = withMapped(path+sealSuffix, func(seal *witnessLabel) error {
+			labelChanged, seal.changedAt = seal.changedAt != 0 && seal.changedAt != labelAt, 0
+			return nil
+		})
 	}
-	return nil
+	return withMapped(path+labelSuffix, func(label *witnessLabel) error {
+		switch {
+		case label.changedAt == 0 || label.changedAt == witnessAt:
+			label.changedAt = 0
+		case labelChanged && w.synced.Load() != 0:
+			label.changedAt = copied
+		case label.changedAt != copied:
+			label.changedAt = changed
+		}
+		return nil
+	})
 }
 
 // stampLabel takes the ctime after a first store into the witness.
 func stampLabel(w *Witness, path string, label *witnessLabel) error {
 	w.CopyFrom(w)
-	var st unix.Stat_t
-	err := unix.Stat(path, &st)
+	at, err := ctimeOf(path)
 	if err == nil {
-		label.changedAt = st.Ctim.Nano()
+		label.changedAt = at
 	}
 	return err
 }
@@ -142,14 +166,22 @@ func (l *Log) takeOverWitness(identity string) {
 	_ = withMapped(path+labelSuffix, func(label *witnessLabel) (err error) {
 		last := label.logID
 		switch {
-		case last == l.id && label.changedAt == copied: // It would vouch for a folder of the same age.
+		case last == l.id && label.changedAt == copied: // It was copied with the folder, and the log may have gone on since.
+			witness.confirm(^l.writer.sum) // For the next start, if this one ends before its first write.
+			l.witnessed, contradicted = false, true
+		case last == l.id && label.changedAt == changed:
 			witness.CopyFrom(&Witness{})
 			l.witnessed = false
 		case last == l.id:
 			contradicted = l.contradicted
 		default:
 			if last != 0 {
-				err = withMapped(keptFor(last), func(kept *Witness) error { kept.CopyFrom(witness); return nil })
+				err = withMapped(keptFor(last), func(kept *Witness) error {
+					if kept.CopyFrom(witness); label.changedAt == copied {
+						kept.confirm(^kept.synced.Load())
+					}
+					return nil
+				})
 			}
 			if !l.witnessed {
 				witness.CopyFrom(&Witness{})
@@ -163,6 +195,11 @@ func (l *Log) takeOverWitness(identity string) {
 			}))
 		}
 		return errors.Join(err, stampLabel(witness, path, label))
+	})
+	// Without a seal, a copy is only not believed.
+	_ = withMapped(path+sealSuffix, func(seal *witnessLabel) (err error) {
+		seal.changedAt, err = ctimeOf(path + labelSuffix)
+		return err
 	})
 	l.contradicted = contradicted
 }

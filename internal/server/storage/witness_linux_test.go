@@ -215,3 +215,60 @@ func TestOnlyAnOlderCopyOfTheSameLogIsContradicted(t *testing.T) {
 		t.Error("a log is contradicted after a reboot")
 	}
 }
+
+func isContradicted(t *testing.T, dir, identity string) bool {
+	t.Helper()
+	d, err := smallSegments.Open(dir, identity)
+	check(t, err)
+	check(t, d.Close())
+	return d.Log.Contradicted()
+}
+
+func TestAWitnessThatIsPutBackShowsThatItsFolderIsOld(t *testing.T) {
+	for _, meanwhile := range []string{"nothing", "a reboot", "an empty start"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			dir, old := witnessedDir(t), filepath.Join(t.TempDir(), "old")
+			runWriter(t, dir, 1)
+			check(t, os.CopyFS(old, os.DirFS(dir)))
+			paths, err := filepath.Glob(witnessPath(dir) + "*")
+			check(t, err)
+			copies := map[string][]byte{}
+			for _, path := range paths {
+				copies[path], err = os.ReadFile(path)
+				check(t, err)
+			}
+			runWriter(t, dir, 1)
+			if meanwhile == "a reboot" {
+				check(t, ForgetWitness(dir))
+			}
+			time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
+			for path, data := range copies {
+				check(t, os.WriteFile(path, data, 0o600))
+			}
+			if meanwhile == "an empty start" && isContradicted(t, t.TempDir(), dir) {
+				t.Error("an empty folder is contradicted")
+			}
+			for start := range 2 {
+				if !isContradicted(t, old, dir) {
+					t.Errorf("the old folder is not contradicted at start %d", start+1)
+				}
+			}
+		})
+	}
+}
+
+// As when the kernel has swapped the witness's page out, and the node has stored into it again.
+func TestAWitnessWhoseCtimeAloneHasMovedContradictsNothing(t *testing.T) {
+	dir := witnessedDir(t)
+	for range 2 {
+		runWriter(t, dir, 1)
+		time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
+		check(t, os.Chmod(witnessPath(dir), 0o600))
+		_, unmap, err := mapWitness(dir) // A start that gets no further.
+		check(t, err)
+		check(t, unmap())
+		if isContradicted(t, dir, dir) {
+			t.Error("the folder is taken for an old copy")
+		}
+	}
+}

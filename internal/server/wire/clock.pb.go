@@ -28,7 +28,8 @@ type SeenTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // When the record began. Time before that is believed.
 	NowMs         int64                  `protobuf:"varint,2,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
-	Gaps          []*TimeGap             `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"` // In order, and apart.
+	Gaps          []*TimeGap             `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`   // In order, and apart.
+	Steps         *ClockSteps            `protobuf:"bytes,4,opt,name=steps,proto3" json:"steps,omitempty"` // Absent until the node has compared its clock.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,7 +85,75 @@ func (x *SeenTime) GetGaps() []*TimeGap {
 	return nil
 }
 
-// A stretch of Unix time that went by in a step of the clock, or while the node was down or paused.
+func (x *SeenTime) GetSteps() *ClockSteps {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// The stretches that the agreed time has jumped over, here or at any other node. It is stored.
+type ClockSteps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NowMs         int64                  `protobuf:"varint,1,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`                  // The last time at which this node may have stamped an entry.
+	BackFromMs    int64                  `protobuf:"varint,2,opt,name=back_from_ms,json=backFromMs,proto3" json:"back_from_ms,omitempty"` // Where its time stood before it last went back.
+	Skipped       []*TimeGap             `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`                            // In order, and apart.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockSteps) Reset() {
+	*x = ClockSteps{}
+	mi := &file_wire_clock_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockSteps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockSteps) ProtoMessage() {}
+
+func (x *ClockSteps) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_clock_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockSteps.ProtoReflect.Descriptor instead.
+func (*ClockSteps) Descriptor() ([]byte, []int) {
+	return file_wire_clock_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockSteps) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *ClockSteps) GetBackFromMs() int64 {
+	if x != nil {
+		return x.BackFromMs
+	}
+	return 0
+}
+
+func (x *ClockSteps) GetSkipped() []*TimeGap {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+// A stretch of Unix time that went by in a step of the clock, or while the node was down, paused or cut off.
 type TimeGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
@@ -95,7 +164,7 @@ type TimeGap struct {
 
 func (x *TimeGap) Reset() {
 	*x = TimeGap{}
-	mi := &file_wire_clock_proto_msgTypes[1]
+	mi := &file_wire_clock_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +176,7 @@ func (x *TimeGap) String() string {
 func (*TimeGap) ProtoMessage() {}
 
 func (x *TimeGap) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_clock_proto_msgTypes[1]
+	mi := &file_wire_clock_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +189,7 @@ func (x *TimeGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeGap.ProtoReflect.Descriptor instead.
 func (*TimeGap) Descriptor() ([]byte, []int) {
-	return file_wire_clock_proto_rawDescGZIP(), []int{1}
+	return file_wire_clock_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimeGap) GetFromMs() int64 {
@@ -143,13 +212,14 @@ type ClockWord struct {
 	AgreedMs      int64                  `protobuf:"varint,1,opt,name=agreed_ms,json=agreedMs,proto3" json:"agreed_ms,omitempty"`         // The time that the sender goes by.
 	Confirmed     bool                   `protobuf:"varint,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                       // Two clocks have agreed on it.
 	SeenFromMs    int64                  `protobuf:"varint,3,opt,name=seen_from_ms,json=seenFromMs,proto3" json:"seen_from_ms,omitempty"` // The sender has no gap from then until agreed_ms.
+	Skipped       []*TimeGap             `protobuf:"bytes,4,rep,name=skipped,proto3" json:"skipped,omitempty"`                            // From the sender's ClockSteps.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockWord) Reset() {
 	*x = ClockWord{}
-	mi := &file_wire_clock_proto_msgTypes[2]
+	mi := &file_wire_clock_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +231,7 @@ func (x *ClockWord) String() string {
 func (*ClockWord) ProtoMessage() {}
 
 func (x *ClockWord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_clock_proto_msgTypes[2]
+	mi := &file_wire_clock_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +244,7 @@ func (x *ClockWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockWord.ProtoReflect.Descriptor instead.
 func (*ClockWord) Descriptor() ([]byte, []int) {
-	return file_wire_clock_proto_rawDescGZIP(), []int{2}
+	return file_wire_clock_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockWord) GetAgreedMs() int64 {
@@ -198,23 +268,38 @@ func (x *ClockWord) GetSeenFromMs() int64 {
 	return 0
 }
 
+func (x *ClockWord) GetSkipped() []*TimeGap {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
 var File_wire_clock_proto protoreflect.FileDescriptor
 
 const file_wire_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/clock.proto\x12\x11intentledger.wire\"j\n" +
+	"\x10wire/clock.proto\x12\x11intentledger.wire\"\x9f\x01\n" +
 	"\bSeenTime\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12.\n" +
-	"\x04gaps\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\x04gaps\"7\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\x04gaps\x123\n" +
+	"\x05steps\x18\x04 \x01(\v2\x1d.intentledger.wire.ClockStepsR\x05steps\"{\n" +
+	"\n" +
+	"ClockSteps\x12\x15\n" +
+	"\x06now_ms\x18\x01 \x01(\x03R\x05nowMs\x12 \n" +
+	"\fback_from_ms\x18\x02 \x01(\x03R\n" +
+	"backFromMs\x124\n" +
+	"\askipped\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\askipped\"7\n" +
 	"\aTimeGap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"h\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\x9e\x01\n" +
 	"\tClockWord\x12\x1b\n" +
 	"\tagreed_ms\x18\x01 \x01(\x03R\bagreedMs\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12 \n" +
 	"\fseen_from_ms\x18\x03 \x01(\x03R\n" +
-	"seenFromMsB#Z!intentledger/internal/server/wireb\x06proto3"
+	"seenFromMs\x124\n" +
+	"\askipped\x18\x04 \x03(\v2\x1a.intentledger.wire.TimeGapR\askippedB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_clock_proto_rawDescOnce sync.Once
@@ -228,19 +313,23 @@ func file_wire_clock_proto_rawDescGZIP() []byte {
 	return file_wire_clock_proto_rawDescData
 }
 
-var file_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_wire_clock_proto_goTypes = []any{
-	(*SeenTime)(nil),  // 0: intentledger.wire.SeenTime
-	(*TimeGap)(nil),   // 1: intentledger.wire.TimeGap
-	(*ClockWord)(nil), // 2: intentledger.wire.ClockWord
+	(*SeenTime)(nil),   // 0: intentledger.wire.SeenTime
+	(*ClockSteps)(nil), // 1: intentledger.wire.ClockSteps
+	(*TimeGap)(nil),    // 2: intentledger.wire.TimeGap
+	(*ClockWord)(nil),  // 3: intentledger.wire.ClockWord
 }
 var file_wire_clock_proto_depIdxs = []int32{
-	1, // 0: intentledger.wire.SeenTime.gaps:type_name -> intentledger.wire.TimeGap
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: intentledger.wire.SeenTime.gaps:type_name -> intentledger.wire.TimeGap
+	1, // 1: intentledger.wire.SeenTime.steps:type_name -> intentledger.wire.ClockSteps
+	2, // 2: intentledger.wire.ClockSteps.skipped:type_name -> intentledger.wire.TimeGap
+	2, // 3: intentledger.wire.ClockWord.skipped:type_name -> intentledger.wire.TimeGap
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_clock_proto_init() }
@@ -254,7 +343,7 @@ func file_wire_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_clock_proto_rawDesc), len(file_wire_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

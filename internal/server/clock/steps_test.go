@@ -1,0 +1,50 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"intentledger/internal/server/wire"
+)
+
+const dayMs = 24 * 3_600_000
+
+func TestAnOutageIsNoStepUnlessItMakesUpForOne(t *testing.T) {
+	steps, _ := noteSteps(nil, 100*dayMs, 0, true)
+	for _, restart := range []struct{ day, skippedDays int64 }{{101, 0}, {90, 0}, {91, 0}, {102, 11}, {110, 11}} {
+		steps, _ = noteSteps(steps, restart.day*dayMs, 0, true)
+		if got := restart.day - PassedMs(&wire.SeenTime{NowMs: steps.NowMs, Steps: steps}, 0)/dayMs; got != restart.skippedDays {
+			t.Errorf("on day %d, %d days are skipped, not %d", restart.day, got, restart.skippedDays)
+		}
+	}
+}
+
+func TestAStepThatIsUndoneDelaysNothing(t *testing.T) {
+	steps, _ := noteSteps(nil, 100*dayMs, 0, true)
+	steps, _ = noteSteps(steps, 200*dayMs, 0, false)
+	ahead := steps.Skipped
+	steps, _ = noteSteps(steps, 100*dayMs, 0, false)
+	if steps, news := learnSteps(steps, ahead); news || len(steps.Skipped) > 0 {
+		t.Errorf("%v is left", steps)
+	}
+}
+
+func TestNodesComeToTheSameSteps(t *testing.T) {
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		nodes := []*wire.ClockSteps{{NowMs: dayMs}, {NowMs: dayMs}}
+		for i := range 4 * maxSteps {
+			from := rng.Int64N(dayMs / 2)
+			nodes[i%2].Skipped = withStep(nodes[i%2].Skipped, from, from+10_000)
+		}
+		for round := range 4 {
+			var news bool
+			if nodes[round%2], news = learnSteps(nodes[round%2], nodes[1-round%2].Skipped); news && round == 3 {
+				t.Fatalf("seed %d: they still change: %v", seed, nodes)
+			}
+		}
+		if !nodes[0].EqualVT(nodes[1]) || len(nodes[0].Skipped) > maxSteps {
+			t.Fatalf("seed %d: %v", seed, nodes)
+		}
+	}
+}
