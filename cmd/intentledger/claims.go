@@ -130,6 +130,9 @@ func unseenNamespaces(ctx context.Context, client *apiclient.Client, pending boo
 	if notAnOperator || keyless {
 		return ""
 	}
+	if err != nil && !worksInDefault(ctx, client) {
+		return ""
+	}
 	if err != nil {
 		return "other namespaces (they could not be listed)"
 	}
@@ -143,6 +146,15 @@ func unseenNamespaces(ctx context.Context, client *apiclient.Client, pending boo
 	delete(namespaces, frontend.ClusterNamespace)
 	delete(namespaces, frontend.DefaultNamespace)
 	return strings.Join(namespacesWithClaims(ctx, client, slices.Sorted(maps.Keys(namespaces)), pending), ", ")
+}
+
+// worksInDefault needs no directory. It is false of a key that is bound to another namespace.
+func worksInDefault(ctx context.Context, client *apiclient.Client) bool {
+	inDefault, err := client.In(frontend.DefaultNamespace)
+	if err == nil {
+		_, err = inDefault.Review.ListWaiting(ctx, &v1.ListWaitingRequest{Limit: 1})
+	}
+	return connect.CodeOf(err) != connect.CodePermissionDenied
 }
 
 // listWaiting joins pages.

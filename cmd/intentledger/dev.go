@@ -70,10 +70,14 @@ func runDev(ctx context.Context, args []string) error {
 
 	w := newTable()
 	fmt.Fprintln(w, "NODE\tRACK\tADDRESS\tPID\tLOG")
+	member := ""
 	for _, n := range cluster.Nodes {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", n.Name, n.Rack, n.Addr, n.Pid(), n.LogFile)
+		if member == "" && !n.Removed {
+			member = n.Addr
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", n.Name+either(n.Removed, " (removed)", ""), n.Rack, n.Addr, n.Pid(), n.LogFile)
 	}
-	fmt.Fprintf(w, "\nEvery partition can serve. Try: intentledger status --addr %s\nThe console is at http://%[1]s/. Ctrl-C stops the nodes.\n", cluster.Nodes[0].Addr)
+	fmt.Fprintf(w, "\nEvery partition can serve. Try: intentledger status --addr %s\nThe console is at http://%[1]s/. Ctrl-C stops the nodes.\n", member)
 	if err := w.Flush(); err != nil {
 		return err
 	}

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -69,22 +71,40 @@ func runRemove(ctx context.Context, args []string) error {
 	})
 }
 
+// drain also ends if another command removes the node.
 func drain(ctx context.Context, client *apiclient.Client, name string) error {
 	if _, err := client.Admin.Drain(ctx, &v1.DrainRequest{Node: name}); err != nil {
 		return err
 	}
+	var draining *v1.Member // Once the status shows it so. A node's copy of the directory may be behind.
 	for shown := -1; ; {
-		status, err := client.Admin.Status(ctx, &v1.StatusRequest{})
-		if err != nil && connect.CodeOf(err) != connect.CodeUnavailable {
+		status, err := client.MemberStatus(ctx)
+		gone := errors.Is(err, apiclient.ErrRemoved) && status.Nodes[0].Member.Name == name
+		if err != nil && !gone && connect.CodeOf(err) != connect.CodeUnavailable {
 			return err
 		}
-		for _, n := range status.GetNodes() {
-			if held := replicasOn(status, n.Member.Id); n.Member.Name == name && held != shown {
+		at := slices.IndexFunc(status.GetNodes(), func(n *v1.NodeStatus) bool { return n.Member.Name == name })
+		switch {
+		case status.GetCluster() == "":
+		case at < 0:
+			_, err := client.Admin.Drain(ctx, &v1.DrainRequest{Node: name})
+			gone = connect.CodeOf(err) == connect.CodeNotFound
+		case draining != nil && (status.Nodes[at].Member.Id != draining.Id || !status.Nodes[at].Member.Draining):
+			return fmt.Errorf("%s is no longer draining: that was undone, or it was removed and has joined again", name)
+		default:
+			member := status.Nodes[at].Member
+			if member.Draining {
+				draining = member
+			}
+			if held := replicasOn(status, member.Id); held != shown {
 				fmt.Printf("%s holds %d replicas.\n", name, held)
 				shown = held
 			}
 		}
-		if shown == 0 {
+		if gone {
+			fmt.Printf("%s is no longer a member.\n", name)
+		}
+		if gone || shown == 0 {
 			return nil
 		}
 		select {

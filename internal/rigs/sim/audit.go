@@ -84,7 +84,7 @@ func (w *world) unansweredCall() string {
 // laggingReplica returns nothing only once every replica has been compared at the end of its log.
 func (w *world) laggingReplica() string {
 	dir := w.history.dir
-	if len(directory.Plan(dir.Directory)) > 0 || slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) {
+	if len(directory.Plan(dir.Directory, nil)) > 0 || slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) {
 		return sprintf("replicas are still to move: %v", &wire.Directory{Placements: dir.Placements})
 	}
 	if slices.ContainsFunc(dir.Present(), (*v1.Member).GetLost) {

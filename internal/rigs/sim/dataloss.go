@@ -27,7 +27,7 @@ func (w *world) mayShareGroup(a, b *machine) bool {
 	moves := func(f fault) bool { return f.name == nodeJoins || f.name == nodeIsDrained }
 	dir := w.history.dir.Directory
 	return w.repairAfter != 0 || slices.ContainsFunc(w.faults, moves) ||
-		slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) || len(directory.Plan(dir)) > 0 ||
+		slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) || len(directory.Plan(dir, nil)) > 0 ||
 		slices.ContainsFunc(a.groups(), func(group uint32) bool { return slices.Contains(b.groups(), group) })
 }
 

@@ -192,7 +192,7 @@ func (r *rewind) judge() {
 	var dir *directory.Map
 	r.demand(healWithin, func() string {
 		dir = r.readDirectory()
-		if len(directory.Plan(dir.Directory)) > 0 || slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) {
+		if len(directory.Plan(dir.Directory, nil)) > 0 || slices.ContainsFunc(dir.Placements, (*wire.Placement).Moving) {
 			return sprintf("replicas are still to move: %v\n%v", &wire.Directory{Placements: dir.Placements}, r.try(r.anyServer(), statusCommand(), 3*patience))
 		}
 		for _, member := range dir.Present() {

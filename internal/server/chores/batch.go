@@ -25,6 +25,8 @@ type batch struct {
 	open    int  // chores neither settled nor timed out
 	full    bool // of checks, so that its latency compares with other full batches'
 	served  bool // the provider gave a real answer
+	// stranded: no finding for one of its chores can be recorded, so its worker's word no longer extends any.
+	stranded bool
 }
 
 func (q *Queue) nextBatch(now time.Duration, s *v1.SetProviderRequest, to *poll) []*v1.Chore {
@@ -117,7 +119,13 @@ func (q *Queue) outAs(id choreID) *chore {
 
 func (q *Queue) extend(now time.Duration, id choreID) {
 	q.named(now, id)
-	if c := q.outAs(id); c != nil {
+	c := q.outAs(id)
+	if c == nil {
+		return
+	}
+	// The worker may go on naming the batch while it tries to settle, and so use up the provider's limit.
+	c.batch.stranded = c.batch.stranded || c.strandedAt != 0 && now >= c.strandedAt
+	if !c.batch.stranded {
 		q.timeouts.set(&c.timeout, now+q.timeout(), c)
 	}
 }

@@ -77,12 +77,15 @@ func (q *Queue) inherit(now time.Duration, c *chore, id choreID) {
 }
 
 func (q *Queue) leaveWithWorker(c *chore, id choreID, until time.Duration) {
-	fromEarlierOwner := id.token == c.token && id.batch.term < q.term
+	fromEarlierOwner := id.token == c.token && id.batch.term != q.term // That of another partition may be higher.
 	if c.batch != nil || !fromEarlierOwner {
 		return
 	}
 	if q.batches[id.batch] == nil {
 		q.batches[id.batch] = &batch{stamp: id.batch, started: q.born}
+	}
+	if c.from == nil {
+		c.strandedAt = until + sessionGrace
 	}
 	q.join(c, q.batches[id.batch], until)
 }

@@ -66,6 +66,8 @@ type chore struct {
 
 	batch   *batch
 	timeout alarm[*chore]
+	// strandedAt is set while no partition's leader is known to have the chore. From then on, that is no mere failover.
+	strandedAt time.Duration
 }
 
 // NewQueue returns an empty Queue. settings is read at every use. It returns nil while this node has
@@ -87,12 +89,17 @@ func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderReq
 
 // Tick lets time pass.
 func (q *Queue) Tick(now time.Duration) {
-	q.silences.ring(now, maxPerStep, func(s *session) { q.forget(now, s) })
+	q.silences.ring(now, maxPerStep, func(s *session) { q.forget(now, s, 0) })
 	q.timeouts.ring(now, maxPerStep, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
 	q.waits.ring(now, maxPerStep, func(p *poll) { q.answer(p, nil) })
 	q.endHoldBack(now)
 	q.limiter.tick(now, len(q.batches), q.settings().GetCapacity())
 	q.dispatch(now)
+}
+
+// Idle reports whether no partition and no worker has had to do with the Queue of late.
+func (q *Queue) Idle(now time.Duration) bool {
+	return len(q.sessions)+len(q.batches)+q.polls.Len() == 0 && now-q.polledAt > pollMemory
 }
 
 // SetLedgerHasRoom says whether the ledger's writes wait for so little that it could take more findings.

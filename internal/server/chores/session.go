@@ -49,7 +49,7 @@ func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.Announce
 	case a.Term < s.term || a.Term == s.term && a.Seq < s.seq:
 		return &wire.AnnouncementAck{RoomBytes: make([]uint32, lanes), IntervalMs: uint32(calmInterval.Milliseconds())}
 	case a.Term != s.term || a.AfterSeq != s.seq || s.ack.StartAfresh:
-		q.forget(now, s)
+		q.forget(now, s, sessionGrace)
 		s = nil
 	}
 	ack := &wire.AnnouncementAck{StartAfresh: s == nil && a.AfterSeq != 0}
@@ -93,6 +93,10 @@ func (q *Queue) accept(now time.Duration, s *session, o *wire.Offer) {
 		c := q.choreOf(o.Token)
 		c.from, c.offer, c.claim, c.paidBy, c.cost = s, o, o.Claim, lane(o.Lane), cost(o.Claim)
 		c.ageMs, c.agedAt, c.mayBeOut = o.AgeMs, now, o.MayBeOut
+		if c.strandedAt != 0 && c.batch != nil {
+			c.batch.stranded = false
+		}
+		c.strandedAt = 0
 		q.charged[c.paidBy] += c.cost
 		s.offers[o.Token] = c
 	}
@@ -119,9 +123,10 @@ func (q *Queue) withdraw(c *chore) {
 	q.place(c)
 }
 
-// forget drops a session. The batches that are out stay out.
-func (q *Queue) forget(now time.Duration, s *session) {
+// forget drops a session. The batches that are out stay out, but are stranded unless their chores are offered again in time.
+func (q *Queue) forget(now time.Duration, s *session, grace time.Duration) {
 	for _, c := range s.offers {
+		c.strandedAt = now + grace
 		q.withdraw(c)
 	}
 	q.grantRoom(s, nil)

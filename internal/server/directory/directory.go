@@ -61,6 +61,8 @@ type Host interface {
 	// Probe starts to ping a member, and reports whether it has left the pings
 	// unanswered since an earlier call.
 	Probe(member uint64) (silent bool)
+	// Serves asks whether a group has a leader that a majority follows. It calls done later.
+	Serves(group uint32, done func(bool))
 }
 
 // Machine implements replica.Machine.
@@ -80,6 +82,9 @@ type Machine struct {
 	// absent lists the members that have held up a move, for as long as they stay silent and
 	// are not lost. Only the leader knows them. Its successor is told again.
 	absent []uint64
+
+	moves        map[uint32]*move // by group; see stalls.go
+	watchMovesAt time.Duration
 
 	// See recovery.go.
 	doubtedAt   time.Duration // since when this leader has known that a recovery is needed, or 0
@@ -299,7 +304,7 @@ func (m *Machine) Saved() {}
 // Lead implements replica.Machine.
 func (m *Machine) Lead(uint64, *wire.Handoff) {
 	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
-	m.doubtedAt, m.recoveryDue = 0, false
+	m.doubtedAt, m.recoveryDue, m.moves = 0, false, map[uint32]*move{}
 	m.places = newPlaces() // An earlier leadership may have added what was never committed.
 }
 
@@ -329,6 +334,7 @@ func (m *Machine) bouncePostponed() {
 func (m *Machine) propose(c *wire.Command) { m.replica.Propose(call.For(c)) }
 
 func (m *Machine) tickPlanner() {
+	m.watchMoves()
 	m.absent = slices.DeleteFunc(m.absent, func(id uint64) bool {
 		over := !m.host.Probe(id) || !usable(m.state.Members[id-1])
 		if over {
@@ -340,7 +346,7 @@ func (m *Machine) tickPlanner() {
 		return
 	}
 	m.planned, m.planAt = m.state.Version, m.host.Now()+planEvery
-	if targets := Plan(m.state, m.absent...); len(targets) > 0 {
+	if targets := Plan(m.state, m.stalledGroups(), m.absent...); len(targets) > 0 {
 		plan := &wire.Replan{Version: m.state.Version, Targets: targets}
 		m.propose(&wire.Command{Kind: &wire.Command_Replan{Replan: plan}})
 	}

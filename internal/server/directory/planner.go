@@ -35,8 +35,12 @@ type planner struct {
 // lost or draining; then racks that hold too many of a group; then the fullest nodes. Once
 // nothing moves, leaders are evened out. It returns none when the cluster is in order.
 // Absent members keep what they hold, but are given nothing, and moves to them go elsewhere.
-func Plan(d *wire.Directory, absent ...uint64) []*wire.Target {
+// The moves of stalled groups keep no other from starting.
+func Plan(d *wire.Directory, stalled []uint32, absent ...uint64) []*wire.Target {
 	p := newPlanner(d, absent...)
+	for _, group := range stalled {
+		p.joining[d.Placements[group].Joining]--
+	}
 	p.repair()
 	p.fill()
 	if !p.filling {
@@ -173,7 +177,7 @@ func (p *planner) repair() {
 		if i < 0 && !p.busy[group] {
 			i = slices.IndexFunc(target, func(id uint64) bool { return !usable(p.member(id)) })
 		}
-		if i < 0 {
+		if i < 0 || !p.busy[group] && p.mostAreLost(target) {
 			continue
 		}
 		// With too few racks left this crowds one, which is still safer than a missing replica.
@@ -181,6 +185,16 @@ func (p *planner) repair() {
 			p.move(group, target[i], fresh)
 		}
 	}
+}
+
+func (p *planner) mostAreLost(ids []uint64) bool {
+	lost := 0
+	for _, id := range ids {
+		if p.member(id).Lost {
+			lost++
+		}
+	}
+	return lost > len(ids)/2
 }
 
 func (p *planner) balance() {

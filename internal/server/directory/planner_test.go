@@ -26,7 +26,7 @@ func create(nodes, racks, replicas int) *wire.Directory {
 func converge(t *testing.T, d *wire.Directory) (moved int) {
 	t.Helper()
 	for round := 0; ; round++ {
-		targets := Plan(d)
+		targets := Plan(d, nil)
 		if len(targets) == 0 {
 			return moved
 		}
@@ -218,7 +218,7 @@ func BenchmarkPlan(b *testing.B) {
 					}
 					for more := true; more; {
 						began := time.Now()
-						targets := Plan(d)
+						targets := Plan(d, nil)
 						longest[lost], more = max(longest[lost], time.Since(began)), len(targets) > 0
 						carryOut(d, targets)
 					}

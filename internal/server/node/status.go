@@ -58,6 +58,10 @@ func (n *control) warnOfRack() []string {
 func (n *control) status(c *Call) {
 	if n.dir == nil || n.removed() {
 		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{{Member: n.config.Self, Up: true}}, Warnings: []string{n.whyOutside()}}
+		if n.dir != nil {
+			status.Nodes[0].Member = n.config.Self.CloneVT()
+			status.Nodes[0].Member.Removed = true
+		}
 		n.survey()
 		for _, a := range n.acquaintances() {
 			status.Nodes = append(status.Nodes, &v1.NodeStatus{Member: a.member, Up: true})

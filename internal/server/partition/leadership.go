@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -89,13 +90,20 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.Settings(p) }, l.host.UnixMs)
 		queue.Yield(l.yieldsUntil)
 		queue.ExpectNewerWorkers(l.beganAt)
-		if l.awaitsWorkers() {
+		if l.standsInFor(p) {
+			queue.AwaitWorkers(l.host.Now())
+		} else if l.awaitsWorkers() {
 			queue.AwaitWorkers(l.beganAt)
 		}
 		l.queues[p], l.workers[p] = queue, &workersSeen{cancellerAt: l.host.Now()}
 		l.providers = append(l.providers, p)
 	}
 	return queue
+}
+
+// standsInFor reports whether a provider's queue is here only while another partition does not serve.
+func (l *leadership) standsInFor(p chores.Provider) bool {
+	return !l.host.Holds(l.replica.Group(), p.Name)
 }
 
 // awaitsWorkers reports whether workers may have chores that this leader has not heard of.
@@ -159,6 +167,14 @@ func (l *leadership) tickChores(now time.Duration) {
 		queue.SetLedgerHasRoom(hasRoom)
 		queue.Tick(now)
 	}
+	l.providers = slices.DeleteFunc(l.providers, func(p chores.Provider) bool {
+		over := l.queues[p].Idle(now) && l.standsInFor(p) // The next outage needs a new queue, which awaits its workers.
+		if over {
+			delete(l.queues, p)
+			delete(l.workers, p)
+		}
+		return over
+	})
 }
 
 func (l *leadership) announce(announcements []*wire.Command) {

@@ -107,6 +107,9 @@ func (s *stuck) count(c *stuckClaim, change int) {
 
 func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) {
 	if view.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
+		if view.ClaimedAtMs <= s.host.UnixMs()-hangsAfter.Milliseconds() { // A new leader must not wait for its lease to come up.
+			s.addHanging(now, t, view)
+		}
 		return
 	}
 	committed := view.State == v1.ClaimState_CLAIM_STATE_COMMITTED
@@ -135,9 +138,13 @@ const hangsAfter = time.Minute
 // noteHangingCalls lists the long calls of an attempt that is still being renewed.
 func (l *leadership) noteHangingCalls(t *ledger.Task, step string) {
 	for _, call := range t.CallsGrantedBy(step, l.host.UnixMs()-hangsAfter.Milliseconds()) {
-		if l.stuck.claims[claimKey{t.Key(), call.Token}] == nil {
-			l.stuck.add(l.host.Now(), t, call, false)
-		}
+		l.stuck.addHanging(l.host.Now(), t, call)
+	}
+}
+
+func (s *stuck) addHanging(now time.Duration, t *ledger.Task, call ledger.ClaimView) {
+	if s.claims[claimKey{t.Key(), call.Token}] == nil {
+		s.add(now, t, call, false)
 	}
 }
 

@@ -154,6 +154,7 @@ func (s *Shard) checkList(list *forwardList) {
 		switch c := s.forwarded[id]; {
 		case c == nil:
 		case s.overdue(c) || c.group == nil && s.Silent(c.target.ID):
+			s.doubtTarget(c)
 			s.recall(c)
 			s.giveUp(c)
 		case c.group != nil && (s.avoids(c.group, c.target.ID) || s.deposed(c.group, c.target.ID) && !s.behindTransfer(c)):
@@ -167,6 +168,15 @@ func (s *Shard) checkList(list *forwardList) {
 				c.target.Use()
 			}
 		}
+	}
+}
+
+// doubtTarget is for a call that has had no answer in its time. If none of its group's others has had one
+// either, the node may answer pings and yet be stuck, so the next call tries another replica.
+func (s *Shard) doubtTarget(c *Call) {
+	if g := c.group; g != nil && !g.hasReplica() && g.answeredAt < c.heldAt {
+		g.hint.CompareAndSwap(c.target.ID, 0)
+		g.turn = slices.Index(s.dir.Replicas(g.id), c.target.ID) + 1
 	}
 }
 
@@ -285,6 +295,7 @@ func (s *Shard) receiveAnswer(from *link, c *Call, a *wire.Answer) {
 		leader := cmp.Or(a.Leader, from.ID)
 		if g != nil {
 			g.hint.Store(leader)
+			g.answeredAt = s.clock.Now
 			c.judgedIn, g.toldTerm = a.Term, cmp.Or(a.Term, g.toldTerm)
 		}
 		if a.Reply.Result != nil {

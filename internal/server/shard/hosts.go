@@ -100,6 +100,10 @@ func (h directoryHost) Probe(member uint64) bool {
 	return peer.Status().Silent || peer.Status().Deaf
 }
 
+func (h directoryHost) Serves(group uint32, done func(bool)) {
+	h.s.askLater(group, Inspection(), func(reply *wire.Reply) { done(reply.Result.GetError() == nil) })
+}
+
 // partitionHost implements partition.Host.
 type partitionHost struct{ replicaHost }
 
@@ -131,7 +135,7 @@ func (h partitionHost) DirectoryGeneration() uint64 { return h.s.dir.Generation 
 func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {
 	group := directory.Group
 	if a := command.GetAnnouncement(); a != nil {
-		group = h.s.dir.Partition(a.Provider)
+		group = h.s.queueOwner(a.Provider)
 	}
 	h.s.askLater(group, command, done)
 }

@@ -85,6 +85,8 @@ func (s *Shard) route(c *Call) {
 		s.dispatchByToken(c, op.GetReport().Token)
 	case op.GetRenew() != nil:
 		s.renew(c, op.GetRenew())
+	case op.GetPollChores() != nil:
+		s.dispatchPoll(c)
 	case op.GetSettle() != nil:
 		s.confirmBounds(op.GetSettle(), func() { s.settle(c, op.GetSettle()) })
 	default:

@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -15,6 +16,7 @@ import (
 type router struct {
 	deferred []*Call  // to dispatch at the end of this pass
 	stranded []*group // groups whose waiting list may hold calls
+	outages  []*group // see standin.go
 
 	unknownProvider  []*Call
 	readingDirectory bool
@@ -100,6 +102,10 @@ func (s *Shard) relay(c *Call) {
 
 // strand keeps a call until its group's leader changes, or until the first tick at which it may be sent again.
 func (s *Shard) strand(c *Call) {
+	if s.watchOwner(c) {
+		s.giveUp(c)
+		return
+	}
 	if len(c.group.waiting) == 0 {
 		s.stranded = append(s.stranded, c.group)
 	}
@@ -113,7 +119,9 @@ func (s *Shard) unstrand(g *group) {
 }
 
 func (s *Shard) giveUp(c *Call) {
-	switch {
+	switch moved := s.watchOwner(c); {
+	case moved && c.Command.GetOp() != nil: // Its worker polls again.
+		c.Finish(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: &v1.PollChoresResponse{}}}})
 	case c.origin != nil:
 		c.Finish(nil)
 	case c.group == nil:
@@ -141,6 +149,7 @@ func (s *Shard) tickRouter() {
 	s.checkForwards()
 	s.checkLent()
 	s.tickSuccessions()
+	s.tickOutages()
 }
 
 // askDirectory settles whether providers that this node has not heard of exist. One read

@@ -91,7 +91,7 @@ type Set struct {
 }
 
 // group is what a node knows about a Raft group, whether or not it holds a replica. Other
-// shards than its own may use only the first three fields.
+// shards than its own may use only the first three fields, and part of outage.
 type group struct {
 	id    uint32
 	shard *Shard
@@ -109,6 +109,9 @@ type group struct {
 	erasing  bool
 	served   int // requests since the load was last weighed
 	load     int
+	outage   outage
+
+	answeredAt time.Duration // when a forward of its calls last was
 }
 
 // NewSet makes a shard for each loop. There must be from 2 to Most.

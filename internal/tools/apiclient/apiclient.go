@@ -167,10 +167,22 @@ func (c *Client) Init(ctx context.Context, req *v1.InitRequest) (res *v1.InitRes
 	return res, err
 }
 
+// ErrRemoved says that the node which was asked has been removed from its cluster.
+var ErrRemoved = errors.New("the node at this address has been removed from the cluster, so ask another")
+
+// MemberStatus is Admin.Status, but fails with ErrRemoved at a node that will never have more to say.
+func (c *Client) MemberStatus(ctx context.Context) (*v1.StatusResponse, error) {
+	status, err := c.Admin.Status(ctx, &v1.StatusRequest{})
+	if err == nil && status.Cluster == "" && len(status.Nodes) > 0 && status.Nodes[0].Member.GetRemoved() {
+		return status, ErrRemoved
+	}
+	return status, err
+}
+
 // WaitServing returns once the node says that every partition can serve.
 func (c *Client) WaitServing(ctx context.Context) error {
 	return Retry(ctx, func() error {
-		status, err := c.Admin.Status(ctx, &v1.StatusRequest{})
+		status, err := c.MemberStatus(ctx)
 		if err == nil && !status.Serving {
 			return connect.NewError(connect.CodeUnavailable, "not every partition can serve")
 		}
@@ -182,7 +194,16 @@ func (c *Client) WaitServing(ctx context.Context) error {
 func (c *Client) Remove(ctx context.Context, node string) error {
 	return Retry(ctx, func() error {
 		_, err := c.Admin.Remove(ctx, &v1.RemoveRequest{Node: node})
-		return err
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			return err
+		}
+		switch status, why := c.MemberStatus(ctx); {
+		case !errors.Is(why, ErrRemoved):
+			return err
+		case status.Nodes[0].Member.Name == node:
+			return nil
+		}
+		return ErrRemoved
 	})
 }
 

@@ -116,7 +116,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	return c, nil
 }
 
-// form creates the cluster, only ever once, and waits until every node sees it serve.
+// form creates the cluster, only ever once, and waits until every member sees it serve.
 func (c *Cluster) form(ctx context.Context, o Options, l layout) error {
 	if o.Empty {
 		return nil
@@ -134,7 +134,10 @@ func (c *Cluster) form(ctx context.Context, o Options, l layout) error {
 		}
 	}
 	for _, n := range c.Nodes {
-		if err := c.waitAt(ctx, n); err != nil {
+		switch err := c.waitAt(ctx, n); {
+		case errors.Is(err, apiclient.ErrRemoved):
+			n.Removed = true
+		case err != nil:
 			return err
 		}
 	}
@@ -165,7 +168,7 @@ func (c *Cluster) Addrs() []string {
 	return addrs
 }
 
-// WaitServing returns once every running node that is not paused says that every partition
+// WaitServing returns once every running member that is not paused says that every partition
 // can serve.
 func (c *Cluster) WaitServing(ctx context.Context) error {
 	for {
@@ -177,6 +180,9 @@ func (c *Cluster) WaitServing(ctx context.Context) error {
 			turn, cancel := context.WithTimeout(ctx, askTimeout)
 			err = c.waitAt(turn, n)
 			cancel()
+			if errors.Is(err, apiclient.ErrRemoved) {
+				err = nil
+			}
 			if err != nil {
 				break
 			}

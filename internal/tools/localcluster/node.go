@@ -27,6 +27,7 @@ type Node struct {
 	Data             string // Its folder.
 	LogFile          string // The output of all its runs.
 	Argv             []string
+	Removed          bool // It was no member when the cluster was resumed.
 
 	peerAddr string
 	cpus     []int

@@ -51,7 +51,13 @@ func (s *Standing) NoteConfigs(committed *wire.Config, pending []*wire.Config) {
 			q.pending = append(q.pending, c)
 		}
 	}
-	q.pending = slices.DeleteFunc(q.pending, func(c *wire.Config) bool { return c.Index <= q.newest.GetIndex() })
+	q.pending = slices.DeleteFunc(q.pending, func(c *wire.Config) bool { return overtaken(c, q.newest) })
+}
+
+// overtaken reports whether a Config cannot follow a committed one, which may be nil. Its index may be
+// the higher, if its leader was cut off. But no log goes back to an earlier plan, or on with one that it has settled.
+func overtaken(c, committed *wire.Config) bool {
+	return c.Index <= committed.GetIndex() || c.Plan < committed.GetPlan() || c.Plan == committed.GetPlan() && committed.GetSettled()
 }
 
 // Configs lists those under which an entry may have been committed: the newest that is known to be

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// groupApartFrom returns a partition that shares no machine with the given ones.
+func (s scene) groupApartFrom(machines []*machine) uint32 {
+	for group := uint32(1); group < s.history.dir.Groups(); group++ {
+		if !slices.ContainsFunc(s.holders(group), func(m *machine) bool { return slices.Contains(machines, m) }) {
+			return group
+		}
+	}
+	s.expect(false, "every partition is on one of %v", machines)
+	return 0
+}
+
+func TestChecksGoOnWhileTheirQueuesPartitionHasNoMajority(t *testing.T) {
+	play(t, set(6, 3, 6), func(s scene) {
+		owners := s.holders(s.history.dir.Partition("fencing"))
+		whole, doomed := s.groupApartFrom(owners), owners[:2]
+		home := pick(s.dice, s.others(doomed...)...)
+		var chores []*v1.Chore
+		getsChecked := func() {
+			token := s.leaveInDoubt(whole)
+			s.within(15*time.Second, "a worker is given the check", func() bool {
+				s.pollThrough(home, &chores)
+				s.sleep(200 * ms)
+				taken := chores
+				chores = nil
+				for _, c := range taken { // Or it would keep the provider's only place.
+					s.do(&v1.SettleRequest{Findings: []*v1.Finding{{Task: c.Claim.Task, Token: c.Claim.Token, ChoreId: c.Id, Outcome: v1.Outcome_OUTCOME_UNKNOWN}}})
+				}
+				return slices.ContainsFunc(taken, func(c *v1.Chore) bool { return c.Claim.Token == token })
+			})
+		}
+		each(doomed, (*machine).kill)
+		getsChecked()
+		each(doomed, (*machine).start)
+		s.settle()
+		getsChecked()
+		s.openOffice()
+	})
+}
+
+func TestGroupsThatCannotMoveKeepNoOtherFromRepair(t *testing.T) {
+	for how, stop := range map[string]func(s scene, m *machine){
+		"two are dead":                   func(_ scene, m *machine) { m.kill() },
+		"one waits for the other's word": func(_ scene, m *machine) { m.cutPower(); m.start() },
+	} {
+		t.Run(how, func(t *testing.T) {
+			shape := set(9, 3, 36)
+			shape.repairAfter = time.Second
+			play(t, shape, func(s scene) {
+				keepers := s.holders(0)
+				stuck := s.holders(s.groupApartFrom(keepers))
+				group := s.groupApartFrom(slices.Concat(keepers, stuck))
+				holders := s.holders(group)
+				victim := holders[slices.IndexFunc(holders, func(m *machine) bool { return m.member.Rack == stuck[0].member.Rack })]
+				stuck[0].kill()
+				stop(s, stuck[1])
+				s.sleep(5 * time.Second)
+				victim.kill()
+				s.within(40*time.Second, "the partition with a majority is repaired", func() bool {
+					return !slices.Contains(s.holders(group), victim) && !s.history.dir.Placements[group].Moving()
+				})
+			})
+		})
+	}
+}
+
+func TestANodeWithNoReplicaLeavesALeaderThatIsStuck(t *testing.T) {
+	play(t, set(5, 3, 5), func(s scene) {
+		leader, home := s.holders(1)[0], s.stranger()
+		s.recovers(time.Second, 1, home)
+		defer leader.stallShards()()
+		s.recovers(10*time.Second, 1, home)
+	})
+}
+
+func TestANewLeaderListsHangingCallsAtOnce(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		leader, b, _ := s.trio()
+		g := s.begin(s.tripIn(1), "hotel", 10*time.Minute)
+		s.claim(g, "fencing", night(0))
+		s.sleep(70 * time.Second)
+		leader.kill()
+		s.recovers(5*time.Second, 1, b)
+		s.within(time.Second, "the call is listed", func() bool { return len(s.listWaiting()) == 1 })
+		leader.start()
+		s.do(&v1.ReleaseRequest{Attempt: g.attempt})
+		g.gone = true
+		s.openOffice()
+	})
+}
+
+func TestFollowersThatCannotTalkKeepTheirLeaderRunning(t *testing.T) {
+	for how, cut := range cuts {
+		t.Run(how, func(t *testing.T) {
+			play(t, set(3, 3, 1), func(s scene) {
+				leader, b, c := s.trio()
+				mend := cut(s, b, c)
+				s.sleep(5 * time.Second)
+				s.holdsGatesShut(b, leader)
+				s.holdsGatesShut(c, leader)
+				mend()
+				s.opensGates(b, leader)
+				c.kill() // Its own gate is shut, and the others must stay in service.
+				s.sleep(5 * time.Second)
+				s.expect(!s.vitals(b).Recovering, "%v is not whole beside a dead node", b)
+				c.start()
+			})
+		})
+	}
+}
