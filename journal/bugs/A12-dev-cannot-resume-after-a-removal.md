@@ -1,9 +1,9 @@
 # A12: dev cannot resume after a removal
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. `dev` cannot resume after a node was removed.
 
-The cause, as the tester read it there: it waits for that node too. No fix has been tried yet.
+**Cause.** It waited for that node too. **Fix.** It passes over a node that says that it is removed, and marks it in its table.
 
-Test: `test/known/run.py A12`.
+**Test.** `TestALocalClusterResumesAfterARemoval`.

@@ -1,9 +1,9 @@
 # A13: second remove hangs
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. The second of two equal `remove` commands waits for an hour.
 
-The cause, as the tester read it there: a node that has left the status never reaches 0. No fix has been tried yet.
+**Cause.** A node that had left the status never reached 0 replicas. **Fix.** The wait ends when the node is no member. It fails if the drain is undone, or the name has joined again.
 
-Test: `test/known/run.py A13`.
+**Test.** `TestARemoveEndsWhenAnotherHasRemovedItsNode`.

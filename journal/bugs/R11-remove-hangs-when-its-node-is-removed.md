@@ -1,9 +1,9 @@
 # R11: remove hangs when its node is removed
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. `remove` waits for an hour if the node that it asks is removed.
 
-The cause, as the tester read it there: that node's status is taken for "not yet". No fix has been tried yet.
+**Cause.** That node's status was taken for "not yet". **Fix.** A removed node marks itself so in its status, and the command fails and says to ask another.
 
-Test: `test/known/run.py R11`.
+**Test.** `TestARemoveEndsWhenTheNodeThatItAsksIsRemoved`.

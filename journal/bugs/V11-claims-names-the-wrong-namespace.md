@@ -1,9 +1,9 @@
 # V11: claims names the wrong namespace
 
-Status: open.
+Status: fixed.
 
 An independent tester (a model) found it in d979f05. Without the directory, `claims` names the wrong namespace.
 
-The cause, as the tester read it there: a key whose `ListKeys` fails is taken for one of `*`. No fix has been tried yet.
+**Cause.** A key whose `ListKeys` failed was taken for one of `*`. **Fix.** The command then asks for `default` by name, which any node refuses to a key of another namespace.
 
-Test: `test/known/run.py V11`.
+**Test.** `TestClaimsNamesNoOtherNamespaceWhileTheDirectoryIsDown`.

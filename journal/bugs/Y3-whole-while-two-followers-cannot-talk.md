@@ -1,9 +1,12 @@
 # Y3: nodes are whole while two followers cannot talk
 
-Status: open.
+Status: fixed.
 
 A tester (a model) found it while trying to break the fixes of 0.3.0. With the link between a group's followers cut, every `/readyz?whole` answered 200. Nothing served once the leader was stopped.
 
-`Replica.Whole` asks only about the leader. No attempt has been made. It should also ask whether the other voters are heard.
+**Cause.** `Replica.Whole` asked only about the leader.
 
-Test: `test/known/run.py Y3`.
+**Fix.** A heartbeat says whether the leader reaches every voter. If it does and a follower does not, that follower is not whole, and its status names the link.
+Asking only whether the voters are heard would make all pods unready when one is down.
+
+**Test.** `TestFollowersThatCannotTalkKeepTheirLeaderRunning`. Under a leader of 0.3.0 the gate stays open, as before.

@@ -156,6 +156,7 @@ func (m *member) Diverged(r *replica.Replica) { r.Close() }
 
 func (m *member) MayPull() bool { return true }
 
+func (m *member) Deaf(uint64) bool { return false }
 func (m *member) Busy(uint64) bool { return false }
 
 func (m *member) Overdue(uint64) bool { return false }

@@ -22,7 +22,8 @@ const (
 // lag tells whether followers keep up. A follower cannot see that for itself, since it may be sent
 // nothing while it waits for its turn. So the leader says it in each heartbeat.
 type lag struct {
-	keepsUpUntil time.Duration
+	keepsUpUntil     time.Duration
+	leaderReachesAll bool // as its last heartbeat said
 
 	// A leader's last two samples of its applied index. A follower lags if it lacks the older one.
 	overdue, nextOverdue uint64

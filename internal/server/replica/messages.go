@@ -28,6 +28,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 	case pb.MsgHeartbeat:
 		out.Match = max(out.Commit, r.raft.Progress(m.GetTo()).Match)
 		out.Lags = out.Match < r.lag.overdue
+		out.ReachesAll = r.unreachedVoter() == 0
 	case pb.MsgHeartbeatResp:
 		out.Idle = r.isIdle()
 	case pb.MsgTimeoutNow:
@@ -75,6 +76,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		}
 		if current {
 			r.lag.heard(r.host.Now(), in.Lags)
+			r.lag.leaderReachesAll = in.ReachesAll
 		}
 		r.delayCommit(m)
 	case pb.MsgSnap:

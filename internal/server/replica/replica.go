@@ -73,6 +73,8 @@ type Host interface {
 	Placement(group uint32) *wire.Placement
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool
+	// Deaf reports that another member has left several pings unanswered.
+	Deaf(member uint64) bool
 	// Overdue reports that a member's answer to a ping is late, though perhaps not by its own history.
 	Overdue(member uint64) bool
 	// Gone reports that a member is silent, or suspected.

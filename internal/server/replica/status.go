@@ -15,9 +15,27 @@ func (r *Replica) InGoodStanding() bool {
 }
 
 // Whole reports whether the group can count on the replica in place of any other: it votes, it is
-// undamaged, and it keeps up with a leader.
+// undamaged, it keeps up with a leader, and it could elect another.
 func (r *Replica) Whole() bool {
-	return r.InGoodStanding() && !r.Damaged() && !r.lags()
+	return r.InGoodStanding() && !r.Damaged() && !r.lags() && r.cutOffFrom() == 0
+}
+
+// cutOffFrom returns a voter that this follower cannot reach though its leader can, or 0. One that is down
+// does not count: that shows at the node itself, and must not take all its peers out of service.
+func (r *Replica) cutOffFrom() uint64 {
+	if r.leads() || !r.lag.leaderReachesAll {
+		return 0
+	}
+	return r.unreachedVoter()
+}
+
+func (r *Replica) unreachedVoter() uint64 {
+	for _, id := range members.Voters(r.config) {
+		if id != r.self && r.host.Deaf(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // Blank reports whether the replica has lost its data, or never had any, and is not rebuilt yet.
@@ -54,6 +72,8 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 		return "a leader"
 	case r.lags():
 		return "its log to catch up with " + name(r.leader)
+	case r.cutOffFrom() != 0:
+		return "its link to " + name(r.cutOffFrom())
 	}
 	return ""
 }

@@ -71,6 +71,7 @@ func (h replicaHost) MayPull() bool {
 func (h replicaHost) Placement(group uint32) *wire.Placement { return h.s.placement(group) }
 
 func (h replicaHost) Leaving(member uint64) bool { return h.s.link(member).Status().Leaving }
+func (h replicaHost) Deaf(member uint64) bool    { return h.s.link(member).Status().Deaf }
 func (h replicaHost) Busy(member uint64) bool    { return h.s.link(member).Status().Busy }
 
 func (h replicaHost) Diverged(r *replica.Replica) {

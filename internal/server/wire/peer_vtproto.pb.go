@@ -357,6 +357,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Damaged = m.Damaged
 	r.Lags = m.Lags
 	r.Idle = m.Idle
+	r.ReachesAll = m.ReachesAll
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1337,6 +1338,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.Idle != that.Idle {
+		return false
+	}
+	if this.ReachesAll != that.ReachesAll {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2712,6 +2716,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReachesAll {
+		i--
+		if m.ReachesAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Idle {
 		i--
 		if m.Idle {
@@ -4000,6 +4016,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Idle {
+		n += 3
+	}
+	if m.ReachesAll {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6805,6 +6824,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachesAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReachesAll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11034,6 +11073,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachesAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReachesAll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
