@@ -4,6 +4,7 @@ import dataclasses
 from contextlib import nullcontext
 
 import pytest
+import xxhash
 from scripted_agents import OpenAI, Pydantic
 from temporalio.exceptions import ApplicationError
 from test_temporal import environment
@@ -11,7 +12,7 @@ from test_temporal import environment
 import intentledger as il
 from intentledger._adapter import run
 from intentledger._core import step as steps
-from intentledger._values import encode
+from intentledger._values import decode, encode
 from intentledger.temporal import as_step
 
 LODGING, PAYMENT = il.Intent("lodging", span=il.Span(1, 3)), il.Intent("payment")
@@ -22,7 +23,7 @@ def missed(intent):
 
 
 def pause_as_0_2(monkeypatch):
-    async def pause(conversation, waiting):
+    async def pause(conversation, waiting, known_to_0_2_by):
         state = conversation.attempt._state
         known = {
             "effects": sorted(state.calls.held()),
@@ -39,7 +40,8 @@ def pause_as_0_2(monkeypatch):
 
 def pause_under_other_calls(monkeypatch):
     pause = run.Conversation.pause
-    monkeypatch.setattr(run.Conversation, "pause", lambda self, _: pause(self, [("other", "pay", "{}")]))
+    other = [("other", "pay", "{}")]
+    monkeypatch.setattr(run.Conversation, "pause", lambda self, *_, **__: pause(self, other, other))
 
 
 @pytest.fixture(params=[OpenAI, Pydantic])
@@ -72,6 +74,18 @@ def test_it_asks_again_and_finishes_only_if_nothing_had_failed(paused_trip, bank
     assert again.paused and bank.total() == 0
     with pytest.raises(il.Unmet) if guest == "nobody" else nullcontext():
         assert trip(again, [True]).result == "Done."
+
+
+@pytest.mark.parametrize("guest", ["ann", "nobody"])
+def test_a_pause_is_also_journaled_as_release_0_2_reads_it(paused_trip, ledger, task, guest):
+    paused_trip(lambda _: None, guest)
+    key = "intentledger/pause/" + xxhash.xxh3_128_hexdigest(repr([("2-0", "pay", "{}")]).encode())
+    with ledger.begin(task, "plan") as attempt:
+        known = decode(attempt._state.earlier_decisions[key].value)
+    assert len(known.pop("effects")) == (guest == "ann")
+    undone = [] if guest == "ann" else [missed(LODGING)]
+    expected = {"shown": [], "undone": undone, "awaited": {"2-0": missed(PAYMENT)}, "turn_refused": False}
+    assert known == decode(encode(expected))
 
 
 @pytest.mark.parametrize("changed", [False, True])

@@ -13,7 +13,7 @@ export const ADVICE = {
   awaitsApproval: "Not done yet: another action of this turn awaits an approval. If that is given, this is done too, and its answer comes with that one's.",
   guardAhead: "Not done: another action must go first, and still awaits its approval. Ask again once that has its answer.",
   partlyApproved: "Not done: another action of this turn has not been approved along with it. Ask again for all that is still wanted.",
-  unknownApproval: "Not done: this approval is not on record. Ask again.",
+  unknownApproval: "Not done: this approval is not on record, so no action that waited for it was done either. Ask again for all that is still wanted.",
   pending: "The provider has yet to confirm this. Do not repeat it, and do not call it done.",
   unfounded: "Not finished: what is below was for something that has now gone. Cancel it, amend it, or keep it and name what it is for now.",
 };

@@ -1,10 +1,11 @@
 // A run that resumes does not make its finished calls again, so a pause journals what its conversation has been told.
 import { create, fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
 import type { Attempt } from "../attempt.js";
-import { type Intent, wireIntent } from "../claim.js";
 import { encode, json } from "../codec.js";
 import { CallEnd, CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
 import type { CallOutcome } from "../outcomes.js";
+import { readStanding } from "../reads.js";
+import { downgraded, type OldPause, upgraded } from "./oldpause.js";
 
 /** The ledger leaves the keys under "intentledger/" out of a briefing. */
 const KEYS = "intentledger/paused/";
@@ -35,17 +36,23 @@ export async function journalPause(attempt: Attempt, pause: Pause): Promise<void
   const note = { key: `${KEYS}${attempt.epoch}`, value: encode(json, "pause", { ...pause, outcomes }) };
   await life.fly(undefined, async (signal) => {
     await journal.flush(signal);
+    // A worker of 0.2.0 may be the one to resume. If it found no pause, it would send the approved calls alone.
+    const { effects } = await readStanding(life.bridge, life.ref.task, signal);
+    const old = downgraded(pause, effects, attempt.earlier);
+    await journal.decide({ key: `${KEYS_OF_0_2}${attempt.epoch}`, value: encode(json, "pause", old) }, true, signal);
     await journal.decide(note, true, signal);
   });
 }
 
 /** The step's pauses, oldest first. */
 function pausesOf(attempt: Attempt): Pause[] {
-  return attempt.parts.begun.decisions
-    .filter(({ key }) => key.startsWith(KEYS) || key.startsWith(KEYS_OF_0_2))
+  const { decisions } = attempt.parts.begun;
+  const keys = new Set(decisions.map(({ key }) => key));
+  return decisions
+    .filter(({ key, epoch }) => key.startsWith(KEYS) || (key.startsWith(KEYS_OF_0_2) && !keys.has(`${KEYS}${epoch}`)))
     .sort((a, b) => Number(a.epoch - b.epoch))
     .map(({ key, value }) => {
-      if (key.startsWith(KEYS_OF_0_2)) return upgraded(json.decode(value) as OldPause);
+      if (key.startsWith(KEYS_OF_0_2)) return { ...NOTHING_KNOWN, ...upgraded(json.decode(value) as OldPause) };
       const pause = json.decode(value) as Omit<Pause, "outcomes"> & { outcomes: JsonValue[] };
       return { ...pause, outcomes: pause.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)) };
     });
@@ -64,18 +71,3 @@ export function recallPause(attempt: Attempt, marks: ReadonlySet<string>, answer
 }
 
 const NOTHING_KNOWN: Pause = { marks: [], view: "", told: [], outcomes: [], malformed: [], turnRefused: false, order: [], awaited: [], deferred: [] };
-
-/** A pause as release 0.2.0 journaled it. */
-interface OldPause {
-  marks: string[];
-  told: string[];
-  missed: { tool?: string; intent?: Omit<Intent, "span"> & { span?: { from: string; to: string } }; blockers?: string[] }[];
-}
-
-function upgraded({ marks, told, missed }: OldPause): Pause {
-  const outcomes = missed.flatMap(({ intent, blockers }): CallOutcome[] => {
-    const span = intent?.span && { from: BigInt(intent.span.from), to: BigInt(intent.span.to) };
-    return intent ? [{ end: CallEnd.FAILED, intent: wireIntent({ ...intent, span }), inTheWay: blockers }] : [];
-  });
-  return { ...NOTHING_KNOWN, marks, told, outcomes, malformed: missed.flatMap(({ intent, tool }) => (intent ? [] : (tool ?? []))) };
-}

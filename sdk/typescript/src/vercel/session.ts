@@ -102,13 +102,15 @@ export class Session {
     }
     const { marks = [], order = [], awaited = [], deferred = [], turnRefused } = this.conversation.resumed ?? {};
     // Without its pause, nobody knows what had been booked when the approval was asked for.
-    const onRecord = answered.every(({ approvalId, call }) => marks.includes(approvalId) && order.includes(call.toolCallId));
+    const isOfPause = answered.every(({ approvalId }) => marks.includes(approvalId));
+    const onRecord = isOfPause && answered.every(({ call }) => order.includes(call.toolCallId));
     // The AI SDK runs the calls that the last message approves, whatever became of the turn's other questions.
     const whole = awaited.every((id) => answered.some(({ call }) => call.toolCallId === id));
     if (!onRecord) this.#refusal = new LedgerError("withheld", "not sent, because no pause of this step asked for its approval", { advice: ADVICE.unknownApproval });
     else if (turnRefused) this.#refusal = withheld();
     else if (!whole) this.#refusal = new LedgerError("withheld", "not sent, because the turn's approvals were not answered together", { advice: ADVICE.partlyApproved });
-    const waited = onRecord ? await deferredCalls(deferred, this.settings) : [];
+    // Those of a refused turn get its refusal, so the model hears that each was not made after all.
+    const waited = isOfPause ? await deferredCalls(deferred, this.settings) : [];
     this.#deferred = waited.filter(({ invalid }) => !invalid);
     this.#asked = [...answered.map(({ call }) => call), ...waited].sort((a, b) => order.indexOf(a.toolCallId) - order.indexOf(b.toolCallId));
   }

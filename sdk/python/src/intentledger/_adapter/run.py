@@ -9,7 +9,7 @@ is given a new one, and the old approval cannot pass for it.
 
 import json
 import re
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar, cast
@@ -23,12 +23,9 @@ from .._core.record import Entry
 from .._values import decode, encode
 from ..errors import Finished, Unmet, Withheld
 from . import memory
-from .pauses import PAUSES, nearest
+from .pauses import PAUSES, Waiting, downgraded, key_of_0_2, nearest
 
 T = TypeVar("T")
-
-Waiting = Sequence[tuple[str, str, str]]
-"""The id, the tool's name and the JSON arguments of each call by which a pause is known."""
 
 
 @dataclass
@@ -91,13 +88,15 @@ class Conversation:
             if pause is None:  # Otherwise the calls that waited were chosen, and approved, on the older view.
                 state.seen = news.view
 
-    async def pause(self, waiting: Waiting) -> None:
+    async def pause(self, waiting: Waiting, known_to_0_2_by: Waiting) -> None:
         state, key = self.attempt._state, _key(waiting)
         known = memory.at_pause(state) | {"calls": [entry.stored() for entry in state.calls.entries]}
-        known["ids"] = [call_id for call_id, _, _ in waiting]
+        ids = [call_id for call_id, _, _ in waiting]
+        known["ids"] = ids
         if key in state.earlier_decisions:  # The calls were answered in part. Those answers rest on the older view.
             known["view"] = decode(state.earlier_decisions[key].value)["view"]
-        await self.attempt._engine.arun(self.attempt._job(steps.decide, key, encode(known), True))
+        for name, record in (key_of_0_2(known_to_0_2_by), downgraded(state, ids)), (key, known):
+            await self.attempt._engine.arun(self.attempt._job(steps.decide, name, encode(record), True))
 
 
 def _key(waiting: Waiting) -> str:

@@ -10,7 +10,8 @@ from agents.items import ToolApprovalItem
 from agents.run_config import CallModelData, ModelInputData
 from openai.types.responses import ResponseFunctionToolCall
 
-from .._adapter.run import Run, Waiting, conversing, cut_off, framework_options
+from .._adapter.pauses import Waiting
+from .._adapter.run import Run, conversing, cut_off, framework_options
 from .._asyncio import AsyncLedger
 from ..errors import Finished
 from ._turns import Protection, as_config, calls_of, last_calls, protection
@@ -48,9 +49,8 @@ async def run_agent(
         current = Protection(conversation)
         ran = await _run(current, agent, input, on_event, rest)
         if ran.interruptions or ran.checkpoint_reason is not None:
-            await conversation.pause(
-                _waiting(calls_of(ran.raw_responses[-1]) if ran.raw_responses else [], ran.interruptions)
-            )
+            waiting = _waiting(calls_of(ran.raw_responses[-1]) if ran.raw_responses else [], ran.interruptions)
+            await conversation.pause(waiting, known_to_0_2_by=_waiting([], ran.interruptions))
             return Run(paused=True, native=ran)
         if current.cut_off:
             cut_off(conversation.attempt, current.cut_off, result(ran))

@@ -27,7 +27,8 @@ from pydantic_ai.models import ModelRequestContext
 from pydantic_ai.result import StreamedRunResult
 
 from .._adapter import calls, turns
-from .._adapter.run import Conversation, Waiting, odd_reason
+from .._adapter.pauses import Waiting
+from .._adapter.run import Conversation, odd_reason
 from .._base import BaseAttempt
 from .._core.turn import Member, Phase
 from .._current import current_attempt

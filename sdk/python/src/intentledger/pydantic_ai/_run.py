@@ -129,7 +129,8 @@ async def _end(
 ) -> None:
     if isinstance(output, DeferredToolRequests):
         _renew_ids(conversation, output, messages)
-        await conversation.pause(waiting_calls(messages))
+        waiting = waiting_calls(messages)
+        await conversation.pause(waiting, known_to_0_2_by=waiting)
         run.paused = True
         return
     if reason := odd_ending(messages):
