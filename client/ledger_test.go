@@ -42,7 +42,8 @@ func TestOnACluster(t *testing.T) {
 		aModelsFailedChangeIsNotMadeGoodByTheOldEffect, anOldApprovalPaysForNoOtherRoom, aPriceThatMovesAfterItsApprovalIsRefused,
 		aNewChargeLeavesARefundWithTheCustomer, adviceQuotesOnlyADeclinesWords, aModelMakesGoodItsBadArguments, aPersonAcceptsALoss,
 		aReplacementThatIsCutOffSaysWhatIsBeingCancelled, anOversizedReceiptWithNoTokenIsNotVoided,
-		aChargeDoesNotOvertakeTheGuardOfTheHotelBesideIt, aGuardsOwnCallDoesNotWaitForIt, aHugeBatchIsInvalid)
+		aChargeDoesNotOvertakeTheGuardOfTheHotelBesideIt, aGuardsOwnCallDoesNotWaitForIt,
+		aDepositInAChargesGuardDoesNotOvertakeTheHotel, aHugeBatchIsInvalid)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -34,7 +34,7 @@ type place struct {
 	over    chan struct{}
 }
 
-// inGuard marks the context of a guard that holds a place. Its own calls cannot wait for that.
+// inGuard gives a guard's context the rank of its place. Its own calls cannot wait for that place, so none ranks later.
 type inGuard struct{ attempt *Attempt }
 
 // takePlace holds up calls of a later rank until end is called, which may be done twice.
@@ -54,7 +54,7 @@ func (a *Attempt) takePlace(r rank, guarded chan struct{}) (end func()) {
 // inOrder runs the order's guard, and then claim once it is the order's turn. The place is taken
 // before the guard runs, so that a slow one lets no later call overtake it.
 func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
-	if !a.owesAny() || f.ctx.Value(inGuard{a}) != nil {
+	if !a.owesAny() {
 		if err := approve(f.ctx, o.before); err != nil {
 			return err
 		}
@@ -66,12 +66,15 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 			break
 		}
 	}
+	if ofGuard, ok := f.ctx.Value(inGuard{a}).(rank); ok {
+		r = min(r, ofGuard)
+	}
 	guarded := make(chan struct{})
 	passed := sync.OnceFunc(func() { close(guarded) })
 	defer passed()
 	defer a.takePlace(r, guarded)()
 	endFirst()
-	if err := approve(context.WithValue(f.ctx, inGuard{a}, true), o.before); err != nil {
+	if err := approve(context.WithValue(f.ctx, inGuard{a}, r), o.before); err != nil {
 		return err
 	}
 	passed()

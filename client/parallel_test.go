@@ -55,3 +55,28 @@ func aHugeBatchIsInvalid(t *trip) {
 	_, err := t.begin(t.step("payroll")).PerformAll(t.ctx, batch)
 	wantErr(t, err, client.ErrInvalid)
 }
+
+// The hotel's guard holds its place until the deposit has its answer, so the deposit either overtakes it or is refused.
+func aDepositInAChargesGuardDoesNotOvertakeTheHotel(t *trip) {
+	t.crash(t.step("hotel"), t.a.stay(3, 6), true)
+	_, err := t.begin(t.step("hotel")).Inherited(t.ctx)
+	must(t, err)
+	step := t.step("hotel")
+	step.Patience = time.Second
+	a := t.begin(step)
+	var chargeErr error
+	hotel, charge, deposit := t.b.stay(3, 6), t.charge(), t.charge()
+	deposit.Intent = &client.Intent{Kind: "deposit"}
+	charge.Before = func(ctx context.Context) error {
+		_, err := a.Perform(ctx, deposit)
+		return err
+	}
+	hotel.Before = func(context.Context) error {
+		_, chargeErr = a.Perform(t.ctx, charge)
+		return nil
+	}
+	_, err = a.Perform(t.ctx, hotel)
+	wantErr(t, err, client.ErrDiffers)
+	wantErr(t, chargeErr, client.ErrDrift)
+	equal(t, "calls", t.b.called(), 0)
+}

@@ -118,3 +118,45 @@ def test_a_job_that_runs_an_event_loop_does_not_claim_the_steps_in_it(ledger, ta
             yield asyncio.run(inner())
 
     assert list(outer()) == [f"{task}-inner"]
+
+
+def test_a_context_manager_that_delegates_lends_its_attempt_too(ledger, task):
+    @contextlib.contextmanager
+    def step(name):
+        yield from begun(name)
+
+    def begun(name):
+        with ledger.begin(name, "pay"):
+            yield
+
+    with ledger.begin(task, "collect"):
+        with step(f"{task}-order"):
+            assert current() == f"{task}-order"
+        assert current() == task
+
+
+def test_a_block_that_a_job_enters_through_a_helper_is_the_current_one(ledger, task):
+    def enter(stack):
+        stack.enter_context(ledger.begin(f"{task}-inner", "pay"))
+
+    def nested():
+        with ledger.begin(task, "pay"):
+            with contextlib.ExitStack() as stack:
+                enter(stack)
+                yield current()
+            yield current()
+
+    assert list(nested()) == [f"{task}-inner", task]
+
+
+def test_a_job_that_yields_only_outside_its_block_may_start_tasks(task):
+    async def streamed(ledger):
+        async with await ledger.begin(f"{task}-order", "pay"):
+            seen = await in_another_task()
+        yield seen
+
+    async def collect():
+        async with il.AsyncLedger() as ledger, await ledger.begin(task, "collect"):
+            return [seen async for seen in streamed(ledger)]
+
+    assert asyncio.run(collect()) == [f"{task}-order"]

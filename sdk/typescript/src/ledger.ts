@@ -89,10 +89,8 @@ export class Ledger {
    * result takes the tool's arguments, and returns the receipt of the effect in its slot.
    */
   protect<Args, Receipt>(tool: Tool<Args, Receipt>): (args: Args, options?: CallOptions) => Promise<Receipt> {
-    // It goes by the first name that a model calls it by, since several of a model's tools may be this one.
-    let name: string | undefined;
-    const protectedTool = async (args: Args, options?: CallOptions) => {
-      const effect = effectOf(tool, args, (name ??= currentToolCall.getStore()?.tool), options?.signal);
+    const protectedTool = async (args: Args, options?: CallOptions): Promise<Receipt> => {
+      const effect = effectOf(tool, args, currentToolCall.getStore()?.nameOf?.(protectedTool), options?.signal);
       const current = this.#current.getStore();
       const step = valueFor(tool.step, args);
       // An event listener runs in the async context of whoever emitted the event, which may be another task's run.
@@ -109,7 +107,7 @@ export class Ledger {
       return this.#during(life, attempt, async () => (await attempt.perform(effect)).receipt);
     };
     if (typeof tool.provider === "object") this.#toServe.add(tool.provider);
-    foresight.set(protectedTool, (args, _context, calledAs) => effectOf(tool, args as Args, (name ??= calledAs)));
+    foresight.set(protectedTool, (args, _context, calledAs) => effectOf(tool, args as Args, calledAs));
     return protectedTool;
   }
 

@@ -22,7 +22,7 @@ interface Place {
   isGuard: boolean;
 }
 
-/** Set in a guard that holds a place. Its own calls cannot wait for that. */
+/** Set in a guard that holds a place. Its own calls cannot wait for that, so none ranks later. */
 const guarding = new AsyncLocalStorage<Place>();
 
 /**
@@ -38,12 +38,20 @@ export class Precedence {
   /** Holds a call's place while its guard runs, so that a slow one lets no later call overtake it. */
   guard(rank: Promise<Rank>, guard: () => Promise<void>): Promise<void> {
     // The place outlasts the guard by a timer's turn, in which the call takes its next one.
-    return this.#hold(rank, true, (place) => guarding.run(place, guard), () => sleep(0));
+    return this.#hold(this.#withinGuard(rank), true, (place) => guarding.run(place, guard), () => sleep(0));
   }
 
   /** Runs the work once the calls of lower ranks are over. */
   inOrder<T>(rank: Promise<Rank>, signal: Signal, work: () => Promise<T>): Promise<T> {
-    return this.#hold(rank, false, () => this.#wait(rank, signal).then(work), ignore);
+    const own = this.#withinGuard(rank);
+    return this.#hold(own, false, () => this.#wait(own, signal).then(work), ignore);
+  }
+
+  async #withinGuard(rank: Promise<Rank>): Promise<Rank> {
+    const guard = guarding.getStore();
+    if (!guard || !this.#places.has(guard)) return rank;
+    const [own, ofGuard] = await Promise.all([rank, guard.rank]);
+    return own < ofGuard ? own : ofGuard;
   }
 
   async #hold<T>(rank: Promise<Rank>, isGuard: boolean, work: (place: Place) => Promise<T>, linger: () => unknown): Promise<T> {
@@ -59,8 +67,7 @@ export class Precedence {
 
   async #wait(ranking: Promise<Rank>, signal: Signal): Promise<void> {
     const rank = await ranking;
-    const own = guarding.getStore();
-    if (rank === Rank.Accounting || (own && this.#places.has(own))) return;
+    if (rank === Rank.Accounting) return;
     await sleep(GATHER_MS, signal);
     for (const other of this.#places) {
       if ((await other.rank) < rank) await (other.isGuard ? this.#awaitGuard(other, signal) : abortable(other.over, signal));

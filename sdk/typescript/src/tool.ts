@@ -32,7 +32,7 @@ export interface Tool<Args, Receipt> {
 }
 
 /** For each protected tool, the effect that a call would ask for. An adapter judges calls by it before they start. */
-export const foresight = new WeakMap<object, (args: unknown, context: unknown, calledAs: string) => Omit<Effect<unknown>, "finish">>();
+export const foresight = new WeakMap<object, (args: unknown, context: unknown, calledAs: string | undefined) => Omit<Effect<unknown>, "finish">>();
 
 export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
   return typeof from === "function" ? (from as (args: Args) => T)(args) : from;

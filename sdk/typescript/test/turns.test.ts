@@ -34,6 +34,23 @@ for (const { it } of suites) {
     });
   }
 
+  it("a call is the same whichever of a model's tools used its function first", async ({ hotel, step, tools, run }) => {
+    const shared = tools().book;
+    await run([[["book_suite", harbour[1]]], "booked"], { tools: { book_suite: shared } }, { task: `${step.task}-other` });
+    await assert.rejects(run([[harbour], fail], { tools: { book: shared } }), /the model is down/);
+    assert.equal((await run([[harbour], "booked"], { tools: { book: tools().book } })).result, "booked");
+    assert.equal(hotel.calls, 2);
+  });
+
+  it("a tool that throws does not say that what it has cancelled stands", async ({ hotel, book, run }) => {
+    const replace = book({ ifDiffers: "replace", call: (_, grant) => (hotel.calls > 0 ? Promise.reject(new Declined("full")) : hotel.book(grant)) });
+    const execute = async () => (await replace(harbour[1] as never), replace(station[1] as never));
+    const running = run([[["upgrade", {}]], "sorry"], { tools: { upgrade: ai.tool({ inputSchema: z.object({}), execute }) } });
+    await assert.rejects(running, { code: "unmet" });
+    assert.match(running.model.heard(), /cancelled/);
+    assert.doesNotMatch(running.model.heard(), /it stands/);
+  });
+
   it("bookings of one kind go together", async ({ hotel, tools, run }) => {
     let arrived: () => void;
     const both = new Promise<void>((resolve) => (arrived = resolve));

@@ -4,12 +4,15 @@ A context variable cannot tell by itself. A generator shares its caller's contex
 has yielded would pass for that of whatever runs next. Such a block is therefore found by its frame on the stack.
 """
 
+import ast
 import copy
 import inspect
+import linecache
 import sys
 from collections.abc import Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass
+from functools import cache
 from types import CodeType, FrameType
 from typing import TYPE_CHECKING
 
@@ -34,6 +37,8 @@ class Block:
     """A copy, so that a block whose end was cut off does not keep the lease alive."""
     place: _Place
     yields: bool
+    within: "Block | None"
+    """The block that was on the stack when this one was entered."""
     left: bool = False
 
     def leave(self) -> None:
@@ -52,7 +57,9 @@ _in_generators: dict[_Place, list[Block]] = {}
 
 def enter(attempt: "BaseAttempt") -> Block:
     frame = _with_statement(sys._getframe(1))
-    block = Block(copy.copy(attempt), _place(frame), bool(frame.f_code.co_flags & _YIELDS))
+    yields = bool(frame.f_code.co_flags & _YIELDS) and _may_yield_in_block(frame.f_code.co_filename, frame.f_lineno)
+    within = _on_the_stack(_entered.get()) if _in_generators else None
+    block = Block(copy.copy(attempt), _place(frame), yields, within)
     if block.yields:
         _in_generators.setdefault(block.place, []).append(block)
     _entered.set((*(other for other in _entered.get() if not (other.yields and other.left)), block))
@@ -64,7 +71,9 @@ def current_attempt() -> "BaseAttempt | None":
     blocks = _entered.get()
     enclosing = _on_the_stack(blocks) if _in_generators else None
     if enclosing is not None and (enclosing.yields or blocks[-1].yields):
-        return enclosing.attempt
+        # A helper's frame has gone, but the block that it entered for its caller is still open.
+        lent = [block for block in blocks if block.within is enclosing and not block.yields and not block.left]
+        return (lent[-1] if lent else enclosing).attempt
     if not blocks:
         return None
     if blocks[-1].yields and len({block.place for block in blocks}) > 1:
@@ -82,12 +91,30 @@ def _place(frame: FrameType) -> _Place:
 
 def _with_statement(frame: FrameType) -> FrameType:
     """Skips the frames that enter on behalf of another, such as the generator of a `contextmanager`."""
+    user = frame
     while (caller := frame.f_back) is not None:
-        is_manager = frame.f_code.co_flags & _YIELDS and caller.f_code.co_name in _ENTERING
-        if not is_manager and frame.f_code.co_name not in _ENTERING:
+        if frame.f_code.co_name in _ENTERING:
+            user = caller
+        elif not frame.f_code.co_flags & _YIELDS:  # A manager's generator may delegate to others.
             break
         frame = caller
-    return frame
+    return user
+
+
+@cache
+def _may_yield_in_block(file: str, line: int) -> bool:
+    """False only if the source shows a `with` statement at that line, and no `yield` in it."""
+    try:
+        source = ast.parse("".join(linecache.getlines(file)))
+    except SyntaxError:  # The file is being edited, or is no plain Python.
+        return True
+    statements = [
+        node
+        for node in ast.walk(source)
+        if isinstance(node, ast.With | ast.AsyncWith) and node.lineno <= line < node.body[0].lineno
+    ]
+    inside = (node for statement in statements for node in ast.walk(statement))
+    return not statements or any(isinstance(node, ast.Yield | ast.YieldFrom) for node in inside)
 
 
 def _on_the_stack(entered: tuple[Block, ...]) -> Block | None:

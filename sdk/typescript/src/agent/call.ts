@@ -14,7 +14,7 @@ export interface Ask {
 /** What an adapter hears of the protected calls that one of a model's tool calls makes. */
 export interface ToolCall {
   readonly id: string;
-  readonly tool: string;
+  readonly nameOf: ((protectedTool: object) => string | undefined) | undefined;
   readonly life: Life;
   /** The framework's, which also carries a tool's timeout. */
   readonly signal: AbortSignal | undefined;

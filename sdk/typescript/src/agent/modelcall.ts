@@ -10,9 +10,10 @@ import type { Member, Turn } from "./turn.js";
 /** One tool call of a conversation, from its start to its answer. */
 export class ModelCall implements ToolCall {
   readonly id;
-  readonly tool;
+  readonly nameOf;
   readonly life;
-  readonly #effects: Claim[] = [];
+  /** What the call has obtained, and has not since cancelled or changed. */
+  #effects: Claim[] = [];
   readonly #notes: string[] = [];
   #admitted: Promise<void> | undefined;
   #failed = false;
@@ -27,7 +28,7 @@ export class ModelCall implements ToolCall {
     private readonly outer?: ToolCall,
   ) {
     this.id = member.id;
-    this.tool = member.tool;
+    this.nameOf = member.nameOf;
     this.life = conversation.attempt.parts.life;
     turn.move(member, "started");
   }
@@ -40,6 +41,7 @@ export class ModelCall implements ToolCall {
   }
 
   obtained(claim: Claim, advice?: string): void {
+    this.#effects = this.#effects.filter(({ token }) => token !== claim.token && token !== claim.follows?.token);
     if (claim.state === "committed") this.#effects.push(claim);
     if (claim.pending) this.#notes.push(ADVICE.pending);
     if (advice !== undefined) this.#notes.push(advice);
@@ -51,6 +53,7 @@ export class ModelCall implements ToolCall {
 
   failed(error: unknown): void {
     this.#failed = true;
+    if (error instanceof LedgerError) this.#effects = this.#effects.filter(({ token }) => token !== error.cancelled?.token);
     this.conversation.lastFailure = error;
     this.member.missed ||= !this.member.deferred;
     this.#mayHaveEndedBase ||= error instanceof LedgerError && (error.cancelled ?? error.made) !== undefined;

@@ -13,6 +13,8 @@ const PLAIN_WAIT_MS = 1_000;
 
 /** One tool call of a turn. */
 export interface Member {
+  /** The name of a protected function among the model's tools, unless only closures call it. */
+  readonly nameOf?: (protectedTool: object) => string | undefined;
   readonly id: string;
   readonly tool: string;
   readonly input: unknown;

@@ -72,7 +72,7 @@ class _GatedCluster:
 
     def __init__(self, cluster: Cluster, halt: Halt) -> None:
         self._cluster, self._halt = cluster, halt
-        self.nodes = cluster.nodes
+        self.nodes, self.timeout = cluster.nodes, cluster.timeout
         self._reached = asyncio.wrap_future(halt.reached)
         self.pick, self.doubt, self.hurry = cluster.nodes.pick, cluster.nodes.doubt, cluster.nodes.hurry
 
