@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -31,6 +32,7 @@ type Grant struct {
 	needed     bool // The provider takes no call without the token, so one that was not read was not used.
 	state      atomic.Int32
 	asked      atomic.Bool // The ledger may have a read on record, even if the token was never handed out.
+	charging   sync.Mutex  // One amount is sent at a time, so that the last has the highest seq.
 	charged    atomic.Pointer[int64]
 	unrecorded atomic.Pointer[error] // Why the ledger does not have that amount, if it does not.
 	pending    bool
@@ -117,8 +119,10 @@ func (g *Grant) read() error {
 // lose it. Call it before ReadToken, and an amount that does not fit the budget is ErrOverBudget. After
 // any error then the token is not handed out, and nothing may be sent. After the call, the receipt matters more.
 func (g *Grant) Charged(amount int64) error {
+	g.charging.Lock()
+	defer g.charging.Unlock()
 	g.charged.Store(&amount)
-	req := &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token, Amount: &amount, Read: g.state.Load() == tokenRead}
+	req := &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token, Amount: &amount, Read: g.state.Load() == tokenRead, Seq: g.attempt.nextSeq()}
 	_, err := g.attempt.do(g.ctx, &v1.Op{Request: &v1.Op_Mark{Mark: req}})
 	g.unrecorded.Store(nil)
 	if err != nil {

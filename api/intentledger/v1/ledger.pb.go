@@ -3117,7 +3117,10 @@ type MarkRequest struct {
 	Read    bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
 	// The actual amount, noted as soon as the tool knows it. read is then ignored. An increase that does not
 	// fit the budget is OVER_BUDGET.
-	Amount        *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// With an amount: higher than that of the claim's last Mark with one. From cluster level 3 on a lower one
+	// is CONFLICT, so a late copy cannot put an old amount back.
+	Seq           uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3176,6 +3179,13 @@ func (x *MarkRequest) GetRead() bool {
 func (x *MarkRequest) GetAmount() int64 {
 	if x != nil && x.Amount != nil {
 		return *x.Amount
+	}
+	return 0
+}
+
+func (x *MarkRequest) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
 	}
 	return 0
 }
@@ -5532,12 +5542,13 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06advice\x18\b \x01(\tR\x06advice\x12\x1a\n" +
 	"\brefunded\x18\t \x01(\x03R\brefunded\x12\x16\n" +
 	"\x06unread\x18\n" +
-	" \x01(\bR\x06unread\"\x93\x01\n" +
+	" \x01(\bR\x06unread\"\xa5\x01\n" +
 	"\vMarkRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x1b\n" +
-	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seqB\t\n" +
 	"\a_amount\"\x0e\n" +
 	"\fMarkResponse\"\xae\x02\n" +
 	"\rCommitRequest\x122\n" +

@@ -823,6 +823,7 @@ func (m *MarkRequest) CloneVT() *MarkRequest {
 	r.Attempt = m.Attempt.CloneVT()
 	r.Token = m.Token
 	r.Read = m.Read
+	r.Seq = m.Seq
 	if rhs := m.Amount; rhs != nil {
 		tmpVal := *rhs
 		r.Amount = &tmpVal
@@ -2841,6 +2842,9 @@ func (this *MarkRequest) EqualVT(that *MarkRequest) bool {
 		return false
 	}
 	if p, q := this.Amount, that.Amount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Seq != that.Seq {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6292,6 +6296,11 @@ func (m *MarkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Seq != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seq))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Amount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Amount))
 		i--
@@ -9233,6 +9242,9 @@ func (m *MarkRequest) SizeVT() (n int) {
 	}
 	if m.Amount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Amount))
+	}
+	if m.Seq != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seq))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16026,6 +16038,25 @@ func (m *MarkRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Amount = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seq", wireType)
+			}
+			m.Seq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Seq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27193,6 +27224,25 @@ func (m *MarkRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Amount = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seq", wireType)
+			}
+			m.Seq = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Seq |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

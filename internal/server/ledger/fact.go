@@ -58,6 +58,7 @@ const formatVersion = 2
 //	12 linked    attempt: ref, claim: ref, kind of link: byte
 //	13 related   claim: ref, relation: byte, the other: ref
 //	14 noted     attempt: ref, claim: ref                                     a wire.Note
+//	15 marked    attempt: ref, claim: ref, seq of a Mark: uint
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -108,7 +109,8 @@ const (
 	factPassed
 	factLinked
 	factRelated
-	factNoted // From level 2 on.
+	factNoted  // From level 2 on.
+	factMarked // From level 3 on.
 )
 
 // A cause says why an attempt ended or a claim moved.
@@ -172,10 +174,10 @@ func (f *fact) code(c *codec) {
 		c.Int(&f.status.amount)
 	case factMoved:
 		f.codeMove(c)
-	case factAccounted, factSequenced, factNoted:
+	case factAccounted, factSequenced, factNoted, factMarked:
 		c.Ref(&f.attempt, f.at)
 		c.Ref(&f.claim, f.at)
-		if f.kind == factSequenced {
+		if f.kind == factSequenced || f.kind == factMarked {
 			c.Uint(&f.number)
 		}
 	case factLinked:

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 
 	"intentledger/internal/server/ledger/history"
 )
@@ -134,11 +133,9 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 		}
 		s.setEntry(i, s.claims[i].state, true)
 	case factSequenced:
-		i, ok := s.findSeq(f.claim)
-		if !ok {
-			s.seqs = slices.Insert(s.seqs, i, resolveSeq{claim: f.claim})
-		}
-		s.seqs[i].seq = f.number
+		s.setSeq(f.claim, f.number)
+	case factMarked:
+		s.setSeq(marksOf(f.claim), f.number)
 	case factRelated:
 		t.foldRelated(f)
 	case factLinked:

@@ -1,6 +1,9 @@
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
 
 // unreadIfAsked returns the flag of a new grant that starts as unread. Its worker then has nothing to get
 // through if it stops before its call, however it stops. A worker that does not ask may send at once.
@@ -22,6 +25,14 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 	s, c := x.findStep(a.Step), x.findClaimByText(r.Token)
 	if c == nil || !c.madeBy(a) || !s.runs(a.Epoch) || c.state != claimed {
 		return x.cannot("mark", a, s, r.Token, c)
+	}
+	if r.Amount != nil && x.env.Level >= wire.ToolsLevel {
+		if seen := s.seqIn(marksOf(c.at)); r.Seq < seen {
+			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "seq %d is below %d, which this attempt has sent with an amount for claim %s",
+				r.Seq, seen, c.tokenText())
+		} else if r.Seq > seen {
+			x.record(&fact{kind: factMarked, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
+		}
 	}
 	f := x.move(c, claimed, causeNoted)
 	switch {

@@ -273,7 +273,7 @@ func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 	if asked := op.GetClaim(); asked.GetDry() != nil || asked.GetStrict() && r.GetClaim().GetDiffers() && w.owes(accounted, a) {
 		return
 	}
-	if mark := op.GetMark(); r.GetMark() != nil {
+	if mark := op.GetMark(); r.GetMark() != nil && mark.Amount == nil {
 		unread, marked := w.unread[mark.Token]
 		w.unread[mark.Token] = !mark.Read && (unread || !marked)
 	}

@@ -1,38 +1,10 @@
 package ledger
 
 import (
-	"cmp"
-	"slices"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
 	"intentledger/internal/server/ledger/answers"
 )
-
-// A resolveSeq is the highest seq of an attempt's Resolve requests for a claim.
-type resolveSeq struct {
-	claim offset
-	seq   uint64
-}
-
-func (s *step) findSeq(claim offset) (int, bool) {
-	return slices.BinarySearchFunc(s.seqs, claim, func(r resolveSeq, at offset) int { return cmp.Compare(r.claim, at) })
-}
-
-func (s *step) seq(c *claim) uint64 {
-	if i, ok := s.findSeq(c.at); ok {
-		return s.seqs[i].seq
-	}
-	return 0
-}
-
-// lastSeq is that of the live attempt's latest request about a claim, which may be the one that made it.
-func (s *step) lastSeq(c *claim) uint64 {
-	if c.stepName == s.name && c.epoch == s.epoch {
-		return max(s.seq(c), uint64(c.seq))
-	}
-	return s.seq(c)
-}
 
 // kept reports whether an effect cannot be undone: its provider has said so, or has no cancel function.
 func (t rulebook) kept(c *claim) bool {

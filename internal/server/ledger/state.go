@@ -175,7 +175,7 @@ type step struct {
 	attemptIDs []uint64   // Hashed. One for each epoch.
 	decisions  []decision // By key.
 	claims     []stepClaim
-	seqs       []resolveSeq // Of the live attempt, by claim.
+	seqs       []highestSeq // Of the live attempt, by series.
 	repeats    []repeat     // Of the live attempt.
 
 	links   *links   // Nil for most.

@@ -124,7 +124,7 @@ func (s *step) code(c *codec) {
 	}
 	codeStepClaims(c, &s.claims)
 	for i := range history.List(c, &s.seqs) {
-		history.Number(c, &s.seqs[i].claim)
+		history.Number(c, &s.seqs[i].series)
 		c.Uint(&s.seqs[i].seq)
 	}
 	if c.Reading {

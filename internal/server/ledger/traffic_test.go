@@ -164,7 +164,11 @@ func (g *traffic) rarity() any {
 		return &v1.FinishRequest{Attempt: a, Result: g.payload()}
 	case draw < 70:
 		c = recent(g, g.claims)
-		return &v1.MarkRequest{Attempt: &v1.Attempt{Task: key.Name, Step: c.Step, Epoch: c.Epoch}, Token: c.Token, Read: g.chance(30)}
+		mark := &v1.MarkRequest{Attempt: &v1.Attempt{Task: key.Name, Step: c.Step, Epoch: c.Epoch}, Token: c.Token, Read: g.chance(30)}
+		if draw < 60 {
+			mark.Amount, mark.Seq = new(c.Amount), uint64(draw-55)
+		}
+		return mark
 	case draw < 78:
 		return &v1.ImportRequest{
 			Task: key.Name, Step: oneOf(g, "", g.step()), Intent: g.claim(a).Intent, Provider: "p", Receipt: g.payload(),

@@ -47,3 +47,24 @@ def test_a_step_does_not_finish_if_its_required_room_goes_while_the_finish_is_on
     monkeypatch.setattr(Cluster, "do", overtaken)
     with pytest.raises(il.Unmet):
         ledger.run(task, "confirm", lambda _: "confirmed", requires=[room])
+
+
+def test_the_late_copy_of_an_amount_does_not_undo_the_next(ledger, task, hotel, monkeypatch):
+    send, marks = Cluster.do, []
+
+    async def recording(cluster, request, *rest, **options):
+        if isinstance(request, pb.MarkRequest) and request.amount:
+            marks.append((cluster, copy.deepcopy(request), asyncio.get_running_loop()))
+        return await send(cluster, request, *rest, **options)
+
+    def call(grant):
+        grant.charged = 100
+        grant.charged = 250
+        hotel.book(grant)
+        cluster, late, loop = marks[0]
+        asyncio.run_coroutine_threadsafe(send(cluster, late, pb.MarkResponse), loop).exception()
+        raise TimeoutError
+
+    monkeypatch.setattr(Cluster, "do", recording)
+    ledger.run(task, "book", lambda a: a.perform(il.Intent("lodging"), call, provider=hotel.provider).token)
+    assert ledger.standing(task).totals["lodging"] == 250

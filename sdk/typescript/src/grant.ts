@@ -25,6 +25,7 @@ export class GrantState {
   readonly #charged = new Map<string, bigint>();
   readonly #stop = new Stop();
   #state: "unread" | "read" | "sealed" = "unread";
+  #amountsSent = 0n;
   #markingRead: Promise<void> | undefined;
   #markingUnread: Promise<void> | undefined;
 
@@ -125,7 +126,8 @@ export class GrantState {
   /** The Commit carries the amount too. This is for a call whose answer is lost. */
   #charge(token: string, amount: bigint): void {
     this.#charged.set(token, amount);
-    const mark = async () => must(await this.life.send("mark", { token, amount }, this.flight));
+    const seq = ++this.#amountsSent;
+    const mark = async () => must(await this.life.send("mark", { token, amount, seq }, this.flight));
     this.charging = (this.charging ?? Promise.resolve()).then(mark).then(ignore, (failure: unknown) => failure);
   }
 

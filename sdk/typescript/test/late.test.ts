@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { ModelMessage, ToolApprovalResponse } from "ai";
-import type { Basis } from "intentledger";
+import type { Basis, Grant } from "intentledger";
 import { answering, harbour, ledger, pay, station, suites, trip, yes } from "./agency.js";
 
 const needsRoom = { needs: [{ kind: "lodging" }] };
@@ -57,3 +57,19 @@ for (const names of [true, false]) {
     assert.deepEqual([...hotel.rooms.keys()], [old]);
   });
 }
+
+test("the late copy of an amount does not undo the next", async (t) => {
+  const { hotel, step, stay, task } = await trip();
+  const { bridge } = (ledger as unknown as { parts: { bridge: { send(method: string, request: object): Promise<unknown> } } }).parts;
+  const send = t.mock.method(bridge, "send");
+  const call = async (grant: Grant) => {
+    grant.charged(100);
+    grant.charged(250);
+    await hotel.book(grant);
+    const first = send.mock.calls.find(({ arguments: [method, request] }) => method === "mark" && "amount" in request);
+    if (first) await Promise.allSettled([bridge.send(...first.arguments)]);
+    throw new Error("the answer is lost");
+  };
+  await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, call })).claim.token);
+  assert.deepEqual((await ledger.standing(task)).totals, { lodging: 250 });
+});

@@ -83,6 +83,7 @@ class Marks:
 
     async def _mark_amount(self, request: pb.MarkRequest) -> None:
         async with self._sending_amount:
+            request.seq = next(self._a.seq)
             await self._send([request])
 
     async def _send(self, requests: list[pb.MarkRequest]) -> None:
