@@ -164,10 +164,9 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 		v.plannedTwice = true // It will be handed what the first makes.
 		return
 	}
-	// A need that the turn itself changes cannot be judged yet, and an effect that rests on it will be unfounded.
-	needs := len(r.Needs)
-	r.Needs = slices.DeleteFunc(r.Needs, u.changes)
-	v.losesNeed = len(r.Needs) < needs
+	// An effect that rests on a need which the turn changes will be unfounded. A need that the turn books cannot be judged yet.
+	v.losesNeed = slices.ContainsFunc(r.Needs, u.changes)
+	r.Needs = slices.DeleteFunc(r.Needs, u.books)
 	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
 	v.ruling = u.ruleOnClaim(r, v)
 	if v.ruling == claimGranted && u.losesNeededToken(r) {
@@ -224,8 +223,12 @@ func (u *turn) changes(need *v1.Need) bool {
 		return false
 	}
 	wanted := slotOf(need.Intent)
-	books := slices.ContainsFunc(u.planned, func(c *turnCall) bool { return c.meets(need) })
-	return books || slices.ContainsFunc(u.dry.cancelled, func(c *claim) bool { return c.state.holds() && c.overlaps(&wanted) })
+	return u.books(need) || slices.ContainsFunc(u.dry.cancelled, func(c *claim) bool { return c.state.holds() && c.overlaps(&wanted) })
+}
+
+// books reports whether one of the calls so far claims something that a need names.
+func (u *turn) books(need *v1.Need) bool {
+	return slices.ContainsFunc(u.planned, func(c *turnCall) bool { return c.meets(need) })
 }
 
 // waitable reports whether the turn is refused, and every refusal may pass.
