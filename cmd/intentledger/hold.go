@@ -33,6 +33,7 @@ func runReleaseHold(ctx context.Context, args []string) error {
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		// Leaders often change just after a recovery. A try that failed may have released some, so they are listed first.
+		// Every try names that list, or it could release a hold that has begun since.
 		var held *v1.ReleaseHoldResponse
 		err := apiclient.Retry(ctx, func() (err error) {
 			held, err = client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{})
@@ -40,7 +41,7 @@ func runReleaseHold(ctx context.Context, args []string) error {
 		})
 		if err == nil && *accept && len(held.Partitions) > 0 {
 			err = apiclient.Retry(ctx, func() error {
-				_, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: true})
+				_, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: true, Holds: held.Holds})
 				return err
 			})
 		}

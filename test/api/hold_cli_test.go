@@ -1,6 +1,8 @@
 package api
 
 import (
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,21 +14,53 @@ import (
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
+// serveInFront returns the address of a server that speaks what a node does.
+func serveInFront(t *testing.T, handle http.HandlerFunc) net.Addr {
+	front := httptest.NewUnstartedServer(handle)
+	front.Config.Protocols = new(http.Protocols)
+	front.Config.Protocols.SetHTTP1(true)
+	front.Config.Protocols.SetUnencryptedHTTP2(true)
+	front.Start()
+	t.Cleanup(front.Close)
+	return front.Listener.Addr()
+}
+
 func TestReleaseHoldOutlastsAChangeOfLeader(t *testing.T) {
 	s := newShell(t)
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: clustertest.Start(t, 1).Addrs()[0]})
 	var refused atomic.Bool
-	front := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	front := serveInFront(t, func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/ReleaseHold") && !refused.Swap(true) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
 		node.ServeHTTP(w, r)
-	}))
-	front.Config.Protocols = new(http.Protocols)
-	front.Config.Protocols.SetHTTP1(true)
-	front.Config.Protocols.SetUnencryptedHTTP2(true)
-	front.Start()
-	defer front.Close()
-	s.want(0, "No partition is held", "release-hold --addr %s", front.Listener.Addr())
+	})
+	s.want(0, "No partition is held", "release-hold --addr %s", front)
+}
+
+func TestReleaseHoldLeavesAHoldThatBeganWhileItRetried(t *testing.T) {
+	s := newShell(t)
+	c := clustertest.Start(t, 1)
+	n := c.Nodes[0]
+	n.Argv = append(n.Argv, "--restored")
+	holdAgain := func() {
+		if err := errors.Join(n.Kill(), n.Start(), c.WaitServing(t.Context())); err != nil {
+			t.Error(err)
+		}
+	}
+	holdAgain()
+	s.want(1, "are held", "release-hold --addr %s", n.Addr)
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: n.Addr})
+	var calls atomic.Int32
+	front := serveInFront(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/ReleaseHold") && calls.Add(1) == 2 { // The first lists the holds.
+			holdAgain()
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		node.ServeHTTP(w, r)
+	})
+	s.want(1, "held again meanwhile", "release-hold --addr %s --accept-data-loss --timeout 2m", front)
+	s.want(0, "Released the hold", "release-hold --addr %s --accept-data-loss", n.Addr)
 }

@@ -893,8 +893,10 @@ func (x *VouchResponse) GetRisks() []string {
 type ReleaseHoldRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AcceptDataLoss bool                   `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"` // Without it, nothing changes and the held partitions are listed.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From a listing. If there are any, the request is refused as aborted when a hold has begun since.
+	Holds         []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseHoldRequest) Reset() {
@@ -934,9 +936,17 @@ func (x *ReleaseHoldRequest) GetAcceptDataLoss() bool {
 	return false
 }
 
+func (x *ReleaseHoldRequest) GetHolds() []*HoldID {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 type ReleaseHoldResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partitions    []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"` // Those that are held, or were.
+	Holds         []*HoldID              `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`                   // One for each of those.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +988,66 @@ func (x *ReleaseHoldResponse) GetPartitions() []uint32 {
 	return nil
 }
 
+func (x *ReleaseHoldResponse) GetHolds() []*HoldID {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+// Tells a partition's hold from its earlier and later ones.
+type HoldID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Floor         uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldID) Reset() {
+	*x = HoldID{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldID) ProtoMessage() {}
+
+func (x *HoldID) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldID.ProtoReflect.Descriptor instead.
+func (*HoldID) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HoldID) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *HoldID) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`  // Its name.
@@ -988,7 +1058,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1070,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1083,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1038,7 +1108,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1120,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1133,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type RemoveRequest struct {
@@ -1075,7 +1145,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1157,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1170,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -1118,7 +1188,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1200,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1213,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type Key struct {
@@ -1158,7 +1228,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1240,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1253,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Key) GetName() string {
@@ -1225,7 +1295,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1307,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1320,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -1284,7 +1354,7 @@ type CreateKeyResponse struct {
 
 func (x *CreateKeyResponse) Reset() {
 	*x = CreateKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1366,7 @@ func (x *CreateKeyResponse) String() string {
 func (*CreateKeyResponse) ProtoMessage() {}
 
 func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1379,7 @@ func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateKeyResponse) GetKey() *Key {
@@ -1335,7 +1405,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1417,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1430,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -1379,7 +1449,7 @@ type RevokeKeyResponse struct {
 
 func (x *RevokeKeyResponse) Reset() {
 	*x = RevokeKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1461,7 @@ func (x *RevokeKeyResponse) String() string {
 func (*RevokeKeyResponse) ProtoMessage() {}
 
 func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1474,7 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeKeyResponse) GetUnreached() []string {
@@ -1422,7 +1492,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1504,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1517,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type ListKeysResponse struct {
@@ -1459,7 +1529,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1541,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1554,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1564,13 +1634,18 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\">\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\"m\n" +
 	"\x12ReleaseHoldRequest\x12(\n" +
-	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"5\n" +
+	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12-\n" +
+	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\"d\n" +
 	"\x13ReleaseHoldResponse\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
-	"partitions\"6\n" +
+	"partitions\x12-\n" +
+	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\"<\n" +
+	"\x06HoldID\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\"6\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"\x0f\n" +
@@ -1631,7 +1706,7 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_intentledger_v1_admin_proto_goTypes = []any{
 	(HoldState)(0),              // 0: intentledger.v1.HoldState
 	(Role)(0),                   // 1: intentledger.v1.Role
@@ -1648,56 +1723,59 @@ var file_intentledger_v1_admin_proto_goTypes = []any{
 	(*VouchResponse)(nil),       // 12: intentledger.v1.VouchResponse
 	(*ReleaseHoldRequest)(nil),  // 13: intentledger.v1.ReleaseHoldRequest
 	(*ReleaseHoldResponse)(nil), // 14: intentledger.v1.ReleaseHoldResponse
-	(*DrainRequest)(nil),        // 15: intentledger.v1.DrainRequest
-	(*DrainResponse)(nil),       // 16: intentledger.v1.DrainResponse
-	(*RemoveRequest)(nil),       // 17: intentledger.v1.RemoveRequest
-	(*RemoveResponse)(nil),      // 18: intentledger.v1.RemoveResponse
-	(*Key)(nil),                 // 19: intentledger.v1.Key
-	(*CreateKeyRequest)(nil),    // 20: intentledger.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),   // 21: intentledger.v1.CreateKeyResponse
-	(*RevokeKeyRequest)(nil),    // 22: intentledger.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil),   // 23: intentledger.v1.RevokeKeyResponse
-	(*ListKeysRequest)(nil),     // 24: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),    // 25: intentledger.v1.ListKeysResponse
-	(*Member)(nil),              // 26: intentledger.v1.Member
+	(*HoldID)(nil),              // 15: intentledger.v1.HoldID
+	(*DrainRequest)(nil),        // 16: intentledger.v1.DrainRequest
+	(*DrainResponse)(nil),       // 17: intentledger.v1.DrainResponse
+	(*RemoveRequest)(nil),       // 18: intentledger.v1.RemoveRequest
+	(*RemoveResponse)(nil),      // 19: intentledger.v1.RemoveResponse
+	(*Key)(nil),                 // 20: intentledger.v1.Key
+	(*CreateKeyRequest)(nil),    // 21: intentledger.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),   // 22: intentledger.v1.CreateKeyResponse
+	(*RevokeKeyRequest)(nil),    // 23: intentledger.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil),   // 24: intentledger.v1.RevokeKeyResponse
+	(*ListKeysRequest)(nil),     // 25: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),    // 26: intentledger.v1.ListKeysResponse
+	(*Member)(nil),              // 27: intentledger.v1.Member
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
-	26, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
+	27, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
 	6,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
 	8,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
 	8,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
 	10, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	26, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	27, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
 	7,  // 6: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
 	9,  // 7: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
 	0,  // 8: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
-	1,  // 9: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
-	1,  // 10: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
-	19, // 11: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	19, // 12: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
-	2,  // 13: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
-	4,  // 14: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
-	11, // 15: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	13, // 16: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
-	15, // 17: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
-	17, // 18: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	20, // 19: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	22, // 20: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	24, // 21: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	3,  // 22: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	5,  // 23: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	12, // 24: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	14, // 25: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
-	16, // 26: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	18, // 27: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	21, // 28: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	23, // 29: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	25, // 30: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 9: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
+	15, // 10: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
+	1,  // 11: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
+	1,  // 12: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
+	20, // 13: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
+	20, // 14: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	2,  // 15: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
+	4,  // 16: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
+	11, // 17: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
+	13, // 18: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
+	16, // 19: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	18, // 20: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	21, // 21: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	23, // 22: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	25, // 23: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	3,  // 24: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 25: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	12, // 26: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	14, // 27: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	17, // 28: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	19, // 29: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	22, // 30: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	24, // 31: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	26, // 32: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_admin_proto_init() }
@@ -1712,7 +1790,7 @@ func file_intentledger_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_admin_proto_rawDesc), len(file_intentledger_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -25,7 +26,12 @@ func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 				c.Fail(connect.CodeFailedPrecondition, "partition %d is still being restored; run intentledger restore again", partitions[i])
 				return
 			case v1.HoldState_HOLD_STATE_HELD:
-				response.Partitions = append(response.Partitions, partitions[i])
+				hold := &v1.HoldID{Partition: partitions[i], Floor: reply.HoldFloor}
+				if len(request.Holds) > 0 && !slices.ContainsFunc(request.Holds, hold.EqualVT) {
+					c.Fail(connect.CodeAborted, "partition %d was held again meanwhile; reconcile, and release it again", hold.Partition)
+					return
+				}
+				response.Partitions, response.Holds = append(response.Partitions, hold.Partition), append(response.Holds, hold)
 			}
 		}
 		answer := func([]*wire.Reply) { c.Finish(&wire.Reply{ReleaseHold: response}) }
