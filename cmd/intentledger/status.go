@@ -31,8 +31,9 @@ func runStatus(ctx context.Context, args []string) error {
 		return err
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		status, err := client.Admin.Status(ctx, &v1.StatusRequest{})
-		if err != nil {
+		status, err := client.MemberStatus(ctx)
+		removed := errors.Is(err, apiclient.ErrRemoved)
+		if err != nil && !removed {
 			return err
 		}
 		if *asJSON {
@@ -45,6 +46,8 @@ func runStatus(ctx context.Context, args []string) error {
 		switch {
 		case err != nil:
 			return err
+		case removed:
+			return apiclient.ErrRemoved
 		case status.Held:
 			return errors.New("the ledger is held after a restore")
 		case status.Serving:
@@ -69,7 +72,7 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 		}
 	}
 	if status.Cluster == "" {
-		fmt.Fprintln(w, "No cluster yet. These nodes have met:")
+		fmt.Fprintln(w, "This node is in no cluster. These nodes have met:")
 	} else {
 		fmt.Fprintf(w, "Cluster %s: %d of %d partitions can serve.%s Its level is %d.\n",
 			status.Cluster, serving, len(status.Partitions), either(status.Held, " It is HELD after a restore.", ""), status.Level)

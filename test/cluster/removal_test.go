@@ -87,6 +87,18 @@ func TestARemoveEndsWhenTheNodeThatItAsksIsRemoved(t *testing.T) {
 	}
 }
 
+func TestStatusAtARemovedNodeDoesNotAdviseInit(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 4)
+	n := c.Nodes[0]
+	remove(t, n, c.Nodes[1])
+	until(t, "the node knows that it is removed", func() bool { return look(t, n).GetCluster() == "" })
+	out, err := exec.CommandContext(t.Context(), clustertest.Binary(t, "intentledger"), "status", "--addr", n.Addr).CombinedOutput()
+	if says := string(out); err == nil || !strings.Contains(says, "ask another") || strings.Contains(says, "init") || strings.Contains(says, "No cluster yet") {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 func TestALocalClusterResumesAfterARemoval(t *testing.T) {
 	t.Parallel()
 	o := localcluster.Options{Dir: t.TempDir(), Binary: clustertest.Binary(t, "intentledger"), Nodes: 4}
