@@ -90,6 +90,11 @@ func (r *Replica) NeedsOperator() bool {
 	return !r.InGoodStanding() && (r.leader == 0 || r.refetch.blocked)
 }
 
+// Stranded reports whether the replica has no leader, and waits for nothing that can still come.
+func (r *Replica) Stranded(removed func(member uint64) bool) bool {
+	return !r.closed && !r.refetch.blocked && r.leader == 0 && !r.standing.Newcomer() && r.standing.Stranded(removed)
+}
+
 // Vouch lets the replica take part without the peers that do not answer. Whatever only
 // they and this replica's lost past held is gone, so the group is held.
 func (r *Replica) Vouch() {

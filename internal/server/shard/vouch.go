@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/replica"
 )
 
 // Vouch describes the risk of trusting each replica that waits for its peers' word. If the operator
@@ -22,4 +23,13 @@ func (s *Shard) Vouch(accept bool) (risks []string) {
 		}
 	}
 	return risks
+}
+
+// vouchIfStranded takes --restored for the operator's word, once every voter that is still a member has answered.
+// A copy may be from a time when its node did not hold the group, or when a node that has since been removed did.
+func (s *Shard) vouchIfStranded(r *replica.Replica) {
+	if s.restored && r.Stranded(func(id uint64) bool { return s.dir.Member(id).GetRemoved() }) {
+		s.Log.Warn("some of this group's voters are empty or removed, so it goes on from the restored copies that are left", "group", r.Group())
+		r.Vouch()
+	}
 }

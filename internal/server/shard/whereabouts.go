@@ -70,6 +70,7 @@ func (s *Shard) tickWhereabouts() {
 		s.retireOrRecall(r)
 		if !s.awaitsCopies {
 			s.checkPlace(r)
+			s.vouchIfStranded(r)
 		}
 	}
 }
@@ -106,17 +107,26 @@ func (s *Shard) mayHaveSuccessor(r *replica.Replica, p *wire.Placement) bool {
 func (s *Shard) checkPlace(r *replica.Replica) {
 	g, p, own := &s.groups[r.Group()], s.placement(r.Group()), r.Config()
 	empty := r.Plan() == 0
+	listed := s.holds(s.stored, g.id) // If it were erased, it would only be opened again.
+	// What a search has found may be an old membership, whose voters know of a later one.
+	found := p != s.dir.Placements[g.id]
 	switch {
-	case g.retired && s.holds(s.stored, g.id): // It would only be opened again.
-	case empty && g.retired:
+	case g.retired && listed && !found:
+	case empty && g.retired && !listed:
 		s.giveUpReplica(g.id)
-	case empty || !g.retired && members.Fits(own, p):
+	case empty && !s.seeksDirectory(r) || !g.retired && members.Fits(own, p):
 		delete(s.searches, g.id)
 	case s.searches[g.id] == nil || !samePlan(s.searches[g.id].Placement, p):
 		s.beginSearch(g, p, nil)
 	default:
 		s.pursue(r, s.searches[g.id])
 	}
+}
+
+// seeksDirectory is for an empty replica. The directory says where a partition really is, but until it has a
+// leader, each of its own replicas must find that out alone.
+func (s *Shard) seeksDirectory(r *replica.Replica) bool {
+	return s.restored && r.Group() == directory.Group && !r.Vouched()
 }
 
 func (s *Shard) beginSearch(g *group, p *wire.Placement, owedHolds []uint64) {
@@ -136,10 +146,10 @@ func (s *Shard) pursue(r *replica.Replica, q *search) {
 	q.Note(s.id, r.Report(q.nonce))
 	newest, sure := q.Newest()
 	switch fits := members.Fits(newest, q.Placement); {
-	case g.retired && q.Dismissed():
+	case g.retired && !s.holds(s.stored, g.id) && q.Dismissed():
 		s.giveUpReplica(g.id)
 	case fits && sure && !g.retired: // Its leader will bring it up to date.
-	case !fits && s.heardEnough(r, q, newest):
+	case !fits && newest.GetPlan() > 0 && s.heardEnough(r, q, newest):
 		s.relist(r, q, newest)
 	default:
 		s.askMembers(g.id, q, newest)
@@ -176,7 +186,7 @@ func (s *Shard) relist(r *replica.Replica, q *search, config *wire.Config) {
 		s.beginSearch(g, q.Placement, r.OwedHolds())
 		return
 	}
-	request := members.RelistOf(g.id, config, q.Placement)
+	request := members.RelistOf(g.id, config, s.dir.Placements[g.id])
 	if g.id == directory.Group {
 		s.foundDirectory = request
 	}
@@ -191,6 +201,19 @@ func (s *Shard) noteReport(from uint64, m *wire.GroupMessage) {
 	}
 }
 
+// answersSearch reports whether a message is a question that a retired replica answers. The directory's own may
+// be listed at the asker, whose search then needs its word. A replica that asks to be vouched for numbers its
+// start, and gets no answer, since a closed replica cannot store that number.
+func (s *Shard) answersSearch(m *wire.GroupMessage) bool {
+	return m.Group == directory.Group && s.groups[m.Group].retired && m.GetAsk() != nil && m.Start == 0
+}
+
+func (s *Shard) sendReport(to uint64, ask *wire.GroupMessage) {
+	report := s.groups[ask.Group].replica.Report(ask.GetAsk().Nonce)
+	out := s.Envelope(to)
+	out.Messages = append(out.Messages, &wire.GroupMessage{Group: ask.Group, Kind: &wire.GroupMessage_Report{Report: report}})
+}
+
 // AnswerRemoved lets a node that has been removed find out that it may erase its last replicas.
 // Nothing else of its envelopes is heeded.
 func (s *Shard) AnswerRemoved(addr string, e *wire.Envelope) {
@@ -201,8 +224,6 @@ func (s *Shard) AnswerRemoved(addr string, e *wire.Envelope) {
 		if m.GetAsk() == nil || m.Group >= s.dir.Groups() || s.IndexOf(m.Group) != s.index || s.groups[m.Group].replica == nil {
 			continue
 		}
-		report := s.groups[m.Group].replica.Report(m.GetAsk().Nonce)
-		out := s.Envelope(e.From)
-		out.Messages = append(out.Messages, &wire.GroupMessage{Group: m.Group, Kind: &wire.GroupMessage_Report{Report: report}})
+		s.sendReport(e.From, m)
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"intentledger/internal/server/replica/members"
 	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
 )
 
 const (
@@ -21,6 +23,34 @@ func (s *Standing) Newcomer() bool {
 	return s.blank && s.replica.Placement().Moving() && !s.knownVoter()
 }
 
+// Stranded reports whether the replica has heard all that it ever will, and only Overrule can let it help its group
+// elect. Either it waits for removed members alone, or it is an empty voter and those with data are too few.
+// Its floors' peers have answered lately, so Overrule would keep those floors.
+func (s *Standing) Stranded(removed func(uint64) bool) bool {
+	if s.vouched && !s.blank || !s.knownVoter() {
+		return false
+	}
+	awaited := func(id uint64) bool { return !removed(id) && s.gone(id) }
+	if slices.ContainsFunc(members.Union(s.Unreported(), s.FloorPeers()), awaited) {
+		return false
+	}
+	if !s.blank {
+		return len(s.Unreported()) > 0
+	}
+	empty := func(id uint64) bool { return id == s.self || removed(id) || s.inquiry.losses[id].blank }
+	tooFew := func(voters []uint64) bool {
+		return slices.Contains(voters, s.self) && len(slices.DeleteFunc(slices.Clone(voters), empty)) <= len(voters)/2
+	}
+	needsVote := func(c *wire.Config) bool { return tooFew(c.GetVoters()) || tooFew(c.GetOutgoing()) }
+	hasSource := slices.ContainsFunc(s.FloorPeers(), func(id uint64) bool { return !s.gone(id) })
+	return s.welcomedAt == 0 && hasSource && slices.ContainsFunc(s.Configs(), needsVote)
+}
+
+func (s *Standing) gone(peer uint64) bool {
+	at, reported := s.inquiry.reportedAt[peer]
+	return !reported || s.replica.Now()-at > goneAfter
+}
+
 // Overrule takes an operator's word that the replica may take part without the peers that do not
 // answer. Whatever only they and this replica's lost past held is gone, so OweHold must come first.
 // It stages a far later term, and returns it. If Raft is running, it must be raised to that term.
@@ -28,10 +58,7 @@ func (s *Standing) Newcomer() bool {
 // The word lapses if a peer shows a start of this member that the replica had not heard of. The operator
 // may have meant that process, and it may hold writes that this one lacks.
 func (s *Standing) Overrule() (term uint64) {
-	maps.DeleteFunc(s.floors, func(peer uint64, _ storage.Point) bool {
-		at, reported := s.inquiry.reportedAt[peer]
-		return !reported || s.replica.Now()-at > goneAfter
-	})
+	maps.DeleteFunc(s.floors, func(peer uint64, _ storage.Point) bool { return s.gone(peer) })
 	s.blank = false
 	s.withdrawProposal()
 	term = s.unusedTerm()
