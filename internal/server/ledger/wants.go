@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
@@ -43,10 +44,26 @@ type noted struct {
 	shared       bool   // Another step was handed it.
 	finishedOnBy offset // If so, the order of the latest step that has finished on it.
 	unfoundedAt  offset // When it last became unfounded, or lost a base.
+
+	recounts []recount // Oldest first.
+}
+
+// A recount is a move that changed an amendment's amount, and so its refunded.
+type recount struct {
+	move   offset
+	before int64
+}
+
+// refundedAsOf is what refunded was after one of the claim's facts.
+func (n *noted) refundedAsOf(at offset) int64 {
+	if i := sort.Search(len(n.recounts), func(i int) bool { return n.recounts[i].move > at }); i < len(n.recounts) {
+		return n.recounts[i].before
+	}
+	return n.refunded
 }
 
 func (n *noted) empty() bool {
-	return len(n.wants) == 0 && n.refunded == 0 && n.unowned == "" && !n.shared && n.unfoundedAt == 0
+	return len(n.wants) == 0 && n.refunded == 0 && n.unowned == "" && !n.shared && n.unfoundedAt == 0 && len(n.recounts) == 0
 }
 
 // code stores nothing for a node that has none of these, which then reads as at level 1.
@@ -68,6 +85,13 @@ func (n *noted) code(c *codec) {
 	c.Bool(&n.shared)
 	history.Number(c, &n.finishedOnBy)
 	history.Number(c, &n.unfoundedAt)
+	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(n.recounts) == 0 { // There are none before level 3.
+		return
+	}
+	for i := range history.List(c, &n.recounts) {
+		history.Number(c, &n.recounts[i].move)
+		c.Int(&n.recounts[i].before)
+	}
 }
 
 // foldNodeNote is the part of foldNoted that a claim's node keeps.
@@ -89,7 +113,11 @@ func (t folder) foldNodeNote(f *fact, note *wire.Note) {
 		t.graph.setWants(at, wants, c.wantsIndex())
 	}
 	if note.Refunded != 0 || note.Unrefunded {
-		t.graph.edit(at).refunded = note.Refunded
+		n := t.graph.edit(at)
+		if c.flags.has(flagRefunds | flagRefundsUnlessPrice) { // The grant's own note comes before these flags.
+			n.recounts = append(n.recounts, recount{c.last, n.refunded})
+		}
+		n.refunded = note.Refunded
 	}
 	if note.Unowned {
 		t.graph.setUnowned(at, c.heldSlot().kind)

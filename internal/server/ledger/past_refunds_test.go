@@ -1,0 +1,41 @@
+package ledger_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+func TestALaterAmountLeavesThePastOfARefundAsItWas(t *testing.T) {
+	s := newScript(newReplica(t, nil))
+	for line := range strings.Lines(`begin book a
+		claim book/1 H hotel request=harbour amount=300
+		commit book/1 H
+		claim book/1 P charge request=300 needs=@hotel amount=300
+		commit book/1 P
+		claim book/1 R charge request=a amount=100 amends=P if=refuse
+		commit book/1 R amount=250
+		report R CONFIRMED amount=300`) {
+		s.line(strings.Fields(line))
+		s.reopen()
+	}
+	var inHistory, inEffects []int64
+	for _, e := range s.events(100, false) {
+		if e.Claim.GetToken() == s.token("R") {
+			inHistory = append(inHistory, e.Claim.Refunded)
+		}
+	}
+	for _, e := range s.must(&v1.ListEffectsRequest{Task: key.Name}).GetListEffects().Effects {
+		if e.Claim.Token == s.token("R") {
+			inEffects = append(inEffects, e.Claim.Refunded)
+		}
+	}
+	if got, want := slices.Compact(inHistory), []int64{200, 50, 0}; !slices.Equal(got, want) {
+		t.Errorf("the history shows refunds of %v, want %v", got, want)
+	}
+	if want := []int64{50}; !slices.Equal(inEffects, want) {
+		t.Errorf("the effects show refunds of %v, want %v", inEffects, want)
+	}
+}
