@@ -1,10 +1,11 @@
 """With one replica, a recovery leaves a partition's only copy on a node that the directory has removed.
 
-Three nodes, and --replicas 1. The disks of the two that do not hold the directory are copied. One of them is removed, so some
-of its partitions move to the other. Both get their copies back, and start with --restored.
+Three nodes, and --replicas 1. The disks of the two that do not hold the directory are copied. One of them is
+removed, so some of its partitions move to the other. Both get their copies back, and start with --restored.
 
-Right (docs/recovery.md, When the directory goes back): the directory is told where those partitions really are. Wrong: the
-removed node keeps the only copy, nobody heeds it, and the partitions never serve. With --control the node is only drained."""
+Right (docs/recovery.md, When the directory goes back): the directory is told where those partitions really are.
+Wrong: the removed node keeps the only copy, nobody heeds it, and the partitions never serve. With --control the
+node is only drained."""
 
 import shutil
 import signal
