@@ -89,7 +89,7 @@ func NewQueue(term uint64, now time.Duration, settings func() *v1.SetProviderReq
 
 // Tick lets time pass.
 func (q *Queue) Tick(now time.Duration) {
-	q.silences.ring(now, maxPerStep, func(s *session) { q.forget(now, s, 0) })
+	q.silences.ring(now, maxPerStep, func(s *session) { q.strand(now, s) })
 	q.timeouts.ring(now, maxPerStep, func(c *chore) { q.release(now, c, v1.Outcome_OUTCOME_UNSPECIFIED) })
 	q.waits.ring(now, maxPerStep, func(p *poll) { q.answer(p, nil) })
 	q.endHoldBack(now)

@@ -49,7 +49,7 @@ func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.Announce
 	case a.Term < s.term || a.Term == s.term && a.Seq < s.seq:
 		return &wire.AnnouncementAck{RoomBytes: make([]uint32, lanes), IntervalMs: uint32(calmInterval.Milliseconds())}
 	case a.Term != s.term || a.AfterSeq != s.seq || s.ack.StartAfresh:
-		q.forget(now, s, sessionGrace)
+		q.forget(now, s) // Its partition has a leader, which offers again whatever is still due.
 		s = nil
 	}
 	ack := &wire.AnnouncementAck{StartAfresh: s == nil && a.AfterSeq != 0}
@@ -123,10 +123,17 @@ func (q *Queue) withdraw(c *chore) {
 	q.place(c)
 }
 
-// forget drops a session. The batches that are out stay out, but are stranded unless their chores are offered again in time.
-func (q *Queue) forget(now time.Duration, s *session, grace time.Duration) {
+// strand drops a session whose partition has fallen silent. Its chores' batches are extended no more, unless they are offered again.
+func (q *Queue) strand(now time.Duration, s *session) {
 	for _, c := range s.offers {
-		c.strandedAt = now + grace
+		c.strandedAt = now
+	}
+	q.forget(now, s)
+}
+
+// forget drops a session. The batches that are out stay out.
+func (q *Queue) forget(now time.Duration, s *session) {
+	for _, c := range s.offers {
 		q.withdraw(c)
 	}
 	q.grantRoom(s, nil)
