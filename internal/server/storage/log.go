@@ -72,7 +72,7 @@ func newLog(p Parts, o Options) *Log {
 		random:  p.Random,
 		groups:  map[uint32]*GroupLog{},
 		frame:   make([]byte, frameHeaderSize),
-		writer:  writer{dir: p.Dir, witness: p.Witness, segmentSize: o.SegmentSize},
+		writer:  writer{dir: p.Dir, witness: p.Witness, afterWitness: func() {}, segmentSize: o.SegmentSize},
 	}
 }
 

@@ -18,19 +18,22 @@ const (
 	// labelSuffix names the file that holds a witness's label. The witness itself cannot grow: a
 	// release of level 1 would clear it at every start.
 	labelSuffix = "-log"
-	// sealSuffix names a file that holds the ctime of the label's. Some kernels move a witness's ctime by themselves,
-	// as when its page has been swapped out. Nothing maps the label while the node runs, so they never move both.
+	// sealSuffix names a file that says how far the label can be believed. A store can move the witness's ctime, as when
+	// its page has been swapped out. Releases up to 0.4.0 leave the label as it is then, and seal it with its own
+	// ctime. Under such a seal, a witness has been put back only if its label has too.
 	sealSuffix = "-seal"
+	// followed is the seal of a label that follows every such move. It is no file's ctime.
+	followed = -1
 
-	changed = -1 // The witness's file is not as the node left it.
-	copied  = -2 // Nor is the label's, so both have been put back.
+	changed = -1 // The witness's file has another ctime, which the node itself may have caused.
+	copied  = -2 // Something else has written it.
 )
 
 // A witnessLabel has the size of a Witness. It is zero if only a release of level 1 has used the witness.
 type witnessLabel struct {
 	logID uint64 // The log that the witness is about.
-	// changedAt is the ctime of the witness's file. A store into its mapped page leaves that as it is,
-	// while a copy has another one, and no tool can set it. While a log is being opened, it is 0, changed or copied.
+	// changedAt is the ctime of the witness's file after the node's last store. A copy has another one,
+	// and no tool can set it. While a log is being opened, it may be 0, changed or copied.
 	changedAt int64
 }
 
@@ -120,27 +123,27 @@ func ctimeOf(path string) (int64, error) {
 }
 
 // noteIfCopied comes before any store into the witness or its label, which some kernels count as a change of the file.
-// It breaks the seal first, so that its own store does not pass for a copy at the next start.
 func noteIfCopied(w *Witness, path string) error {
 	witnessAt, err := ctimeOf(path)
 	if err != nil {
 		return err
 	}
-	labelAt, err := ctimeOf(path + labelSuffix)
-	labelChanged := false
-	if err == nil {
-		_ = withMapped(path+sealSuffix, func(seal *witnessLabel) error {
-			labelChanged, seal.changedAt = seal.changedAt != 0 && seal.changedAt != labelAt, 0
-			return nil
-		})
-	}
+	labelAt, _ := ctimeOf(path + labelSuffix) // A missing label says nothing, whatever the seal is.
+	provesCopy := false
+	// Without a seal, a copy is only not believed.
+	_ = withMapped(path+sealSuffix, func(seal *witnessLabel) error {
+		provesCopy = seal.changedAt != 0 && seal.changedAt != labelAt
+		seal.changedAt = followed
+		return nil
+	})
 	return withMapped(path+labelSuffix, func(label *witnessLabel) error {
 		switch {
+		case label.changedAt < 0: // An earlier start has noted it, and got no further.
 		case label.changedAt == 0 || label.changedAt == witnessAt:
-			label.changedAt = 0
-		case labelChanged && w.synced.Load() != 0:
+			return stampLabel(w, path, label)
+		case provesCopy && w.synced.Load() != 0:
 			label.changedAt = copied
-		case label.changedAt != copied:
+		default:
 			label.changedAt = changed
 		}
 		return nil
@@ -149,12 +152,30 @@ func noteIfCopied(w *Witness, path string) error {
 
 // stampLabel takes the ctime after a first store into the witness.
 func stampLabel(w *Witness, path string, label *witnessLabel) error {
+	label.changedAt = 0 // A kill after the store must not make that look like a copy.
 	w.CopyFrom(w)
 	at, err := ctimeOf(path)
 	if err == nil {
 		label.changedAt = at
 	}
 	return err
+}
+
+// followCtime returns what must run after each store into the witness, so that only another's write leaves it with
+// a ctime that its label lacks. If that fails, or a kill comes first, the disk counts as old, which loses nothing.
+func followCtime(path string) func() {
+	var known, now unix.Stat_t
+	_ = unix.Stat(path, &known)
+	return func() {
+		// A file that has taken the witness's place must stay a copy.
+		if unix.Stat(path, &now) != nil || now.Ino != known.Ino || now.Ctim == known.Ctim {
+			return
+		}
+		_ = withMapped(path+labelSuffix, func(label *witnessLabel) error {
+			known, label.changedAt = now, now.Ctim.Nano()
+			return nil
+		})
+	}
 }
 
 // takeOverWitness makes the witness this log's. Other logs can take turns with it at one address: that of another
@@ -196,12 +217,7 @@ func (l *Log) takeOverWitness(identity string) {
 		}
 		return errors.Join(err, stampLabel(witness, path, label))
 	})
-	// Without a seal, a copy is only not believed.
-	_ = withMapped(path+sealSuffix, func(seal *witnessLabel) (err error) {
-		seal.changedAt, err = ctimeOf(path + labelSuffix)
-		return err
-	})
-	l.contradicted = contradicted
+	l.contradicted, l.writer.afterWitness = contradicted, followCtime(path)
 }
 
 // ForgetWitness removes the witness of a node that is not running, as a reboot would.

@@ -134,20 +134,12 @@ func TestAWitnessThatIsPutBackWithItsFolderIsNotBelieved(t *testing.T) {
 			dir, old := witnessedDir(t), filepath.Join(t.TempDir(), "old")
 			runWriter(t, dir, 1)
 			check(t, os.CopyFS(old, os.DirFS(dir)))
-			copies := map[string][]byte{}
-			for _, path := range []string{witnessPath(dir), witnessPath(dir) + labelSuffix} {
-				data, err := os.ReadFile(path)
-				check(t, err)
-				copies[path] = data
-			}
+			restore := putBack(t, witnessPath(dir), witnessPath(dir)+labelSuffix)
 			runWriter(t, dir, 1)
 			if reboots {
 				check(t, ForgetWitness(dir))
 			}
-			time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
-			for path, data := range copies {
-				check(t, os.WriteFile(path, data, 0o600))
-			}
+			restore()
 			if _, witnessed := reopen(t, old, dir); witnessed {
 				t.Error("the old folder is witnessed")
 			}
@@ -186,10 +178,7 @@ func TestOnlyAnOlderCopyOfTheSameLogIsContradicted(t *testing.T) {
 	openAndWrite := func(folder string) (contradicted bool) {
 		d, err := smallSegments.Open(folder, dir)
 		check(t, err)
-		d.Log.Group(1).SetHardState(rand.Uint64(), 0, 0)
-		w := d.Log.Seal()
-		check(t, w.Run())
-		d.Log.Done(w)
+		writeOnce(t, d)
 		check(t, d.Close())
 		return d.Log.Contradicted()
 	}
@@ -232,19 +221,12 @@ func TestAWitnessThatIsPutBackShowsThatItsFolderIsOld(t *testing.T) {
 			check(t, os.CopyFS(old, os.DirFS(dir)))
 			paths, err := filepath.Glob(witnessPath(dir) + "*")
 			check(t, err)
-			copies := map[string][]byte{}
-			for _, path := range paths {
-				copies[path], err = os.ReadFile(path)
-				check(t, err)
-			}
+			restore := putBack(t, paths...)
 			runWriter(t, dir, 1)
 			if meanwhile == "a reboot" {
 				check(t, ForgetWitness(dir))
 			}
-			time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
-			for path, data := range copies {
-				check(t, os.WriteFile(path, data, 0o600))
-			}
+			restore()
 			if meanwhile == "an empty start" && isContradicted(t, t.TempDir(), dir) {
 				t.Error("an empty folder is contradicted")
 			}
@@ -257,16 +239,98 @@ func TestAWitnessThatIsPutBackShowsThatItsFolderIsOld(t *testing.T) {
 	}
 }
 
-// As when the kernel has swapped the witness's page out, and the node has stored into it again.
-func TestAWitnessWhoseCtimeAloneHasMovedContradictsNothing(t *testing.T) {
+// putBack copies some of a witness's files, and returns a function that writes them back.
+func putBack(t *testing.T, paths ...string) func() {
+	copies := map[string][]byte{}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		check(t, err)
+		copies[path] = data
+	}
+	return func() {
+		time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
+		for path, data := range copies {
+			check(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+}
+
+func writeOnce(t *testing.T, d *Disk) {
+	d.Log.Group(1).SetHardState(rand.Uint64(), 0, 0)
+	w := d.Log.Seal()
+	check(t, w.Run())
+	d.Log.Done(w)
+}
+
+// moveCtime does what the kernel does when the node stores into a page that has been swapped out.
+func moveCtime(t *testing.T, identity string) {
+	time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
+	check(t, os.Chmod(witnessPath(identity), 0o600))
+}
+
+func failToStart(t *testing.T, identity string) {
+	_, unmap, err := mapWitness(identity)
+	check(t, err)
+	check(t, unmap())
+}
+
+// A tool that skips files with equal content writes neither the label nor the seal.
+func TestAWitnessThatIsPutBackAloneShowsThatItsFolderIsOld(t *testing.T) {
+	dir, old := witnessedDir(t), filepath.Join(t.TempDir(), "old")
+	d, err := smallSegments.Open(dir, dir)
+	check(t, err)
+	writeOnce(t, d)
+	check(t, os.CopyFS(old, os.DirFS(dir)))
+	restore := putBack(t, witnessPath(dir))
+	writeOnce(t, d)
+	check(t, d.Close())
+	restore()
+	failToStart(t, dir)
+	if !isContradicted(t, old, dir) {
+		t.Error("the old folder is not contradicted")
+	}
+}
+
+func TestAWitnessThatWasCopiedDuringAStartShowsThatItsFolderIsOld(t *testing.T) {
+	dir, old := witnessedDir(t), filepath.Join(t.TempDir(), "old")
+	runWriter(t, dir, 1)
+	failToStart(t, dir)
+	check(t, os.CopyFS(old, os.DirFS(dir)))
+	path := witnessPath(dir)
+	restore := putBack(t, path, path+labelSuffix, path+sealSuffix)
+	runWriter(t, dir, 1)
+	restore()
+	if !isContradicted(t, old, dir) {
+		t.Error("the old folder is not contradicted")
+	}
+}
+
+func TestAWitnessWhoseCtimeMovesAsTheNodeWritesIsBelieved(t *testing.T) {
+	dir := witnessedDir(t)
+	for range 2 {
+		d, err := smallSegments.Open(dir, dir)
+		check(t, err)
+		moveCtime(t, dir)
+		writeOnce(t, d)
+		check(t, d.Close())
+		failToStart(t, dir)
+		if _, witnessed := reopen(t, dir, dir); !witnessed {
+			t.Error("the folder is not witnessed")
+		}
+	}
+}
+
+// Such a release does not follow the witness's ctime, and seals the label with the label's own.
+func TestAWitnessWhoseCtimeAloneMovedUnderAnEarlierReleaseContradictsNothing(t *testing.T) {
 	dir := witnessedDir(t)
 	for range 2 {
 		runWriter(t, dir, 1)
-		time.Sleep(20 * time.Millisecond) // The clock of files may tick only every 10 ms.
-		check(t, os.Chmod(witnessPath(dir), 0o600))
-		_, unmap, err := mapWitness(dir) // A start that gets no further.
-		check(t, err)
-		check(t, unmap())
+		check(t, withMapped(witnessPath(dir)+sealSuffix, func(seal *witnessLabel) (err error) {
+			seal.changedAt, err = ctimeOf(witnessPath(dir) + labelSuffix)
+			return err
+		}))
+		moveCtime(t, dir)
+		failToStart(t, dir)
 		if isContradicted(t, dir, dir) {
 			t.Error("the folder is taken for an old copy")
 		}

@@ -71,9 +71,10 @@ func (w *Write) Run() error {
 
 // writer is the part of the log that belongs to the lane.
 type writer struct {
-	dir         Dir
-	witness     *Witness
-	segmentSize int64
+	dir          Dir
+	witness      *Witness
+	afterWitness func() // It follows each store into the witness.
+	segmentSize  int64
 
 	segment  *segment // Where the last frame went,
 	end      int64    // where it ended,
@@ -92,6 +93,7 @@ func (wr *writer) write(w *Write, witness *Witness) error {
 	sum := finishFrame(frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
 	finishOutline(w.blocks[w.frameSize:], frame)
 	witness.expect(sum)
+	wr.afterWitness()
 	end := w.offset + int64(len(w.blocks))
 	wr.withdrawSpares(w.eraseThrough)
 	put := wr.put
@@ -102,6 +104,7 @@ func (wr *writer) write(w *Write, witness *Witness) error {
 		return err
 	}
 	witness.confirm(sum)
+	wr.afterWitness()
 	wr.segment, wr.end, wr.sum = w.segment, end, sum
 	if err := wr.retire(w.dropped); err != nil {
 		return err
