@@ -31,9 +31,11 @@ func runReleaseHold(ctx context.Context, args []string) error {
 	if err := f.parse(args); err != nil {
 		return err
 	}
+	asked := time.Now()
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		// Leaders often change just after a recovery. A try that failed may have released some, so they are listed first.
-		// Every try names that list, or it could release a hold that has begun since.
+		// Every try names that list, or it could release a hold that has begun since. The list may have waited for the
+		// nodes too, so a try also says how old the command is.
 		var held *v1.ReleaseHoldResponse
 		err := apiclient.Retry(ctx, func() (err error) {
 			held, err = client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{})
@@ -41,7 +43,8 @@ func runReleaseHold(ctx context.Context, args []string) error {
 		})
 		if err == nil && *accept && len(held.Partitions) > 0 {
 			err = apiclient.Retry(ctx, func() error {
-				_, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: true, Holds: held.Holds})
+				agoMs := uint64(time.Since(asked).Milliseconds())
+				_, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: true, Holds: held.Holds, AskedMsAgo: agoMs})
 				return err
 			})
 		}

@@ -1,9 +1,15 @@
 # I30: release-hold ends a hold that began while it listed them
 
-Status: open.
+Status: fixed.
 
 A tester (a model) found it while trying to break the fix of [I8](I8-release-hold-ends-a-later-hold.md). 0.3.0 had it too. A forgotten booking's slot was granted again.
 
-The command retries its listing for up to 15 s, and releases what the first answer shows. No fix was tried. It could refuse a hold that is later than its own start, or not retry.
+**Cause.** The listing waits for the nodes, and the command released whatever its first answer showed.
 
-Test: `test/known/run.py I30`.
+**Fix.** The release says how long ago it was asked for, and each leader says for how long it has known its hold. A younger hold is refused. Both are on monotonic clocks.
+
+**Wrong guesses.** Not retrying is too little, since one try also waits for leaders. A hold's floor is a time, but it can lie in the future, and the hold could then never be released.
+
+**Cost.** A leader that restarts during the command fails it too, and it must be run again. Leaders before 0.5.0 do not say, and act as before.
+
+**Test.** `TestReleaseHoldLeavesAHoldThatBeganWhileItListed`.

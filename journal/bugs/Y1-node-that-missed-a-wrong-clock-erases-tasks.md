@@ -14,4 +14,4 @@ them, and no peer's word closes one. Time in which a node hears under half of it
 
 **Cost.** One node's step delays erasure at all nodes, by its length and at most by one retention period. So does an outage of a majority. Nodes of 0.3.0 neither tell nor learn steps.
 
-**Limit.** A correction in two restarts, of which the first falls short of the time that was left, is noted only in part.
+It left [Y24](Y24-clock-corrected-in-two-restarts.md).

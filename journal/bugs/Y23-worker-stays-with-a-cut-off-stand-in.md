@@ -1,10 +1,13 @@
 # Y23: a worker stays with a stand-in on the small side of a split
 
-Status: open.
+Status: fixed.
 
 A tester (a model) found it while trying to break the fix of [N1](N1-one-partition-stops-all-checks.md), which caused it. A claim in a whole partition got no check in 45 s.
 
-If any partition has its majority on the small side, it stands in for the queue there. Empty polls then succeed, so the Go SDK never looks for another node.
-No fix was tried. A stand-in could answer an empty poll with `unavailable` now and then. The fix of N1 stays, since without it any partition that lost its majority stopped all of a provider's checks.
+**Cause.** If any partition has its majority on the small side, it stands in for the queue there. Empty polls then succeed, so no SDK looked for another node.
 
-Test: `test/known/run.py Y23`.
+**Fix.** For one second in eight, a node refuses the polls that it would send to a stand-in. The script's claim is now checked after 7 s.
+
+**Cost.** While a queue's partition is down for everyone, its workers move from node to node, and lose up to an eighth of their time.
+
+**Test.** `TestAStandInSendsAnIdleWorkerAway`.

@@ -64,3 +64,22 @@ func TestReleaseHoldLeavesAHoldThatBeganWhileItRetried(t *testing.T) {
 	s.want(1, "held again meanwhile", "release-hold --addr %s --accept-data-loss --timeout 2m", front)
 	s.want(0, "Released the hold", "release-hold --addr %s --accept-data-loss", n.Addr)
 }
+
+func TestReleaseHoldLeavesAHoldThatBeganWhileItListed(t *testing.T) {
+	s := newShell(t)
+	c := clustertest.Start(t, 1)
+	n := c.Nodes[0]
+	n.Argv = append(n.Argv, "--restored")
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: n.Addr})
+	var calls atomic.Int32
+	front := serveInFront(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/ReleaseHold") && calls.Add(1) == 1 {
+			if err := errors.Join(n.Kill(), n.Start(), c.WaitServing(t.Context())); err != nil {
+				t.Error(err)
+			}
+		}
+		node.ServeHTTP(w, r)
+	})
+	s.want(1, "while the release waited", "release-hold --addr %s --accept-data-loss --timeout 2m", front)
+	s.want(0, "Released the hold", "release-hold --addr %s --accept-data-loss", n.Addr)
+}

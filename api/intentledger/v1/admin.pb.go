@@ -894,7 +894,9 @@ type ReleaseHoldRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AcceptDataLoss bool                   `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"` // Without it, nothing changes and the held partitions are listed.
 	// From a listing. If there are any, the request is refused as aborted when a hold has begun since.
-	Holds         []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	// How long ago the operator asked for the release. It is refused as aborted if a hold may be younger.
+	AskedMsAgo    uint64 `protobuf:"varint,3,opt,name=asked_ms_ago,json=askedMsAgo,proto3" json:"asked_ms_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +943,13 @@ func (x *ReleaseHoldRequest) GetHolds() []*HoldID {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *ReleaseHoldRequest) GetAskedMsAgo() uint64 {
+	if x != nil {
+		return x.AskedMsAgo
+	}
+	return 0
 }
 
 type ReleaseHoldResponse struct {
@@ -1634,10 +1643,12 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\"m\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\"\x8f\x01\n" +
 	"\x12ReleaseHoldRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12-\n" +
-	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\"d\n" +
+	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\x12 \n" +
+	"\fasked_ms_ago\x18\x03 \x01(\x04R\n" +
+	"askedMsAgo\"d\n" +
 	"\x13ReleaseHoldResponse\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +

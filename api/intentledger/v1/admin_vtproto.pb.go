@@ -296,6 +296,7 @@ func (m *ReleaseHoldRequest) CloneVT() *ReleaseHoldRequest {
 	}
 	r := new(ReleaseHoldRequest)
 	r.AcceptDataLoss = m.AcceptDataLoss
+	r.AskedMsAgo = m.AskedMsAgo
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]*HoldID, len(rhs))
 		for k, v := range rhs {
@@ -994,6 +995,9 @@ func (this *ReleaseHoldRequest) EqualVT(that *ReleaseHoldRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.AskedMsAgo != that.AskedMsAgo {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2054,6 +2058,11 @@ func (m *ReleaseHoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AskedMsAgo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedMsAgo))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Holds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2969,6 +2978,9 @@ func (m *ReleaseHoldRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AskedMsAgo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedMsAgo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5037,6 +5049,25 @@ func (m *ReleaseHoldRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedMsAgo", wireType)
+			}
+			m.AskedMsAgo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedMsAgo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8208,6 +8239,25 @@ func (m *ReleaseHoldRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedMsAgo", wireType)
+			}
+			m.AskedMsAgo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedMsAgo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -47,6 +47,26 @@ func TestChecksGoOnWhileTheirQueuesPartitionHasNoMajority(t *testing.T) {
 	})
 }
 
+func TestAStandInSendsAnIdleWorkerAway(t *testing.T) {
+	play(t, set(6, 3, 6), func(s scene) {
+		doomed := s.holders(s.history.dir.Partition("fencing"))[:2]
+		home := pick(s.dice, s.others(doomed...)...)
+		each(doomed, (*machine).kill)
+		served := func() bool {
+			var result *v1.Result
+			answered := false
+			s.post(home, s.command(&v1.PollChoresRequest{Provider: "fencing", WaitMs: 500}), 15*time.Second, func(r *v1.Result) { result, answered = r, true })
+			s.within(16*time.Second, "the poll ends", func() bool { return answered })
+			return result.GetPollChores() != nil
+		}
+		s.within(30*time.Second, "a partition stands in", served)
+		s.within(20*time.Second, "the worker is sent away", func() bool { return !served() })
+		s.within(5*time.Second, "polls are served again", served)
+		each(doomed, (*machine).start)
+		s.settle()
+	})
+}
+
 func TestGroupsThatCannotMoveKeepNoOtherFromRepair(t *testing.T) {
 	for how, stop := range map[string]func(s scene, m *machine){
 		"two are dead":                   func(_ scene, m *machine) { m.kill() },

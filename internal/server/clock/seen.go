@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 
 	"intentledger/internal/server/wire"
@@ -10,19 +11,17 @@ import (
 // only the time that a node has seen pass on its monotonic clock, or that a peer has. A wire.SeenTime lists
 // the rest. None of these functions changes one, so any goroutine may hold it.
 
-const (
-	// A smaller step of the clock is not noted.
-	leastStepMs = 1_000
-	maxGaps     = 32
-)
+// A smaller step of the clock is not noted.
+const leastStepMs = 1_000
+
+// maxGaps bounds the gaps, and the steps. It is one an hour for 170 days. Past it the oldest are joined, and the time
+// between them may no longer count. Tests lower it.
+var maxGaps = 4096
 
 // PassedMs is how much time is known to have passed since a stamp.
 func PassedMs(s *wire.SeenTime, sinceMs int64) int64 {
-	passed, gaps := s.GetNowMs()-sinceMs, s.GetGaps()
-	for _, step := range s.GetSteps().GetSkipped() {
-		gaps = with(gaps, step.FromMs, step.ToMs)
-	}
-	for _, gap := range gaps {
+	passed := s.GetNowMs() - sinceMs
+	for _, gap := range union(s.GetGaps(), s.GetSteps().GetSkipped()) {
 		passed -= max(gap.ToMs-max(gap.FromMs, sinceMs), 0)
 	}
 	return max(passed, 0)
@@ -61,18 +60,24 @@ func with(gaps []*wire.TimeGap, fromMs, toMs int64) []*wire.TimeGap {
 	if fromMs >= toMs {
 		return gaps
 	}
-	var before, after []*wire.TimeGap
-	for _, gap := range gaps {
-		switch {
-		case gap.ToMs < fromMs:
-			before = append(before, gap)
-		case gap.FromMs > toMs:
-			after = append(after, gap)
-		default:
-			fromMs, toMs = min(fromMs, gap.FromMs), max(toMs, gap.ToMs)
+	return union(gaps, []*wire.TimeGap{{FromMs: fromMs, ToMs: toMs}})
+}
+
+// union returns the stretches that are in either list, in order and apart.
+func union(a, b []*wire.TimeGap) (joined []*wire.TimeGap) {
+	if len(b) == 0 {
+		return a
+	}
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y *wire.TimeGap) int { return cmp.Compare(x.FromMs, y.FromMs) })
+	for _, gap := range all {
+		if last := len(joined) - 1; last < 0 || gap.FromMs > joined[last].ToMs {
+			joined = append(joined, gap)
+		} else if gap.ToMs > joined[last].ToMs {
+			joined[last] = &wire.TimeGap{FromMs: joined[last].FromMs, ToMs: gap.ToMs}
 		}
 	}
-	return slices.Concat(before, []*wire.TimeGap{{FromMs: fromMs, ToMs: toMs}}, after)
+	return joined
 }
 
 // without returns what is left of the gaps outside a stretch.

@@ -5,7 +5,14 @@ import (
 	"testing"
 )
 
+func keepOnly(t *testing.T, gaps int) {
+	usual := maxGaps
+	maxGaps = gaps
+	t.Cleanup(func() { maxGaps = usual })
+}
+
 func TestNoStepsOfTheClockMakeMoreTimePassThanHas(t *testing.T) {
+	keepOnly(t, 32)
 	type stamp struct{ wallMs, trueMs int64 }
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 0))

@@ -1,7 +1,9 @@
 package clock
 
 import (
-	"slices"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
 
 	"intentledger/internal/server/wire"
 )
@@ -10,22 +12,20 @@ import (
 // was away has no gap there, since it saw that stretch really pass. So nodes tell each other of such steps, all of
 // them store them, and no peer's word closes one. None of these functions changes its arguments.
 
-const maxSteps = 8
-
 // noteSteps moves a record on to nowMs. If the node has restarted, elapsedMs is unknown and 0. The jump is then taken
-// for an outage, unless it makes up for an earlier step back.
+// for an outage, unless it may make up for an earlier step back, in whole or in part.
 func noteSteps(s *wire.ClockSteps, nowMs, elapsedMs int64, restarted bool) (next *wire.ClockSteps, stepped bool) {
 	if s == nil {
 		return &wire.ClockSteps{NowMs: nowMs}, false
 	}
 	next = &wire.ClockSteps{NowMs: nowMs, BackFromMs: s.BackFromMs, Skipped: s.Skipped}
 	expectedMs, toleranceMs := s.NowMs+elapsedMs, tolerance.Milliseconds()
-	makesUp := expectedMs < s.BackFromMs && s.BackFromMs <= nowMs
+	makesUp := expectedMs < s.BackFromMs
 	switch {
 	case nowMs < expectedMs-toleranceMs:
-		next.BackFromMs, next.Skipped = expectedMs, without(s.Skipped, nowMs, expectedMs+toleranceMs)
+		next.BackFromMs, next.Skipped = max(s.BackFromMs, expectedMs), without(s.Skipped, nowMs, expectedMs+toleranceMs)
 	case nowMs > expectedMs+toleranceMs && (!restarted || makesUp):
-		next.Skipped = withStep(s.Skipped, expectedMs, nowMs)
+		next.Skipped = limited(with(s.Skipped, expectedMs, nowMs))
 	default:
 		return next, false
 	}
@@ -34,18 +34,22 @@ func noteSteps(s *wire.ClockSteps, nowMs, elapsedMs int64, restarted bool) (next
 
 // learnSteps adds a peer's steps, as far as they lie in the past.
 func learnSteps(s *wire.ClockSteps, told []*wire.TimeGap) (next *wire.ClockSteps, news bool) {
-	skipped := s.Skipped
-	for _, step := range told {
-		skipped = withStep(skipped, step.FromMs, min(step.ToMs, s.NowMs))
-	}
-	same := func(a, b *wire.TimeGap) bool { return a.FromMs == b.FromMs && a.ToMs == b.ToMs }
-	return &wire.ClockSteps{NowMs: s.NowMs, BackFromMs: s.BackFromMs, Skipped: skipped}, !slices.EqualFunc(skipped, s.Skipped, same)
+	skipped := limited(union(s.Skipped, without(told, s.NowMs, math.MaxInt64)))
+	return &wire.ClockSteps{NowMs: s.NowMs, BackFromMs: s.BackFromMs, Skipped: skipped}, digest(skipped) != digest(s.Skipped)
 }
 
-// withStep joins the oldest two steps if there are too many. They stay in place, so that all nodes come to the same list.
-func withStep(skipped []*wire.TimeGap, fromMs, toMs int64) []*wire.TimeGap {
-	if skipped = with(skipped, fromMs, toMs); len(skipped) > maxSteps {
-		return with(skipped, skipped[0].FromMs, skipped[1].ToMs)
+// limited joins the oldest steps if there are too many. They stay in place, so that all nodes come to the same list.
+func limited(skipped []*wire.TimeGap) []*wire.TimeGap {
+	if extra := len(skipped) - maxGaps; extra > 0 {
+		return with(skipped, skipped[0].FromMs, skipped[extra].ToMs)
 	}
 	return skipped
+}
+
+// digest lets two nodes see that they have the same steps, so that pings need not carry them.
+func digest(skipped []*wire.TimeGap) uint64 {
+	if len(skipped) == 0 {
+		return 0
+	}
+	return xxhash.Sum64(wire.Encode(&wire.ClockSteps{Skipped: skipped}))
 }

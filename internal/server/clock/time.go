@@ -52,6 +52,7 @@ type Keeper struct {
 
 	stepsAt      time.Duration // The steady uptime at which steps were last looked for.
 	stepsCounted bool          // That has been done since the node started.
+	stepsDigest  uint64
 }
 
 type peerClock struct {
@@ -84,17 +85,26 @@ func (k *Keeper) Hear(e *wire.Envelope) {
 		peer.spoke, peer.word, peer.agreed = true, e.Clock, OffsetOf(e.Clock.GetAgreedMs(), k.steady)
 	}
 	k.peers[e.From] = peer
-	if s := k.Seen; e.Clock != nil && len(s.GetGaps()) > 0 {
+	if s := k.Seen; e.Clock != nil && len(s.GetGaps()) > 0 && s.Gaps[len(s.Gaps)-1].ToMs > e.Clock.SeenFromMs && k.knowsSteps(e.Clock) {
 		k.Seen = &wire.SeenTime{FromMs: s.FromMs, NowMs: s.NowMs, Gaps: without(s.Gaps, e.Clock.SeenFromMs, e.Clock.AgreedMs), Steps: s.Steps}
 	}
 }
 
-// Word is for a ping or a pong. It is nil until the keeper has counted.
-func (k *Keeper) Word() *wire.ClockWord {
+// knowsSteps is false if a peer has left its steps out, since it takes this node to have them, and is wrong.
+func (k *Keeper) knowsSteps(word *wire.ClockWord) bool {
+	return word.SkippedDigest == 0 || word.SkippedDigest == k.stepsDigest || len(word.Skipped) > 0
+}
+
+// Word is for a ping or a pong to a peer. It is nil until the keeper has counted.
+func (k *Keeper) Word(to uint64) *wire.ClockWord {
 	if k.seenAt == 0 {
 		return nil
 	}
-	return &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen), Skipped: k.Seen.Steps.GetSkipped()}
+	word := &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen), SkippedDigest: k.stepsDigest}
+	if k.peers[to].word.GetSkippedDigest() != k.stepsDigest {
+		word.Skipped = k.Seen.Steps.GetSkipped()
+	}
+	return word
 }
 
 // Vote agrees on the time with the members that have been heard of late.
@@ -154,6 +164,9 @@ func (k *Keeper) Count(now time.Duration) (stepped bool) {
 	}
 	if k.Compared {
 		seen.Steps, stepped = k.countSteps(seen.Steps, nowMs)
+	}
+	if stepped || k.seenAt == 0 {
+		k.stepsDigest = digest(seen.Steps.GetSkipped())
 	}
 	k.Seen, k.seenAt = seen, max(now, 1)
 	return stepped || nowMs+leastStepMs <= before.GetNowMs()

@@ -25,3 +25,61 @@ func TestAStartWithASlowClockThatIsOutvotedAtOnceRestartsNoRetention(t *testing.
 		t.Errorf("of %d ms that its peers saw pass, %d count", nowMs-closedMs, passed)
 	}
 }
+
+// A pair is two nodes whose wall clocks move together.
+type pair struct {
+	keepers [2]*Keeper
+	now     Reading
+}
+
+func newPair() *pair {
+	now := Reading{WallMs: 1 << 40, Uptime: time.Second}
+	return &pair{keepers: [2]*Keeper{NewKeeper(now, nil), NewKeeper(now, nil)}, now: now}
+}
+
+func (p *pair) pass(d, step time.Duration) {
+	p.now = Reading{WallMs: p.now.WallMs + (d + step).Milliseconds(), Uptime: p.now.Uptime + d}
+	for i, k := range p.keepers {
+		k.Read(p.now)
+		k.Hear(&wire.Envelope{From: uint64(1 - i), WallMs: p.now.WallMs, Ping: true, Clock: p.keepers[1-i].Word(uint64(i))})
+		k.Vote([]uint64{uint64(1 - i)}, 1)
+		k.Count(p.now.Uptime)
+	}
+}
+
+func TestTimeCountsBetweenHourlySteps(t *testing.T) {
+	p := newPair()
+	p.pass(time.Second, 0)
+	closedMs, began := p.now.WallMs, p.now.Uptime
+	for range 30 * 24 {
+		p.pass(time.Hour, 0)
+		p.pass(time.Millisecond, time.Minute)
+		p.pass(time.Millisecond, 0)
+		p.pass(time.Millisecond, 0)
+	}
+	for i, k := range p.keepers {
+		if missing := p.now.Uptime - began - time.Duration(PassedMs(k.Seen, closedMs))*time.Millisecond; missing < 0 || missing > time.Minute {
+			t.Errorf("node %d leaves %v of 30 days uncounted", i, missing)
+		}
+		if told := k.Word(uint64(1 - i)).Skipped; len(told) > 0 {
+			t.Errorf("node %d still tells %d steps that its peer has", i, len(told))
+		}
+	}
+}
+
+func TestAWordWithoutItsStepsClosesNoGapOfANodeThatLacksThem(t *testing.T) {
+	p := newPair()
+	p.pass(time.Second, 0)
+	old, closedMs := p.keepers[0].Seen, p.now.WallMs
+	for _, step := range []time.Duration{24 * time.Hour, 0, 0} {
+		p.pass(time.Second, step)
+	}
+	word := p.keepers[1].Word(0)
+	word.SeenFromMs = closedMs // As from a node that only heard of the step.
+	k := NewKeeper(p.now, old)
+	k.Count(time.Second)
+	k.Hear(&wire.Envelope{From: 1, WallMs: p.now.WallMs, Ping: true, Clock: word})
+	if passed := PassedMs(k.Seen, closedMs); passed > 3_000 {
+		t.Errorf("%d ms count, of 3 s", passed)
+	}
+}

@@ -85,6 +85,6 @@ func (n *control) saveSeen() {
 // envelopeWithClock is for a ping or a pong.
 func (n *control) envelopeWithClock(to uint64) *wire.Envelope {
 	e := n.Envelope(to)
-	e.Clock = n.keeper.Word()
+	e.Clock = n.keeper.Word(to)
 	return e
 }

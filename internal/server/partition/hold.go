@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +27,7 @@ const heldMessage = "HELD: the ledger is held after a restore, and begins no att
 // holds is a partition's wire.Hold, as judged and as committed. Neither is ever changed in place.
 type holds struct {
 	hold, committedHold *wire.Hold
+	holdKnownAt         time.Duration // When this replica learnt of the floor.
 	holdUnsaved         bool
 	fencedBy            *leadership // The last to find that no attempt had outlived the hold.
 }
@@ -50,6 +52,9 @@ func (p *Partition) saveHold(b *storage.Batch) {
 }
 
 func (p *Partition) setHold(hold *wire.Hold) {
+	if hold.Floor != p.hold.GetFloor() {
+		p.holdKnownAt = p.host.Now()
+	}
 	p.hold, p.holdUnsaved = hold, true
 	p.tasks.Env.Floor, p.tasks.Env.Held = hold.Floor, hold.State != v1.HoldState_HOLD_STATE_UNSPECIFIED
 }

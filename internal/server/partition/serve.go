@@ -165,7 +165,8 @@ func (p *Partition) Read(q *call.Request) {
 	case op == nil && p.holdChanging():
 		p.replica.Read(q) // Until the hold is committed, it has no floor that a release could name.
 	case op == nil:
-		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor})
+		knownMs := uint64((p.host.Now() - p.holdKnownAt).Milliseconds())
+		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs})
 	case op.GetRenew() != nil:
 		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
 	default:

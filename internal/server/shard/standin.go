@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -19,6 +21,9 @@ const (
 	askOwnerEvery = 500 * time.Millisecond
 	// A poll waits no longer at a stand-in, so that workers soon follow the chores back.
 	standInWait = time.Second
+	// This node may be on the small side of a split. So for one standInWait in each such period it refuses those
+	// polls, and their workers try another node.
+	sendAwayEvery = 8 * time.Second
 )
 
 // An outage is what a node knows of a partition that has failed a queue's call.
@@ -57,6 +62,10 @@ func (s *Shard) dispatchPoll(c *Call) {
 	poll := c.Command.GetOp().GetPollChores()
 	owner := s.queueOwner(poll.Provider)
 	if owner != s.dir.Partition(poll.Provider) {
+		if s.clock.Now%sendAwayEvery < standInWait {
+			c.Fail(connect.CodeUnavailable, "this node cannot reach the partition that has the chores of provider %q; try another", poll.Provider)
+			return
+		}
 		poll.WaitMs = min(poll.WaitMs, uint32(standInWait.Milliseconds()))
 		s.prepare(c, poll.WaitMs)
 	}

@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -96,6 +97,7 @@ func (m *ClockWord) CloneVT() *ClockWord {
 	r.AgreedMs = m.AgreedMs
 	r.Confirmed = m.Confirmed
 	r.SeenFromMs = m.SeenFromMs
+	r.SkippedDigest = m.SkippedDigest
 	if rhs := m.Skipped; rhs != nil {
 		tmpContainer := make([]*TimeGap, len(rhs))
 		for k, v := range rhs {
@@ -248,6 +250,9 @@ func (this *ClockWord) EqualVT(that *ClockWord) bool {
 				return false
 			}
 		}
+	}
+	if this.SkippedDigest != that.SkippedDigest {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -452,6 +457,12 @@ func (m *ClockWord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SkippedDigest))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.Skipped) > 0 {
 		for iNdEx := len(m.Skipped) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Skipped[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -571,6 +582,9 @@ func (m *ClockWord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SkippedDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1068,6 +1082,16 @@ func (m *ClockWord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedDigest", wireType)
+			}
+			m.SkippedDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1582,6 +1606,16 @@ func (m *ClockWord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedDigest", wireType)
+			}
+			m.SkippedDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

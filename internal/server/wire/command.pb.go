@@ -585,7 +585,8 @@ type Reply struct {
 	Vouch         *v1.VouchResponse       `protobuf:"bytes,6,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	Routes        *v1.GetRoutesResponse   `protobuf:"bytes,7,opt,name=routes,proto3" json:"routes,omitempty"`
 	ReleaseHold   *v1.ReleaseHoldResponse `protobuf:"bytes,8,opt,name=release_hold,json=releaseHold,proto3" json:"release_hold,omitempty"`
-	HoldFloor     uint64                  `protobuf:"varint,9,opt,name=hold_floor,json=holdFloor,proto3" json:"hold_floor,omitempty"` // With a partition's status.
+	HoldFloor     uint64                  `protobuf:"varint,9,opt,name=hold_floor,json=holdFloor,proto3" json:"hold_floor,omitempty"`                // With a partition's status.
+	HoldKnownMs   *uint64                 `protobuf:"varint,10,opt,name=hold_known_ms,json=holdKnownMs,proto3,oneof" json:"hold_known_ms,omitempty"` // For how long its leader has known that floor. Nodes before 0.5.0 do not say.
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
 	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                         // After a Backup or a Restore.
@@ -685,6 +686,13 @@ func (x *Reply) GetReleaseHold() *v1.ReleaseHoldResponse {
 func (x *Reply) GetHoldFloor() uint64 {
 	if x != nil {
 		return x.HoldFloor
+	}
+	return 0
+}
+
+func (x *Reply) GetHoldKnownMs() uint64 {
+	if x != nil && x.HoldKnownMs != nil {
+		return *x.HoldKnownMs
 	}
 	return 0
 }
@@ -1469,7 +1477,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12)\n" +
 	"\x0fstore_directory\x184 \x01(\x04H\x00R\x0estoreDirectory\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\x87\x06\n" +
+	"\x04kind\"\xc2\x06\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1480,13 +1488,16 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06routes\x18\a \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\x12G\n" +
 	"\frelease_hold\x18\b \x01(\v2$.intentledger.v1.ReleaseHoldResponseR\vreleaseHold\x12\x1d\n" +
 	"\n" +
-	"hold_floor\x18\t \x01(\x04R\tholdFloor\x126\n" +
+	"hold_floor\x18\t \x01(\x04R\tholdFloor\x12'\n" +
+	"\rhold_known_ms\x18\n" +
+	" \x01(\x04H\x00R\vholdKnownMs\x88\x01\x01\x126\n" +
 	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\x126\n" +
 	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12/\n" +
 	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x12\x1c\n" +
 	"\tunchanged\x18\x14 \x01(\bR\tunchanged\x128\n" +
 	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\x12\x1c\n" +
-	"\tunreached\x182 \x03(\tR\tunreached\"\x91\x01\n" +
+	"\tunreached\x182 \x03(\tR\tunreachedB\x10\n" +
+	"\x0e_hold_known_ms\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\x12\x1b\n" +
@@ -1688,6 +1699,7 @@ func file_wire_command_proto_init() {
 		(*Command_ReleaseHold)(nil),
 		(*Command_StoreDirectory)(nil),
 	}
+	file_wire_command_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

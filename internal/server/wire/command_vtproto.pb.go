@@ -423,6 +423,10 @@ func (m *Reply) CloneVT() *Reply {
 			r.ReleaseHold = proto.Clone(rhs).(*v1.ReleaseHoldResponse)
 		}
 	}
+	if rhs := m.HoldKnownMs; rhs != nil {
+		tmpVal := *rhs
+		r.HoldKnownMs = &tmpVal
+	}
 	if rhs := m.Unreached; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1571,6 +1575,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.HoldFloor != that.HoldFloor {
+		return false
+	}
+	if p, q := this.HoldKnownMs, that.HoldKnownMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if !this.Review.EqualVT(that.Review) {
@@ -2950,6 +2957,11 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.HoldKnownMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HoldKnownMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.HoldFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldFloor))
@@ -4371,6 +4383,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.HoldFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldFloor))
+	}
+	if m.HoldKnownMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.HoldKnownMs))
 	}
 	if m.Review != nil {
 		l = m.Review.SizeVT()
@@ -6495,6 +6510,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldKnownMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldKnownMs = &v
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Review", wireType)
@@ -10115,6 +10150,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldKnownMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldKnownMs = &v
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Review", wireType)
