@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -160,3 +161,89 @@ def test_a_job_that_yields_only_outside_its_block_may_start_tasks(task):
             return [seen async for seen in streamed(ledger)]
 
     assert asyncio.run(collect()) == [f"{task}-order"]
+
+
+def in_another_thread():
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(contextvars.copy_context().run, current).result()
+
+
+def test_the_thread_of_a_job_that_is_resumed_in_a_newer_block_is_refused(ledger, task):
+    def threaded():
+        with ledger.begin(f"{task}-order", "pay"):
+            yield
+            yield in_another_thread()
+
+    running = threaded()
+    next(running)
+    with ledger.begin(task, "watch"):
+        assert in_another_thread() == task
+        with pytest.raises(il.LedgerError, match="could belong to"):
+            next(running)
+        assert in_another_thread() == task
+
+
+def test_so_is_a_thread_that_such_a_job_leaves_behind_at_the_same_yield(ledger, task):
+    def starting():
+        with ledger.begin(f"{task}-order", "pay"):
+            for _round in range(2):
+                yield contextvars.copy_context()
+
+    running = starting()
+    next(running)
+    with ledger.begin(task, "watch"), ThreadPoolExecutor(1) as pool:
+        with pytest.raises(il.LedgerError, match="could belong to"):
+            pool.submit(next(running).run, current).result()
+        assert current() == task
+        running.close()
+
+
+@pytest.mark.parametrize("begun_inside", [False, True])
+def test_the_task_of_an_async_job_does_not_pass_for_its_consumers(task, begun_inside):
+    async def main():
+        async with il.AsyncLedger() as ledger:
+            running = ajob(ledger, f"{task}-order", in_another_task)
+            if not begun_inside:
+                await anext(running)
+            async with await ledger.begin(task, "watch"):
+                if begun_inside:  # As wait_for advances it.
+                    await asyncio.ensure_future(anext(running))
+                with pytest.raises(il.LedgerError, match="could belong to"):
+                    await anext(running)
+
+    asyncio.run(main())
+
+
+def test_a_job_in_a_context_of_its_own_and_its_consumer_may_both_start_threads(ledger, task):
+    def threaded():
+        with ledger.begin(f"{task}-order", "pay"):
+            yield
+            yield in_another_thread()
+
+    running, own = threaded(), contextvars.Context()
+    own.run(next, running)
+    with ledger.begin(task, "watch"):
+        assert (own.run(next, running), in_another_thread()) == (f"{task}-order", task)
+    running.close()
+
+
+def test_a_step_that_a_job_begins_may_start_tasks_while_the_job_goes_on(task):
+    async def step(ledger, begun, resumed):
+        async with await ledger.begin(f"{task}-inner", "pay"):
+            begun.set()
+            await resumed.wait()
+            return await in_another_task()
+
+    async def streamed(ledger):
+        begun, resumed = asyncio.Event(), asyncio.Event()
+        async with await ledger.begin(task, "pay"):
+            inner = asyncio.create_task(step(ledger, begun, resumed))
+            yield await begun.wait()
+            resumed.set()
+            yield await inner
+
+    async def main():
+        async with il.AsyncLedger() as ledger:
+            return [seen async for seen in streamed(ledger)]
+
+    assert asyncio.run(main()) == [True, f"{task}-inner"]

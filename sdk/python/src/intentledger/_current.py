@@ -2,16 +2,19 @@
 
 A context variable cannot tell by itself. A generator shares its caller's context, so the `with` block of one that
 has yielded would pass for that of whatever runs next. Such a block is therefore found by its frame on the stack.
+A thread or task has a stack of its own, so it goes by its context, and is refused if that could mean two blocks.
 """
 
 import ast
+import asyncio
 import copy
 import inspect
 import linecache
 import sys
-from collections.abc import Iterator
+import threading
+from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from types import CodeType, FrameType
 from typing import TYPE_CHECKING
@@ -39,11 +42,31 @@ class Block:
     yields: bool
     within: "Block | None"
     """The block that was on the stack when this one was entered."""
+    runner: object
+    """The task or thread that entered it."""
+    generator: FrameType | None
+    """Its frame, while it is open and may yield."""
+    beside: "dict[Block, object]" = field(default_factory=dict)
+    """The generators' blocks that were suspended in its context when it was entered, each with its progress then."""
+    inside: "list[Block]" = field(default_factory=list)
+    """The generators' blocks that were entered in its context."""
     left: bool = False
+
+    def progress(self) -> object:
+        """Changes as its generator runs. Python has no hook for that, and a loop comes back to the same `yield`."""
+        frame = self.generator
+        return frame and (frame.f_lasti, [id(value) for value in list(frame.f_locals.values())])
+
+    def guests(self) -> "list[Block]":
+        """The generators' blocks that may have started a thread or task whose context ends with this one."""
+        resumed = [block for block, then in self.beside.items() if block.progress() not in (None, then)]
+        # The context that held such a block has ended with its task, as when `wait_for` advances a generator.
+        strays = [block for block in self.inside if isinstance(block.runner, asyncio.Task) and block.runner.done()]
+        return [block for block in resumed + strays if not block.left]
 
     def leave(self) -> None:
         """A generator may be ended in another context than the one that it began in."""
-        self.left = True
+        self.left, self.generator, self.beside, self.inside = True, None, {}, []
         _entered.set(tuple(block for block in _entered.get() if block is not self))
         if self.yields:
             _in_generators[self.place].remove(self)
@@ -59,10 +82,16 @@ def enter(attempt: "BaseAttempt") -> Block:
     frame = _with_statement(sys._getframe(1))
     yields = bool(frame.f_code.co_flags & _YIELDS) and _may_yield_in_block(frame.f_code.co_filename, frame.f_lineno)
     within = _on_the_stack(_entered.get()) if _in_generators else None
-    block = Block(copy.copy(attempt), _place(frame), yields, within)
+    block = Block(copy.copy(attempt), _place(frame), yields, within, _runner(), frame if yields else None)
+    earlier = tuple(other for other in _entered.get() if not (other.yields and other.left))
     if block.yields:
         _in_generators.setdefault(block.place, []).append(block)
-    _entered.set((*(other for other in _entered.get() if not (other.yields and other.left)), block))
+        if earlier:
+            earlier[-1].inside = [*(other for other in earlier[-1].inside if not other.left), block]
+    elif held := tuple(other for other in earlier if other.yields and other.runner is block.runner):
+        running = set(map(_place, _callers()))
+        block.beside = {other: other.progress() for other in held if other.place not in running}
+    _entered.set((*earlier, block))
     return block
 
 
@@ -77,12 +106,23 @@ def current_attempt() -> "BaseAttempt | None":
     if not blocks:
         return None
     if blocks[-1].yields and len({block.place for block in blocks}) > 1:
-        steps = " or ".join(f"{block.attempt.task}/{block.attempt.step}" for block in blocks)
-        raise LedgerError(
-            f"this thread or task could belong to {steps}, since a generator has yielded inside `with ledger.begin()`: "
-            "advance each such generator in a context of its own, or do not yield inside the block"
-        )
+        raise _ambiguous(blocks)
+    if _in_generators and _runner() is not blocks[-1].runner and (guests := blocks[-1].guests()):
+        raise _ambiguous([*guests, blocks[-1]])
     return blocks[-1].attempt
+
+
+def _ambiguous(blocks: Sequence[Block]) -> LedgerError:
+    steps = " or ".join(f"{block.attempt.task}/{block.attempt.step}" for block in blocks)
+    return LedgerError(
+        f"this thread or task could belong to {steps}, since a generator has yielded inside `with ledger.begin()`: "
+        "advance each such generator in a context of its own, or do not yield inside the block"
+    )
+
+
+def _runner() -> object:
+    loop = asyncio._get_running_loop()
+    return (loop and asyncio.current_task(loop)) or threading.current_thread()
 
 
 def _place(frame: FrameType) -> _Place:
