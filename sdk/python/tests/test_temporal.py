@@ -257,8 +257,9 @@ def test_a_step_that_is_undone_is_not_retried_and_can_be_reopened(ledger, task, 
     assert environment().run(plan, "Quay", *failure.value.details) == "Quay"
 
 
-@pytest.mark.parametrize("insists", [False, True], ids=["fails", "calls again"])
-def test_an_approval_does_not_pay_for_a_room_that_was_swapped_during_the_pause(ledger, task, hotel, bank, insists):
+def approved_payment(ledger, task, hotel, bank, insists=False):
+    """Returns what books or swaps the room, and what runs a try of the activity that pays for it."""
+
     @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
     def book(grant, name):
         return hotel.book(grant, name)
@@ -276,15 +277,21 @@ def test_an_approval_does_not_pay_for_a_room_that_was_swapped_during_the_pause(l
                 charge()
         return charge()
 
-    def run(approved, job, attempt=1):
+    def run(approved, job, attempt=1, **names):
         activities = environment()
-        activities.info = dataclasses.replace(activities.info, activity_id=job, attempt=attempt)
+        activities.info = dataclasses.replace(activities.info, activity_id=job, attempt=attempt, **names)
         return activities.run(pay, approved)
 
-    ledger.run(task, "book", lambda _: book("Harbour"))
+    return lambda name: ledger.run(task, f"book {name}", lambda _: book(name)), run
+
+
+@pytest.mark.parametrize("insists", [False, True], ids=["fails", "calls again"])
+def test_an_approval_does_not_pay_for_a_room_that_was_swapped_during_the_pause(ledger, task, hotel, bank, insists):
+    book, run = approved_payment(ledger, task, hotel, bank, insists)
+    book("Harbour")
     with pytest.raises(Pause):
         run(False, "1")
-    ledger.run(task, "change", lambda _: book("Station"))
+    book("Station")
     for attempt in (1, 2):  # The second is as if Temporal had not heard of the first one's failure.
         with pytest.raises(ApplicationError) as failure:
             run(True, "2", attempt)
@@ -292,6 +299,37 @@ def test_an_approval_does_not_pay_for_a_room_that_was_swapped_during_the_pause(l
     with pytest.raises(Pause):
         run(False, "3", 3)
     assert run(True, "4", 4) == "charged" and bank.total() == 300
+
+
+def test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date(ledger, task, hotel, bank):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    twins = [{"workflow_id": name, "workflow_run_id": name} for name in ("first", "second")]
+    for twin in twins:
+        with pytest.raises(Pause):
+            run(False, "1", **twin)
+    book("Station")
+    for twin, job in zip(twins, ("2", "3"), strict=True):
+        with pytest.raises(ApplicationError, match="out of date"):
+            run(True, job, **twin)
+        with pytest.raises(Pause):
+            run(False, "4", **twin)
+    assert run(True, "5", **twins[0]) == "charged" and bank.total() == 300
+
+
+@pytest.mark.parametrize("place", ["1", "2"], ids=["continued as new", "reset"])
+def test_another_run_cannot_bring_an_approval_that_was_out_of_date(ledger, task, hotel, bank, place):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(False, "1", workflow_run_id="a")
+    book("Station")
+    for again in "bc":
+        with pytest.raises(ApplicationError, match="out of date"):
+            run(True, place, workflow_run_id=again)
+    with pytest.raises(Pause):
+        run(False, "1", workflow_run_id="d")
+    assert run(True, place, workflow_run_id="e" if place == "1" else "d") == "charged" and bank.total() == 300
 
 
 def test_the_workflow_reads_a_result_as_it_would_without_the_adapter(ledger, task):

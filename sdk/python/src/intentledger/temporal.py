@@ -118,8 +118,8 @@ def as_step(
                 try:
                     with _checking_approval(attempt):
                         return attempt.finish(_storable(function(*args, **kwargs)))
-                except (Pause, _ApprovalVoid):
-                    attempt._engine.run(attempt._job(approval.ask))
+                except (Pause, _ApprovalVoid) as end:
+                    attempt._engine.run(attempt._job(approval.ask, isinstance(end, _ApprovalVoid)))
                     raise
 
             with _retry_rules(), _heartbeats(None):
@@ -134,8 +134,8 @@ def as_step(
                 try:
                     with _checking_approval(attempt):
                         return await attempt.finish(_storable(await cast(Any, function(*args, **kwargs))))
-                except (Pause, _ApprovalVoid):
-                    await attempt._engine.arun(attempt._job(approval.ask))
+                except (Pause, _ApprovalVoid) as end:
+                    await attempt._engine.arun(attempt._job(approval.ask, isinstance(end, _ApprovalVoid)))
                     raise
 
             with _retry_rules(), _heartbeats(asyncio.get_running_loop()):
@@ -154,8 +154,7 @@ def _try() -> Try:
 
 def _approval_for(attempt: BaseAttempt) -> Approval:
     attempt._state.calls.by_adapter = True
-    this = _try()
-    return Approval(attempt._state, this.job, is_retry=this.is_retry)
+    return Approval(attempt._state, _try())
 
 
 @contextmanager

@@ -1,7 +1,10 @@
 """An approval between two runs of the same code, each from its start, as with a Temporal activity.
 
-The run that pauses journals what it has seen, and the next acts on that view. If the view is out of date, so is
-the approval. That run fails, and the next starts from what it had seen.
+The job that pauses journals what it has seen, and its workflow's next job acts on that view. If the view is out of
+date, so is the approval. That job fails, and the next one of the same workflow run starts from what it had seen.
+
+Another run has not heard of that failure, and may bring the same approval, as after a reset. So its job at the
+same place in the workflow is held to the old view, until one there asks anew.
 
 Release 0.2.0 journaled nothing at a pause. So a step's first run journals that it has asked nothing, and a new job
 that finds earlier attempts but no record takes it that they paused, on the oldest view that they could have had.
@@ -13,6 +16,7 @@ from .._core import step as steps
 from .._core.attempt import KEY_PREFIX, AttemptState
 from .._core.scope import Scope
 from .._values import decode, encode
+from .holder import Try
 
 _KEY = f"{KEY_PREFIX}approval"
 _FIRST_KEY = f"{KEY_PREFIX}approval/first"  # An attempt cannot revise its own decision, so this is another.
@@ -20,16 +24,24 @@ VIEW_OF_FIRST_BEGIN = "0"
 
 
 class Approval:
-    def __init__(self, a: AttemptState, job: str, *, is_retry: bool) -> None:
-        """`job` names the orchestrator's unit of work, all of whose tries have the same answers from people."""
-        self._job = job
+    def __init__(self, a: AttemptState, this: Try) -> None:
+        """All tries of one job have the same answers from people."""
+        self._this = this
         record = a.earlier_decisions.get(_KEY, a.earlier_decisions.get(_FIRST_KEY))
         self._on_record = record is not None
-        pause: dict[str, Any] = {} if record is None else decode(record.value)
-        if not self._on_record and not is_retry and a.ref.epoch > 1:
-            pause = {"asked": VIEW_OF_FIRST_BEGIN}
+        latest: dict[str, Any] = {} if record is None else decode(record.value)
+        if not self._on_record and not this.is_retry and a.ref.epoch > 1:
+            latest = {"asked": VIEW_OF_FIRST_BEGIN}
+        self._pauses: dict[str, dict[str, str]] = latest.pop("workflows", {})
+        """The latest of each workflow."""
+        self._void: dict[str, str] = latest.pop("void", {})
+        """By the place of the job that brought it: the view of an approval that was out of date."""
+        pause = self._pauses.get(this.workflow, latest)
+        run, self._place = _run_and_place(this.job)
+        self._held_back = self._place in self._void and _run_and_place(pause.get("job", ""))[0] != run
         # If an earlier try of this job paused, nobody has heard of it. Its question has not been answered.
-        self.view: str = pause.get("answered" if is_retry and pause.get("job") == job else "asked", "")
+        own = pause.get("answered" if this.is_retry and pause.get("job") == this.job else "asked", "")
+        self.view: str = self._void[self._place] if self._held_back else own
 
     async def take_up(self, a: AttemptState, scope: Scope) -> None:
         if not self._on_record:
@@ -37,6 +49,18 @@ class Approval:
         if self.view:
             a.seen, a.keeps_view = (await a.refresh(scope, self.view)).view, True
 
-    async def ask(self, a: AttemptState, scope: Scope) -> None:
-        asked = a.seen if a.stale is None else a.begun.view
-        await steps.decide(a, scope, _KEY, encode({"job": self._job, "asked": asked, "answered": self.view}), True)
+    async def ask(self, a: AttemptState, scope: Scope, is_void: bool) -> None:
+        """Journals a pause, or that the job's approval is out of date."""
+        asked = a.begun.view if a.stale is not None or self._held_back else a.seen
+        if is_void:
+            self._void[self._place] = self.view
+        elif self._held_back:
+            del self._void[self._place]
+        pause = self._pauses[self._this.workflow] = {"job": self._this.job, "asked": asked, "answered": self.view}
+        await steps.decide(a, scope, _KEY, encode({**pause, "workflows": self._pauses, "void": self._void}), True)
+
+
+def _run_and_place(job: str) -> tuple[str, str]:
+    """A run numbers its jobs. Ids that the workflow has chosen may change in a reset, so those count as one."""
+    run, _, id = job.partition("/")
+    return run, id if id.isdigit() else ""
