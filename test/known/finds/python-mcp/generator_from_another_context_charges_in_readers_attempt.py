@@ -1,7 +1,7 @@
 """Python SDK: a generator that is resumed in another context has its thread's call recorded in that one's attempt.
 
-A job yields inside `with ledger.begin("order", ...)`. Its consumer, in another context, begins a step of another task and
-resumes it. The job charges on a thread, with a copy of its context.
+A job yields inside `with ledger.begin("order", ...)`. Its consumer, in another context, begins a step of another task
+and resumes it. The job charges on a thread, with a copy of its context.
 
 Right: the charge is in the job's task, or is refused. In the control the job charges on its own thread."""
 
