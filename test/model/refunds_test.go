@@ -15,7 +15,7 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 		return
 	}
 	if b == nil && p.Needs != nil {
-		for _, unpaid := range m.where(func(o *claim) bool { return o.loose[lost] && overlap(o.intent(), p.Intent) }) {
+		for _, unpaid := range m.where(func(o *claim) bool { return (o.loose[lost] || m.leftOpenBy(p.by.step, o)) && overlap(o.intent(), p.Intent) }) {
 			if b == nil || unpaid.refunded > b.refunded {
 				b = unpaid
 			}
@@ -42,7 +42,16 @@ func (m *record) reprices(c *claim, p *plea) func() bool {
 	unfounded, by := m.unfounded(p.base), m.unfoundedBy(p.base)
 	atAnyAmount := unfounded && (p.Needs != nil || by != nil && by.step == p.by.step && price() < p.base.amount)
 	atThePrice := unfounded || p.Needs != nil
-	return func() bool { return atAnyAmount || atThePrice && c.amount == price() }
+	atGrant := price()
+	return func() bool {
+		return atAnyAmount || atThePrice && (c.amount == atGrant || !m.unfounded(c) && c.amount == price())
+	}
+}
+
+// leftOpenBy reports whether a step has cancelled an effect since it began, and nothing stands in its slot.
+func (m *record) leftOpenBy(s *step, c *claim) bool {
+	cancelled := c.in(compensated) && c.canceller != nil && c.canceller.step == s && c.cancelledAt > s.rank
+	return cancelled && m.where(func(o *claim) bool { return stands(o) && overlap(o.intent(), c.intent()) }) == nil
 }
 
 // setAmount takes an actual amount, which is also the word on what an amendment gave back.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	clusterLevel = 3
+	clusterLevel = 4
 	nowMs        = 1_800_000_000_000
 )
 

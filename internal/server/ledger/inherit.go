@@ -41,6 +41,9 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherite
 	if amends {
 		rule := x.refundRule(c, base, len(needs) > 0)
 		refunded, inherited = x.refundedWith(c, base, rule), inherited|rule
+		if rule == flagRefundsUnlessPrice && x.env.Level >= wire.TermsLevel {
+			x.note(0, c.at, &wire.Note{Price: new(x.priceAfter(c, base))})
+		}
 	} else {
 		refunded = x.refundedBefore(c, base)
 	}

@@ -39,3 +39,32 @@ func TestALaterAmountLeavesThePastOfARefundAsItWas(t *testing.T) {
 		t.Errorf("the effects show refunds of %v, want %v", inEffects, want)
 	}
 }
+
+func TestALaterReceiptLeavesAListedAmendmentAsItWas(t *testing.T) {
+	s := newScript(newReplica(t, nil))
+	run := func(lines string) {
+		for line := range strings.Lines(lines) {
+			s.line(strings.Fields(line))
+			s.reopen()
+		}
+	}
+	list := func() *v1.ListEffectsResponse {
+		return s.must(&v1.ListEffectsRequest{Task: key.Name}).GetListEffects().CloneVT()
+	}
+	run(`begin book a
+		claim book/1 H hotel request=harbour amount=300
+		commit book/1 H receipt=accepted pending
+		report H CONFIRMED
+		claim book/1 Q hotel request=longer amount=400 amends=H if=refuse
+		commit book/1 Q`)
+	before := list()
+	run("report H CONFIRMED receipt=H-1234")
+	after := list()
+	if after.Effects = after.Effects[:len(before.Effects)]; !after.EqualVT(before) {
+		t.Errorf("the effects were %v, and are %v", before, after)
+	}
+	standing := s.must(&v1.GetStandingRequest{Task: key.Name}).GetGetStanding()
+	if !strings.Contains(standing.String(), "H-1234") {
+		t.Errorf("what stands lacks the late receipt: %v", standing)
+	}
+}

@@ -89,7 +89,7 @@ func (t presenter) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 // showEffect lets a retry tell the call that made an effect which has since been amended. Claim
 // cannot, because it compares a call with the amendment.
 func (t presenter) showEffect(seq uint64, then *claim) *v1.Effect {
-	shown := &v1.Effect{Seq: seq, Claim: t.show(then)}
+	shown := &v1.Effect{Seq: seq, Claim: t.showWithChain(then, t.chainWith(then, t.whenAmended))}
 	var granted fact
 	t.readKind(then.at, factGranted, &granted)
 	if granted.status.amount != then.amount && t.claimAt(then.at).state == amended {

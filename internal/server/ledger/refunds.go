@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/wire"
@@ -12,7 +14,7 @@ import (
 // refundedBefore is the refunded of a claim that amends nothing, and whose needs have just been recorded. base may be nil.
 func (t rulebook) refundedBefore(c, base *claim) int64 {
 	if base == nil {
-		base = t.mostRefundedIn(new(c.heldSlot()))
+		base = t.mostRefundedIn(new(c.heldSlot()), c.step)
 	}
 	if base == nil {
 		return 0
@@ -42,10 +44,20 @@ func (t rulebook) refundRule(c, base *claim, namesNeeds bool) flags {
 // refundedWith is the refunded of an amendment, at the amount that it has now.
 func (t rulebook) refundedWith(c, base *claim, rule flags) int64 {
 	total := budgets.SumOf(t.graph.at(base.at).refunded)
-	if c.amount < base.amount && (rule.has(flagRefunds) || rule.has(flagRefundsUnlessPrice) && c.amount != t.priceAfter(c, base)) {
+	if c.amount < base.amount && (rule.has(flagRefunds) || rule.has(flagRefundsUnlessPrice) && !t.followsPrice(c, base)) {
 		total.Add(budgets.SumOf(base.amount - c.amount))
 	}
 	return total.Shown()
+}
+
+// followsPrice reports whether an amendment's total is the price of its needs. That total may come after they have changed, and
+// then only their price at the grant counts.
+func (t rulebook) followsPrice(c, base *claim) bool {
+	n := t.graph.at(c.at)
+	if n.priced && (c.amount == n.price || c.flags.has(flagUnfounded)) {
+		return c.amount == n.price
+	}
+	return c.amount == t.priceAfter(c, base)
 }
 
 // recountRefund follows a change of a claim's amount.
@@ -84,7 +96,7 @@ func (t rulebook) refundedFor(r *v1.ClaimRequest, v *claimVerdict) int64 {
 	if effects := t.effectsFilling(&v.slot); effect == nil && len(effects) > 0 {
 		effect = effects[0]
 	} else if effect == nil {
-		effect = t.mostRefundedIn(&v.slot)
+		effect = t.mostRefundedIn(&v.slot, v.step)
 	}
 	if effect == nil {
 		return 0
@@ -118,13 +130,34 @@ func (t rulebook) refundedSince(c *claim) int64 {
 	return t.graph.at(t.heir(c).at).refunded - t.graph.at(c.at).refunded
 }
 
-// mostRefundedIn picks among the unpaid effects whose place a claim for a slot would take. It is nil if none had a refund.
-func (t rulebook) mostRefundedIn(s *slot) (most *claim) {
+// mostRefundedIn picks among the effects whose place a step's claim for a slot would take: the unpaid ones, and those that
+// the step has cancelled. It is nil if none had a refund.
+func (t rulebook) mostRefundedIn(s *slot, by *step) (most *claim) {
 	var refunded int64
-	for _, lost := range t.lostIn(s) {
-		if n := t.graph.at(lost.at); n.refunded > refunded {
-			most, refunded = lost, n.refunded
+	for _, gone := range append(t.lostIn(s), t.refundedAndCancelledIn(s, by)...) {
+		if n := t.graph.at(gone.at); n.refunded > refunded {
+			most, refunded = gone, n.refunded
 		}
 	}
 	return most
+}
+
+// refundedAndCancelledIn leaves out the charges whose place has been taken. Those that it returns need not be unpaid, since all
+// their bookings may have gone too.
+func (t rulebook) refundedAndCancelledIn(s *slot, by *step) (charges []*claim) {
+	if t.changeLog == nil || len(t.changeLog.byStep[by.order()]) == 0 {
+		return nil
+	}
+	for _, changes := range t.changesAround(s, by.order()) {
+		for _, ch := range changes {
+			if ch.order != by.order() || t.graph.at(ch.claim).refunded == 0 {
+				continue
+			}
+			c := t.changedEffect(ch)
+			if c != nil && c.state == compensated && c.overlaps(s) && !slices.ContainsFunc(t.holders(new(c.heldSlot())), (*claim).stands) {
+				charges = append(charges, c)
+			}
+		}
+	}
+	return charges
 }

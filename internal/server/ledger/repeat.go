@@ -35,8 +35,13 @@ func (t rulebook) partsOf(c *claim) []*claim {
 func (t rulebook) sameRequest(c *claim, r *v1.ClaimRequest) (payload, amount bool) {
 	var granted fact
 	t.readKind(c.at, factGranted, &granted)
-	sameTool := granted.terms.tool == 0 || r.Tool == "" || granted.terms.tool == hashTool(r.Tool)
-	return c.provider == r.Provider && sameTool && t.env.requests.samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+	sameMaker := c.provider == r.Provider && sameTool(granted.terms.tool, r.Tool)
+	return sameMaker && t.env.requests.samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+}
+
+// sameTool is also true if either call has no tool's name.
+func sameTool(kept uint32, name string) bool {
+	return kept == 0 || name == "" || kept == hashTool(name)
 }
 
 // hashTool is 0 only for no name. It is stored, and so never changes. Case and separators do not count, since

@@ -26,10 +26,12 @@ func (t folder) brief(c *claim) ClaimView {
 	}
 }
 
-func (t presenter) show(c *claim) *v1.Claim {
+func (t presenter) show(c *claim) *v1.Claim { return t.showWithChain(c, t.chainOf(c)) }
+
+func (t presenter) showWithChain(c *claim, chain []*v1.Amended) *v1.Claim {
 	shown := t.showBare(c)
 	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
-	shown.Amended = t.chainOf(c)
+	shown.Amended = chain
 	return shown
 }
 

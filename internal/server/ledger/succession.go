@@ -282,6 +282,25 @@ func (t *factLog) attemptOf(claim offset) offset {
 
 // chainOf lists the effects that an amendment has changed, the original first.
 func (t presenter) chainOf(c *claim) []*v1.Amended {
+	return t.chainWith(c, func(base, _ offset) *claim { return t.claimAt(base) })
+}
+
+// whenAmended returns a claim as it was when its amendment committed, since a receipt may come for it later.
+func (t presenter) whenAmended(base, amendment offset) *claim {
+	now := t.claimAt(base)
+	if now.receipt < amendment {
+		return now
+	}
+	if seq := t.claimAt(amendment).commitSeq; seq > 2 {
+		if then := t.claimAsOf(t.effectsAfter(seq-2, 1)[0]); then.at == base {
+			return then
+		}
+	}
+	return now
+}
+
+// chainWith is chainOf, with each part as baseOf finds it.
+func (t presenter) chainWith(c *claim, baseOf func(base, amendment offset) *claim) []*v1.Amended {
 	n := t.graph.amendments(c.at)
 	if n == 0 {
 		return nil
@@ -289,8 +308,8 @@ func (t presenter) chainOf(c *claim) []*v1.Amended {
 	chain, parts := make([]*v1.Amended, n), make([]v1.Amended, n)
 	at, room := c.at, MaxPayloadBytes
 	for i := n - 1; i >= 0; i-- {
-		at = t.graph.amendedBy(at)
-		base, part := t.claimAt(at), &parts[i]
+		base, part := baseOf(t.graph.amendedBy(at), at), &parts[i]
+		at = base.at
 		chain[i], part.Token, part.Amount = part, base.tokenText(), base.amount
 		// The original's receipt and the latest are the likeliest to be needed. Those that cannot fit are not read.
 		if i == 0 || room >= 0 {

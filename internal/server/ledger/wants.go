@@ -46,6 +46,8 @@ type noted struct {
 	unfoundedAt  offset // When it last became unfounded, or lost a base.
 
 	recounts []recount // Oldest first.
+	priced   bool
+	price    int64 // See wire.Note.
 }
 
 // A recount is a move that changed an amendment's amount, and so its refunded.
@@ -63,7 +65,7 @@ func (n *noted) refundedAsOf(at offset) int64 {
 }
 
 func (n *noted) empty() bool {
-	return len(n.wants) == 0 && n.refunded == 0 && n.unowned == "" && !n.shared && n.unfoundedAt == 0 && len(n.recounts) == 0
+	return len(n.wants) == 0 && n.refunded == 0 && n.unowned == "" && !n.shared && n.unfoundedAt == 0 && len(n.recounts) == 0 && !n.priced
 }
 
 // code stores nothing for a node that has none of these, which then reads as at level 1.
@@ -85,18 +87,24 @@ func (n *noted) code(c *codec) {
 	c.Bool(&n.shared)
 	history.Number(c, &n.finishedOnBy)
 	history.Number(c, &n.unfoundedAt)
-	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(n.recounts) == 0 { // There are none before level 3.
+	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(n.recounts) == 0 && !n.priced { // There are none before level 3.
 		return
 	}
 	for i := range history.List(c, &n.recounts) {
 		history.Number(c, &n.recounts[i].move)
 		c.Int(&n.recounts[i].before)
 	}
+	if c.Reading {
+		n.priced = len(c.Buf) > 0 // Never before level 4.
+	}
+	if n.priced {
+		c.Int(&n.price)
+	}
 }
 
 // foldNodeNote is the part of foldNoted that a claim's node keeps.
 func (t folder) foldNodeNote(f *fact, note *wire.Note) {
-	if note.Wants == nil && note.Refunded == 0 && !note.Unrefunded && !note.Unowned && !note.Shared && !note.Unfounded {
+	if note.Wants == nil && note.Price == nil && note.Refunded == 0 && !note.Unrefunded && !note.Unowned && !note.Shared && !note.Unfounded {
 		return
 	}
 	if t.graph == nil {
@@ -118,6 +126,10 @@ func (t folder) foldNodeNote(f *fact, note *wire.Note) {
 			n.recounts = append(n.recounts, recount{c.last, n.refunded})
 		}
 		n.refunded = note.Refunded
+	}
+	if note.Price != nil {
+		n := t.graph.edit(at)
+		n.priced, n.price = true, *note.Price
 	}
 	if note.Unowned {
 		t.graph.setUnowned(at, c.heldSlot().kind)

@@ -20,6 +20,9 @@ const RulesLevel = 2
 // ToolsLevel is the first at which a grant may keep which tool asked for it.
 const ToolsLevel = 3
 
+// TermsLevel is the first at which a claim may keep more of the terms of its grant, such as the price of its needs.
+const TermsLevel = 4
+
 // Level is the part of ledger.LevelFor that the table of operations cannot say. A release adds a
 // case here for a new field that an earlier leader must not ignore, or for a command of the nodes' own.
 func (x *Command) Level() uint32 {

@@ -92,6 +92,7 @@ type Note struct {
 	Shared         bool                   `protobuf:"varint,19,opt,name=shared,proto3" json:"shared,omitempty"`                                     // The claim was handed to another step.
 	Unfounded      bool                   `protobuf:"varint,20,opt,name=unfounded,proto3" json:"unfounded,omitempty"`                               // The claim has just become unfounded, or lost another base.
 	Unrefunded     bool                   `protobuf:"varint,21,opt,name=unrefunded,proto3" json:"unrefunded,omitempty"`                             // The claim's refunded is 0 after all. From level 3 on.
+	Price          *int64                 `protobuf:"varint,22,opt,name=price,proto3,oneof" json:"price,omitempty"`                                 // What the amendment's total would be if it followed its needs as they were at its grant. From level 4 on.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -210,6 +211,13 @@ func (x *Note) GetUnrefunded() bool {
 	return false
 }
 
+func (x *Note) GetPrice() int64 {
+	if x != nil && x.Price != nil {
+		return *x.Price
+	}
+	return 0
+}
+
 type Wants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Intents       []*v1.Intent           `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
@@ -258,7 +266,7 @@ var File_wire_note_proto protoreflect.FileDescriptor
 
 const file_wire_note_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\x96\x03\n" +
+	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xbb\x03\n" +
 	"\x04Note\x121\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x19.intentledger.wire.ChangeR\x06change\x12\x1a\n" +
 	"\breopened\x18\x02 \x01(\bR\breopened\x12\x19\n" +
@@ -276,7 +284,9 @@ const file_wire_note_proto_rawDesc = "" +
 	"\tunfounded\x18\x14 \x01(\bR\tunfounded\x12\x1e\n" +
 	"\n" +
 	"unrefunded\x18\x15 \x01(\bR\n" +
-	"unrefunded\":\n" +
+	"unrefunded\x12\x19\n" +
+	"\x05price\x18\x16 \x01(\x03H\x00R\x05price\x88\x01\x01B\b\n" +
+	"\x06_price\":\n" +
 	"\x05Wants\x121\n" +
 	"\aintents\x18\x01 \x03(\v2\x17.intentledger.v1.IntentR\aintents*b\n" +
 	"\x06Change\x12\x16\n" +
@@ -321,6 +331,7 @@ func file_wire_note_proto_init() {
 	if File_wire_note_proto != nil {
 		return
 	}
+	file_wire_note_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

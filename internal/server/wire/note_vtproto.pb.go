@@ -39,6 +39,10 @@ func (m *Note) CloneVT() *Note {
 	r.Shared = m.Shared
 	r.Unfounded = m.Unfounded
 	r.Unrefunded = m.Unrefunded
+	if rhs := m.Price; rhs != nil {
+		tmpVal := *rhs
+		r.Price = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -119,6 +123,9 @@ func (this *Note) EqualVT(that *Note) bool {
 	if this.Unrefunded != that.Unrefunded {
 		return false
 	}
+	if p, q := this.Price, that.Price; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -195,6 +202,13 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Price != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Price))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Unrefunded {
 		i--
@@ -414,6 +428,9 @@ func (m *Note) SizeVT() (n int) {
 	}
 	if m.Unrefunded {
 		n += 3
+	}
+	if m.Price != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Price))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -726,6 +743,26 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unrefunded = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Price", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Price = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1130,6 +1167,26 @@ func (m *Note) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unrefunded = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Price", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Price = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
