@@ -9,7 +9,7 @@ There was a second way: a cut just before the bid, with a majority on one side a
 
 **Fix.** A backer keeps its word, and keeps greeting the founder, until that withdraws or restarts with no cluster. A bid also needs a majority of its `--join` addresses, which both sides share.
 
-**Cost.** If the founder is lost for good in the middle of `init`, the other nodes must be restarted, and `init` says so. Backing is kept in memory so that this works. So backers that
-restart during the cut can still found a second cluster, and so can two sides that were given different `--join` lists.
+**Cost.** If the founder is lost for good in the middle of `init`, the other nodes must be restarted, and `init` says so. Backing was kept in memory so that this worked,
+which left [I40](I40-cut-during-init-with-restarts-or-other-joins.md).
 
 **Tests.** `TestNodesThatBackedASilentFounderCreateNoOtherCluster` and `TestAMajorityThatIsCutOffFromItsJoinAddressesCreatesNoCluster`.

@@ -88,6 +88,81 @@ func TestNodesThatBackedASilentFounderCreateNoOtherCluster(t *testing.T) {
 	})
 }
 
+func TestBackersThatRestartCreateNoOtherCluster(t *testing.T) {
+	playFounding(t, set(5, 3, 2), func(s scene) {
+		founder := s.machines[2]
+		s.beginFounding(founder)
+		mend := s.part(founder)
+		founder.unhang(node.StateLane)
+		for _, m := range s.machines {
+			if m != founder {
+				anyEnd(m)
+				m.start()
+			}
+		}
+		s.expect(!s.initFor(10*time.Second, s.machines[s.IntN(2)]), "a second cluster was created")
+		mend()
+		s.allServeOneCluster()
+	})
+}
+
+func TestABackingCountsOnlyOnceItIsStored(t *testing.T) {
+	playFounding(t, set(3, 3, 2), func(s scene) {
+		s.machines[2].hang(node.StateLane) // It is in everyone's --join.
+		s.expect(!s.initFor(time.Second, s.machines[0]), "a cluster was created on a backing that a crash would undo")
+		s.machines[2].unhang(node.StateLane)
+		s.expect(s.initFor(10*time.Second, s.machines[0]), "no cluster was created")
+		s.allServeOneCluster()
+	})
+}
+
+func TestAWithdrawnBidHoldsNoRestartedBackerUp(t *testing.T) {
+	playFounding(t, set(5, 3, 2), func(s scene) {
+		founder, slow := s.machines[2], s.machines[4]
+		slow.hang(node.StateLane)
+		s.expect(!s.initFor(time.Second, founder), "a cluster was created")
+		slow.unhang(node.StateLane)
+		s.sleep(time.Second)
+		mend := s.part(founder)
+		s.machines[0].cutPower()
+		s.machines[0].start()
+		s.expect(s.initFor(10*time.Second, s.machines[0]), "no cluster was created")
+		mend()
+		s.allServeOneCluster()
+	})
+}
+
+// The first three nodes name only each other in --join. So do the other four, but for one address of the last.
+func TestSitesWithTheirOwnJoinListsCreateOneCluster(t *testing.T) {
+	playFounding(t, set(7, 3, 2), func(s scene) {
+		for i, m := range s.machines {
+			m.kill()
+			switch {
+			case i < 3:
+				m.join = []string{nodeName(0), nodeName(1)}
+			case i < 6:
+				m.join = []string{nodeName(3), nodeName(4)}
+			default:
+				m.join = []string{nodeName(3), nodeName(0)}
+			}
+			m.start()
+		}
+		s.sleep(2 * time.Second)
+		mend := s.part(s.machines[:3]...)
+		s.sleep(pick(s.dice, 0, 5*time.Second))
+		s.expect(!s.initFor(8*time.Second, s.machines[3]), "a cluster was created that the other site knows nothing of")
+		s.expect(s.initFor(10*time.Second, s.machines[0]), "the other site created no cluster")
+		mend()
+		s.expect(!s.initFor(8*time.Second, s.machines[3]), "a second cluster was created once the link was back")
+		for _, m := range s.machines[3:6] { // Their --join names no member.
+			m.kill()
+			m.join = []string{nodeName(0)}
+			m.start()
+		}
+		s.allServeOneCluster()
+	})
+}
+
 func TestAFounderThatRestartsWithNoClusterFreesItsBackers(t *testing.T) {
 	playFounding(t, set(5, 3, 2), func(s scene) {
 		founder := s.machines[2]

@@ -55,8 +55,10 @@ type acquaintance struct {
 	heardAt   time.Duration
 	holdsData bool
 	backs     *wire.Bid
-	surveyed  bool // it has named its own acquaintances in this survey
-	inside    bool // it has spoken as a member, and will answer a greeting with the directory
+	seeds     []uint64 // see control.seeds
+	awaits    string   // see control.awaited
+	surveyed  bool     // it has named its own acquaintances in this survey, and awaited no more
+	inside    bool     // it has spoken as a member, and will answer a greeting with the directory
 }
 
 func (n *control) meet(addr string) *acquaintance {
@@ -98,24 +100,46 @@ func (n *control) tickBootstrap() {
 		gap = greetEvery * time.Duration(len(n.met)/20)
 	}
 	n.greetAt = n.now + min(max(gap, greetEvery), metFor/4)
-	for _, addr := range n.config.Join {
+	needed := n.needed()
+	for _, addr := range needed {
 		n.meet(addr)
 	}
+	greeting := n.greeting(surveys)
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		a, joins := n.met[addr], slices.Contains(n.config.Join, addr)
-		switch needed := joins || addr == n.backedAddr; {
-		case !needed && n.now-a.heardAt > 2*metFor:
+		switch a, isNeeded := n.met[addr], slices.Contains(needed, addr); {
+		case !isNeeded && n.now-a.heardAt > 2*metFor:
 			delete(n.met, addr)
-		case needed || surveys || a.inside:
-			greeting := n.greeting(surveys)
-			greeting.Dialed, greeting.Joins = addr, joins
-			n.SendTo(addr, &wire.Envelope{Greeting: greeting})
+		case isNeeded || surveys || a.inside:
+			g := greeting.CloneVT()
+			g.Dialed, g.Joins = addr, slices.Contains(n.config.Join, addr)
+			n.SendTo(addr, &wire.Envelope{Greeting: g})
 		}
 	}
 }
 
 func (n *control) greeting(surveys bool) *wire.Greeting {
-	return &wire.Greeting{Self: n.config.Self, Surveys: surveys, Level: n.Level, HoldsData: n.holdsData(), Round: n.round, Backs: n.backs}
+	return &wire.Greeting{
+		Self: n.config.Self, Surveys: surveys, Level: n.Level, HoldsData: n.holdsData(),
+		Round: n.round, Backs: n.shownBacking(), Awaits: n.awaited(),
+	}
+}
+
+// needed lists the addresses that this node never forgets.
+func (n *control) needed() []string {
+	if n.backedAddr == "" {
+		return n.config.Join
+	}
+	return append([]string{n.backedAddr}, n.config.Join...)
+}
+
+// awaited returns a needed address that is silent, or "". A cluster may have been created there.
+func (n *control) awaited() string {
+	for _, addr := range n.needed() {
+		if addr != n.config.Self.PeerAddr && !n.fresh(n.met[addr]) {
+			return addr
+		}
+	}
+	return ""
 }
 
 // holdsData reports whether this node, which is in no cluster, still has the files of one.
@@ -173,6 +197,7 @@ func (n *control) receiveOutside(from string, e *wire.Envelope) {
 		reply := n.greeting(g.Surveys)
 		reply.Answers = g.Dialed
 		if g.Surveys {
+			reply.Seeds = n.seeds()
 			for _, a := range n.acquaintances() {
 				reply.Met = append(reply.Met, a.member.PeerAddr)
 			}
@@ -199,9 +224,13 @@ func (n *control) outdated(d *wire.Directory) bool {
 
 func (n *control) heard(addr string, e *wire.Envelope) {
 	a, g := n.meet(addr), e.Greeting
+	seeds, answersSurvey := a.seeds, g.Surveys && g.Answers != ""
+	if answersSurvey {
+		seeds = slices.Clone(g.Seeds)
+	}
 	*a = acquaintance{
 		member: g.Self, run: e.Run, level: g.Level, holdsData: g.HoldsData, backs: g.Backs.CloneVT(), heardAt: n.now,
-		surveyed: a.surveyed || g.Surveys && g.Answers != "",
+		seeds: seeds, awaits: g.Awaits, surveyed: g.Awaits == "" && (a.surveyed && a.run == e.Run || answersSurvey),
 	}
 }
 

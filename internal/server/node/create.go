@@ -40,12 +40,16 @@ func (n *control) draftCluster(c *Call) *wire.Directory {
 	}
 	if n.backedAddr != "" && !n.fresh(n.met[n.backedAddr]) {
 		c.Fail(connect.CodeUnavailable, "the node with peer address %s began to create the cluster, and has not answered since. "+
-			"Bring it back. If it is gone for good, stop all the other nodes, and start them again", n.backedAddr)
+			"Bring it back. If it is gone for good, stop all the other nodes, empty their data folders, and start them again", n.backedAddr)
 		return nil
 	}
 	// A silent address may be a member of the very cluster whose data this node has lost.
 	for _, addr := range slices.Sorted(maps.Keys(n.met)) {
-		if a := n.met[addr]; !n.fresh(a) || !a.surveyed {
+		switch a := n.met[addr]; {
+		case n.fresh(a) && a.awaits != "":
+			c.Fail(connect.CodeUnavailable, "the node with peer address %s has not answered %s, which has it in --join or backs its init", a.awaits, a.member.Name)
+			return nil
+		case !n.fresh(a) || !a.surveyed:
 			c.Fail(connect.CodeUnavailable, "the node with peer address %s has not answered yet", addr)
 			return nil
 		}

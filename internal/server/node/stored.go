@@ -24,6 +24,7 @@ var (
 	idKey       = []byte("id")
 	borrowedKey = []byte("borrowed") // It is there while the copy is Borrowed.
 	runsKey     = []byte("runs")     // It is there until the node belongs to a cluster.
+	backingKey  = []byte("backing")  // It is there while such a node backs another's bid.
 )
 
 // recover enters the cluster that the disk belongs to, if there is one. No loop runs yet.
@@ -34,7 +35,7 @@ func (n *control) recover() error {
 	if d == nil {
 		n.forgetAllGroups()
 		n.storeRun(record.Get(runsKey))
-		return nil
+		return n.recoverBacking(record.Get(backingKey))
 	}
 	id, _ := binary.Uvarint(record.Get(idKey))
 	if m := d.Members[id-1]; !n.isSelf(m) {
@@ -110,6 +111,7 @@ func (n *control) storeOwn(d *wire.Directory, id uint64, then func()) {
 	n.writeOwn(func(batch *storage.Batch) {
 		batch.Put(idKey, binary.AppendUvarint(nil, id))
 		batch.Delete(runsKey)
+		batch.Delete(backingKey)
 		if n.copyFreshness() == Borrowed {
 			batch.Put(borrowedKey, []byte{1})
 		} else {

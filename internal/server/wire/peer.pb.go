@@ -313,6 +313,8 @@ type Greeting struct {
 	HoldsData     bool                   `protobuf:"varint,8,opt,name=holds_data,json=holdsData,proto3" json:"holds_data,omitempty"` // The sender's folder holds a cluster's data, perhaps set aside.
 	Round         uint32                 `protobuf:"varint,9,opt,name=round,proto3" json:"round,omitempty"`                          // Rises whenever the sender makes a bid, or withdraws one.
 	Backs         *Bid                   `protobuf:"bytes,10,opt,name=backs,proto3" json:"backs,omitempty"`                          // Its own, another node's, or none.
+	Awaits        string                 `protobuf:"bytes,11,opt,name=awaits,proto3" json:"awaits,omitempty"`                        // A silent address that the sender was told to join, or whose bid it backs. Up to 0.4.0 it is never set or heeded.
+	Seeds         []uint64               `protobuf:"fixed64,12,rep,packed,name=seeds,proto3" json:"seeds,omitempty"`                 // Beside met: the runs that answer at the sender's --join addresses. Likewise.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,20 @@ func (x *Greeting) GetRound() uint32 {
 func (x *Greeting) GetBacks() *Bid {
 	if x != nil {
 		return x.Backs
+	}
+	return nil
+}
+
+func (x *Greeting) GetAwaits() string {
+	if x != nil {
+		return x.Awaits
+	}
+	return ""
+}
+
+func (x *Greeting) GetSeeds() []uint64 {
+	if x != nil {
+		return x.Seeds
 	}
 	return nil
 }
@@ -1879,7 +1895,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\breplaced\x18\x02 \x01(\x04R\breplaced\"\xa4\x02\n" +
+	"\breplaced\x18\x02 \x01(\x04R\breplaced\"\xd2\x02\n" +
 	"\bGreeting\x12+\n" +
 	"\x04self\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x04self\x12\x10\n" +
 	"\x03met\x18\x02 \x03(\tR\x03met\x12\x16\n" +
@@ -1892,7 +1908,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"holds_data\x18\b \x01(\bR\tholdsData\x12\x14\n" +
 	"\x05round\x18\t \x01(\rR\x05round\x12,\n" +
 	"\x05backs\x18\n" +
-	" \x01(\v2\x16.intentledger.wire.BidR\x05backs\"-\n" +
+	" \x01(\v2\x16.intentledger.wire.BidR\x05backs\x12\x16\n" +
+	"\x06awaits\x18\v \x01(\tR\x06awaits\x12\x14\n" +
+	"\x05seeds\x18\f \x03(\x06R\x05seeds\"-\n" +
 	"\x03Bid\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\"\xf7\x01\n" +
