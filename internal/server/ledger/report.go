@@ -66,6 +66,13 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 	if !remembers || c.flags.has(flagUndoFailed) {
 		return nil
 	}
+	if named.flags.has(flagUndoFailed) && (c.state == cancelling || c.state == compensated) {
+		// It is a copy from before the amendment, or this cancellation has failed too. Only a person can tell.
+		f := x.move(c, c.state, causeReport)
+		f.status.flags |= flagUndoFailed | flagUnproven
+		x.record(&f, nil, c)
+		return nil
+	}
 	// Where the effect is known to be kept, this is only remembered, so that a copy cannot fail a later refund.
 	to := c.state
 	ended := c.flags.has(flagEnded) && !x.committedAmendment(c)
