@@ -39,6 +39,7 @@ needed to write an effect off, and to accept the loose end of one that has gone.
 
 With exists, --correct replaces the receipt or amount of a FOUND or COMMITTED claim. It takes the
 receipt that is on record now, exactly, so that you cannot undo someone else's correction unawares.
+If the amount alone has been corrected before, it also takes that amount, as --correct-amount.
 Results that steps have already stored do not change.
 
 Examples:
@@ -59,6 +60,7 @@ func runSettle(ctx context.Context, args []string) error {
 	receipt := f.String("receipt", "", "the provider's receipt, as `TEXT`")
 	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists, or the fee if it is cancelled")
 	wrongReceipt := f.String("correct", "", "the receipt on record, as `TEXT`, which --receipt and --amount replace")
+	wrongAmount := f.Int64("correct-amount", 0, "with --correct: the amount on record, `N`, which --amount replaces")
 	seen := f.String("state", "", "the `STATE` in which you saw the claim, such as found or duplicate")
 	asTyped := f.Bool("as-typed", false, asTypedUsage)
 	asJSON := f.Bool("json", false, "print JSON")
@@ -88,6 +90,11 @@ func runSettle(ctx context.Context, args []string) error {
 		}
 		finding.Amount = amount
 	}
+	if !f.given("correct-amount") {
+		wrongAmount = nil
+	} else if !f.given("correct") || finding.Amount == nil {
+		return f.mistake("--correct-amount goes with --correct and --amount")
+	}
 	if f.given("correct") {
 		if stated != "EXISTS" || *receipt == "" && finding.Amount == nil {
 			return f.mistake("--correct goes with --outcome exists, and needs --receipt or --amount")
@@ -99,7 +106,14 @@ func runSettle(ctx context.Context, args []string) error {
 		if err != nil {
 			return err
 		}
-		if err := nameVersion(ctx, client, finding, seenState); err != nil {
+		now, err := readClaim(ctx, client, finding.Task, finding.Token)
+		if err != nil {
+			return err
+		}
+		if err := nameVersion(finding, now, seenState); err != nil {
+			return err
+		}
+		if err := guardAmount(ctx, client, finding, now, wrongAmount); err != nil {
 			return err
 		}
 		settled, err := client.Ledger.Settle(ctx, &v1.SettleRequest{Findings: []*v1.Finding{finding}})
@@ -123,44 +137,6 @@ func runSettle(ctx context.Context, args []string) error {
 			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " Retry its step, or settle it as kept or cancelled.", ""))
 		return err
 	})
-}
-
-// nameVersion ties a finding to the claim as it is now, if that is in the state which its author saw. With no
-// such state, it refuses what a second run of the command would do to the loose end that the first has left.
-func nameVersion(ctx context.Context, client *apiclient.Client, finding *v1.Finding, seen v1.ClaimState) error {
-	task, err := client.Ledger.GetTask(ctx, &v1.GetTaskRequest{Task: finding.Task})
-	if err != nil {
-		return err
-	}
-	var c *v1.Claim
-	if i := slices.IndexFunc(task.Open, func(c *v1.Claim) bool { return strings.EqualFold(c.Token, finding.Token) }); i >= 0 {
-		c = task.Open[i]
-	}
-	switch meaning := acceptedLoss(c, finding.Outcome); {
-	case seen == v1.ClaimState_CLAIM_STATE_UNSPECIFIED && meaning == "":
-	case seen == v1.ClaimState_CLAIM_STATE_UNSPECIFIED:
-		return fmt.Errorf("%s is %s, so this would %s. If you mean that, add --state %s",
-			c.Token, stateWords(c), meaning, strings.ToLower(word(c.State, "CLAIM_STATE_")))
-	case c == nil:
-		return fmt.Errorf("%s is not among the open claims of %s, so nothing was settled", plain(finding.Token), plain(finding.Task))
-	case c.State != seen:
-		return fmt.Errorf("%s is %s, not %s, so nothing was settled", c.Token, stateWords(c), word(seen, "CLAIM_STATE_"))
-	default:
-		finding.Version = c.Version
-	}
-	return nil
-}
-
-// acceptedLoss is empty unless an outcome would accept that a claim's effect is unwanted or gone. c may be nil.
-func acceptedLoss(c *v1.Claim, outcome v1.Outcome) string {
-	gone := c.GetState() == v1.ClaimState_CLAIM_STATE_COMPENSATED || c.GetState() == v1.ClaimState_CLAIM_STATE_VOID
-	switch {
-	case outcome == v1.Outcome_OUTCOME_KEPT && slices.Contains(c.GetLooseEnds(), v1.LooseEnd_LOOSE_END_CANCEL_REFUSED):
-		return "write the effect off, and needs would ignore it"
-	case outcome == v1.Outcome_OUTCOME_CANCELLED && gone:
-		return "take it off the list with nothing in its place"
-	}
-	return ""
 }
 
 // withReceiptOnRecord tells someone whose correction was refused what there is to correct.
@@ -190,24 +166,20 @@ func lastEventID(ctx context.Context, client *apiclient.Client, task string) (ui
 // isRecorded looks for a finding in the history after an event. The ledger ignores one that comes
 // too late, and someone else's may have left the claim in the very state that this one asks for.
 func isRecorded(ctx context.Context, client *apiclient.Client, f *v1.Finding, after uint64) (bool, error) {
-	isOurs := func(e *v1.Event) bool {
-		amount := e.Fee
-		if f.Outcome == v1.Outcome_OUTCOME_EXISTS {
-			amount = e.GetClaim().GetAmount()
+	for e, err := range eventsAfter(ctx, client, f.Task, after) {
+		if err != nil || records(e, f) {
+			return err == nil, err
 		}
-		sameAmount := f.Amount == nil || *f.Amount == amount
-		sameWords := e.Manual && e.Note == f.Note && bytes.Equal(e.Payload, f.Receipt)
-		return e.GetClaim().GetToken() == f.Token && e.Outcome == f.Outcome && sameWords && sameAmount
 	}
-	for {
-		page, err := client.Review.GetHistory(ctx, &v1.GetHistoryRequest{Task: f.Task, Cursor: after})
-		if err != nil {
-			return false, err
-		}
-		found := slices.ContainsFunc(page.Events, isOurs)
-		if found || page.NextCursor == 0 {
-			return found, nil
-		}
-		after = page.NextCursor
+	return false, nil
+}
+
+func records(e *v1.Event, f *v1.Finding) bool {
+	amount := e.Fee
+	if f.Outcome == v1.Outcome_OUTCOME_EXISTS {
+		amount = e.GetClaim().GetAmount()
 	}
+	sameAmount := f.Amount == nil || *f.Amount == amount
+	sameWords := e.Manual && e.Note == f.Note && bytes.Equal(e.Payload, f.Receipt)
+	return e.GetClaim().GetToken() == f.Token && e.Outcome == f.Outcome && sameWords && sameAmount
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
@@ -21,7 +20,8 @@ Amounts of different budgets are shown apart, since they may be in different cur
 pending ones. The effects that were cancelled or have ended follow, with the fees that providers kept.
 
 It prints as it reads, 500 effects at a time, and exits with 1 if the task changed in between.
-With --json there is one object for each such page, and nothing else.
+Duplicates that were written off and never committed come last, and an amendment among them adds
+only what it changed. With --json there is one object for each page, and one for those, if any.
 
 Example:
   intentledger task standing trip-9`
@@ -63,11 +63,21 @@ func listStanding(ctx context.Context, client *apiclient.Client, task string, as
 	if changed {
 		return errors.New("the task changed while it was read, so this list shows no one moment; ask again")
 	}
-	if asJSON {
-		return nil
+	books, err := readBooks(ctx, client, task)
+	if err != nil {
+		return err
 	}
+	writtenOff := books.writtenOff()
+	writtenOff.Version, writtenOff.Uncommitted = last.Version, last.Uncommitted
+	if len(writtenOff.Effects) > 0 {
+		err = printStanding(writtenOff, asJSON)
+	}
+	if err != nil || asJSON {
+		return err
+	}
+	totals.addWrittenOff(writtenOff)
 	fmt.Println(totals.words(last.Uncommitted))
-	return printCancelled(ctx, client, task)
+	return books.printCancelled()
 }
 
 func printStanding(page *v1.GetStandingResponse, asJSON bool) error {
@@ -84,17 +94,22 @@ func printStanding(page *v1.GetStandingResponse, asJSON bool) error {
 	return w.Flush()
 }
 
-// summarizeStanding takes a task's first page, or nil for a tombstone.
-func summarizeStanding(w io.Writer, first *v1.GetStandingResponse) {
-	switch {
-	case first == nil:
-	case first.NextSeq != 0:
-		fmt.Fprintln(w, "\nFor what stands, and its totals, see intentledger task standing.")
-	default:
-		var totals standingTotals
-		totals.add(first.Effects)
-		fmt.Fprintln(w, "\n"+totals.words(first.Uncommitted))
+// mostClaimsAddedUp bounds the history that task show reads for its totals.
+const mostClaimsAddedUp = 1000
+
+// summarizeStanding takes a task's first page, and the number of its claims.
+func summarizeStanding(ctx context.Context, client *apiclient.Client, task string, first *v1.GetStandingResponse, claims uint64) (string, error) {
+	if first.NextSeq != 0 || claims > mostClaimsAddedUp {
+		return "For what stands, and its totals, see intentledger task standing.", nil
 	}
+	books, err := readBooks(ctx, client, task)
+	if err != nil {
+		return "", err
+	}
+	var totals standingTotals
+	totals.add(first.Effects)
+	totals.addWrittenOff(books.writtenOff())
+	return totals.words(first.Uncommitted), nil
 }
 
 // standingTotals keeps the effects whose result is still to come apart from the final ones.
@@ -102,16 +117,25 @@ type standingTotals struct{ final, pending []*v1.Total }
 
 func (t *standingTotals) add(effects []*v1.StandingEffect) {
 	for _, e := range effects {
-		c := e.Claim
-		total := &v1.Total{Kind: c.Intent.GetKind(), Budget: c.Budget, Amount: c.Amount}
-		if c.AmountUnknown {
-			total.Amount, total.Unknown = 0, 1
-		}
-		if c.Pending {
-			t.pending = ledger.AddTotal(t.pending, total)
+		if e.Claim.Pending {
+			t.pending = ledger.AddTotal(t.pending, totalOf(e.Claim))
 		} else {
-			t.final = ledger.AddTotal(t.final, total)
+			t.final = ledger.AddTotal(t.final, totalOf(e.Claim))
 		}
+	}
+}
+
+func totalOf(c *v1.Claim) *v1.Total {
+	if c.AmountUnknown {
+		return &v1.Total{Kind: c.Intent.GetKind(), Budget: c.Budget, Unknown: 1}
+	}
+	return &v1.Total{Kind: c.Intent.GetKind(), Budget: c.Budget, Amount: c.Amount}
+}
+
+// addWrittenOff takes a page of books.writtenOff.
+func (t *standingTotals) addWrittenOff(page *v1.GetStandingResponse) {
+	for _, total := range page.TotalsByBudget {
+		t.final = ledger.AddTotal(t.final, total)
 	}
 }
 

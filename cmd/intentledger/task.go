@@ -88,7 +88,13 @@ func runTaskShow(ctx context.Context, args []string) error {
 		}
 		w := newTable()
 		describeTask(w, name, about, task, latest.GetEffects())
-		summarizeStanding(w, standing)
+		if standing != nil {
+			summary, err := summarizeStanding(ctx, client, name, standing, about.Claims)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(w, "\n"+summary)
+		}
 		return w.Flush()
 	})
 }

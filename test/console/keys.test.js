@@ -100,3 +100,23 @@ test("an operator settles under the key's name", async (t) => {
   await sees(page, "is now FOUND");
   assert.equal((await operator.lastEvent("trip-1")).actor, "on-call");
 });
+
+test("a page that stays while another namespace's loads acts in its own", async (t) => {
+  const [shop, depot] = [new Caller(await newKey("shop", "ROLE_OPERATOR", "shop")), new Caller(await newKey("depot", "ROLE_OPERATOR", "depot"))];
+  for (const caller of [shop, depot]) await caller.park("order-7", "vans");
+  const page = await open(t, taskHash("order-7", { ns: "shop" }));
+  await signIn(page, root.key);
+  await sees(page, "Open claims");
+  const held = page.waitForRequest("**/whoami");
+  await page.route("**/whoami", () => undefined, { times: 1 });
+  await page.getByLabel("Namespace").selectOption("depot");
+  await held;
+  await page.getByRole("button", { name: "Close the task…" }).click();
+  await page.getByLabel("Cancel its effects").check();
+  await page.getByLabel("Note").fill("the buyer has withdrawn");
+  await page.getByRole("button", { name: "Close for good" }).click();
+  await sees(page, "is closed");
+  const closed = await Promise.all([shop, depot].map(async (caller) => "closure" in (await caller.call("Review/DescribeTask", { task: "order-7" }))));
+  assert.deepEqual(closed, [true, false]);
+  await sees(page, "order-7 in shop is closed");
+});

@@ -30,6 +30,11 @@ test("what could be misread is refused, with its line", async (t) => {
     ["exists,H-1,12.50", /whole number of minor units/],
     ["exists,H-1,1,250", /"250" is in no named column/],
     ["exists,4.82913E+11,1", /rounded/],
+    ["exists,8.20982911946155E+017,1", /rounded/],
+    ["exists,1.23e11,1", /rounded/],
+    ["exists,482913.0,1", /rounded/],
+    ["exists,820982911946155000,1", /rounded to 15 digits/],
+    ["exists,#N/A,1", /a spreadsheet's error/],
     ["yes,,", /outcome "YES"/],
     [`exists,,\n${a},barred,,`, /Another row/],
   ])) {
@@ -38,6 +43,9 @@ test("what could be misread is refused, with its line", async (t) => {
   }
   await assert.rejects(read(page, `${a},exists`), /Line 1 has "exists", which is no token/);
   await assert.rejects(read(page, `token,note\n${a},"open\n${b},x`), /Line 2 has a cell that begins with a double quote/);
+  const sorted = await read(page, `May\n${a},exists\ntoken,outcome\n${b},barred`);
+  assert.deepEqual(sorted.map((/** @type {any} */ r) => [r.line, r.token, r.problem]), [[2, a, "It is above the header. Move the header to the top."], [4, b, undefined]]);
+  await assert.rejects(read(page, `token,receipt,amount\n${a},1,2\ntoken,amount,receipt\n${b},2,1`), /Line 3 is a second header/);
   await assert.rejects(read(page, "token,amount,Amount\n"), /"amount" twice/);
   await assert.rejects(read(page, `token,note\n${a},caf\ufffd`), /not UTF-8/);
   await assert.rejects(read(page, `${a}\n`.repeat(5001)), /the limit is 5000/);

@@ -6,6 +6,8 @@ import { bytes, Caller, open, sees, shoot, taskHash } from "./harness.js";
 
 const api = new Caller();
 
+/** @typedef {import("./harness.js").Page} Page */
+
 /** @param {import("./harness.js").Attempt} attempt @param {object} claim @param {object} [commit] */
 async function make(attempt, claim, commit) {
   await api.call("Ledger/SetProvider", { name: "desk" });
@@ -14,7 +16,7 @@ async function make(attempt, claim, commit) {
   return token;
 }
 
-/** @param {import("./harness.js").Page} page @param {string} choice @param {string} outcome */
+/** @param {Page} page @param {string} choice @param {string} outcome */
 async function settle(page, choice, outcome) {
   await page.getByRole("button", { name: "Settle…" }).click();
   assert.equal(await page.getByRole("radio").count(), 2);
@@ -67,3 +69,22 @@ test("an attempt is fenced in the middle of its call", async (t) => {
   await sees(page, "was fenced by keyless (stuck since noon)");
   await assert.rejects(api.call("Ledger/Commit", { attempt, token }), /FENCED/);
 });
+
+for (const [total, inDoubt, spent] of /** @type {const} */ ([[400, 100, 400], [250, 0, 250]])) {
+  test(`a late amendment of 300 to ${total} counts only for what it changes`, async (t) => {
+    const task = `late-${total}`;
+    const attempt = await api.begin(task, "all");
+    const room = await make(attempt, { amount: 300 });
+    const token = await api.claim(attempt, "desk", { amount: total, request: bytes("other nights"), follows: { token: room, how: "SUCCESSION_AMEND" } });
+    await api.call("Ledger/Release", { attempt });
+    /** @param {Page} page */
+    const sums = async (page) => (await page.locator(".sums tbody td").allInnerTexts()).join(" ");
+    assert.equal(await sums(await open(t, taskHash(task))), `lodging none 300 0 0 ${inDoubt}`);
+    await api.settle(task, token, "OUTCOME_BARRED", "not at the hotel");
+    await api.call("Ledger/Report", { token, outcome: "REPORT_CONFIRMED" });
+    await api.settle(task, token, "OUTCOME_KEPT", "we accept it");
+    const page = await open(t, taskHash(task));
+    assert.equal(await sums(page), `lodging none ${spent} 0 0 0`);
+    await sees(page, "What stands: 1 effect");
+  });
+}

@@ -956,8 +956,8 @@ type Claim struct {
 	RequestUnknown bool       `protobuf:"varint,32,opt,name=request_unknown,json=requestUnknown,proto3" json:"request_unknown,omitempty"`                       // It was imported without its request.
 	WrittenOff     bool       `protobuf:"varint,33,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`                                   // A person has accepted that it stands unwanted. Needs ignore it.
 	Refunded       int64      `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`                                                         // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
-	// Names the claim's present state and loose ends, for Finding.version. Only in GetTask and
-	// ListWaiting, and 0 below cluster level 2.
+	// Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
+	// GetStanding, FindClaim and ListWaiting, and 0 below cluster level 2.
 	Version uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
 	// The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
 	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`

@@ -28,6 +28,8 @@ type Claim = {
   why?: string;
   remedy?: string;
   version?: string;
+  commitSeq?: string;
+  payloadsLeftOut?: boolean;
 };
 type StandingEffect = { claim: Claim; needs?: string[] };
 type Standing = { effects?: StandingEffect[]; nextSeq?: string };
@@ -105,5 +107,9 @@ type Responses = {
 };
 
 type Child = Node | string | number | false | null | undefined | Child[];
-/** What a page is drawn from. `settled` reports the end of a settling, and draws the page again. */
-type Context = { params: URLSearchParams; who: Identity; settled: (notice: Node) => void };
+type Call = <Method extends keyof Responses>(method: Method, body?: object, answerWithinMs?: number) => Promise<Responses[Method]>;
+/**
+ * What a page is drawn from. `namespace` is the one that its address chose, or empty, and `call` stays in it.
+ * `settled` reports the end of a settling, and draws the page again.
+ */
+type Context = { params: URLSearchParams; who: Identity; namespace: string; call: Call; settled: (notice: Node) => void };

@@ -33,6 +33,19 @@ func (t *Task) Claim(token string) *v1.Claim {
 	return nil
 }
 
+// ClaimWithVersion is Claim for a person, who may answer it with a finding.
+func (t *Task) ClaimWithVersion(token string) *v1.Claim {
+	t.enter()
+	defer t.leave()
+	c := t.findClaimByText(token)
+	if c == nil {
+		return nil
+	}
+	shown := t.presenter().show(c)
+	shown.Version = t.presenter().versionOf(c)
+	return shown
+}
+
 // ClaimMovedFrom reports whether a fact at or past an offset has moved the claim.
 func (t *Task) ClaimMovedFrom(token string, from uint64) bool {
 	t.enter()

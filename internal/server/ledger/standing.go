@@ -28,6 +28,7 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 		c := t.findClaim(t.claimAsOf(at).token)
 		if c.commitSeq == seq+1 && c.state.holds() && (wanted == nil || slices.ContainsFunc(wanted, c.overlaps)) {
 			effect := &v1.StandingEffect{Claim: t.show(c)}
+			effect.Claim.Version = t.versionOf(c)
 			for _, base := range t.standingNeeds(c) {
 				effect.Needs = append(effect.Needs, base.tokenText())
 			}
@@ -47,7 +48,7 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	if seq < t.lastEffect {
 		page.NextSeq = seq
 	}
-	page.Totals = totalsByKind(page.TotalsByBudget)
+	page.Totals = TotalsByKind(page.TotalsByBudget)
 	page.Uncommitted = uint64(t.active.uncommitted)
 	return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
 }
@@ -66,15 +67,19 @@ func AddTotal(totals []*v1.Total, more *v1.Total) []*v1.Total {
 	if !there {
 		return slices.Insert(totals, i, more)
 	}
-	amount := budgets.SumOf(totals[i].Amount)
-	amount.Add(budgets.SumOf(more.Amount))
-	totals[i].Amount = amount.Shown()
+	if totals[i].Amount < 0 || more.Amount < 0 { // What an amendment gave back. A Sum cannot show less than 0.
+		totals[i].Amount += more.Amount
+	} else {
+		amount := budgets.SumOf(totals[i].Amount)
+		amount.Add(budgets.SumOf(more.Amount))
+		totals[i].Amount = amount.Shown()
+	}
 	totals[i].Unknown += more.Unknown
 	return totals
 }
 
-// totalsByKind leaves out a kind that has two budgets, or an unknown amount.
-func totalsByKind(totals []*v1.Total) map[string]int64 {
+// TotalsByKind leaves out a kind that has two budgets, or an unknown amount.
+func TotalsByKind(totals []*v1.Total) map[string]int64 {
 	byKind := map[string]int64{}
 	for i, total := range totals {
 		if total.Unknown > 0 || i > 0 && totals[i-1].Kind == total.Kind {

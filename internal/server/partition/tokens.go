@@ -104,7 +104,7 @@ func (p *Partition) findByToken(namespace string, query *wire.TokenQuery) (claim
 		if task.Namespace != namespace && !query.EveryNamespace {
 			continue
 		}
-		if c := p.tasks.Get(task).Task.Claim(query.Token); c != nil {
+		if c := p.tasks.Get(task).Task.ClaimWithVersion(query.Token); c != nil {
 			return c, task.Namespace
 		}
 	}

@@ -4,12 +4,6 @@
 const keyItem = "intentledger-key";
 const patienceMs = 15_000;
 
-/** The namespace that an operator of * has chosen, or empty. */
-let namespace = "";
-export const chosenNamespace = () => namespace;
-/** @param {string} chosen */
-export const chooseNamespace = (chosen) => void (namespace = chosen);
-
 export class ApiError extends Error {
   /** @param {string} code A Connect code. @param {string} message */
   constructor(code, message) {
@@ -38,14 +32,24 @@ async function request(path, inNamespace, body, answerWithinMs = patienceMs) {
   return answer;
 }
 
-/** @returns {Promise<Identity>} */
-export const whoami = () => request("console/whoami", namespace);
+/** @param {string} namespace @returns {Promise<Identity>} */
+export const whoami = (namespace) => request("console/whoami", namespace);
 
 /**
- * @template {keyof Responses} Method
- * @param {Method} method @param {object} [body] @param {number} [answerWithinMs] @returns {Promise<Responses[Method]>}
+ * A page's buttons and dialogs may outlast its address, so each page has calls of its own.
+ * @param {string} namespace The one that an operator of * has chosen, or empty. @returns {Call}
  */
-export const call = (method, body = {}, answerWithinMs = patienceMs) => request(`intentledger.v1.${method}`, namespace, body, answerWithinMs);
+export const callsIn = (namespace) => (method, body = {}, answerWithinMs = patienceMs) => request(`intentledger.v1.${method}`, namespace, body, answerWithinMs);
 
-/** For a search, which with the key of an operator of * then covers every namespace. @type {typeof call} */
-export const callEverywhere = (method, body) => request(`intentledger.v1.${method}`, "", body);
+/** With the key of an operator of *, a search then covers every namespace. */
+export const callEverywhere = callsIn("");
+
+const callsAtOnce = 4;
+
+/** @template Item @param {Item[]} items @param {(item: Item) => Promise<void>} work */
+export async function aFewAtOnce(items, work) {
+  const queue = items.values();
+  await Promise.all(Array.from({ length: callsAtOnce }, async () => {
+    for (const item of queue) await work(item);
+  }));
+}

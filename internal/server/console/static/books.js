@@ -1,6 +1,6 @@
 // A task's books: what stands, what was cancelled, and the money in each.
 
-import { call } from "./api.js";
+import { historyPages, standingPages } from "./pages.js";
 import { stateOf } from "./words.js";
 
 /** A task with more claims is not read whole at every refresh. */
@@ -15,11 +15,11 @@ const unsettledStates = ["CLAIMED", "IN_DOUBT", "FOUND", "CANCELLING", "STRAY", 
  * @typedef {{whole: boolean, standing: StandingEffect[], claims: Map<string, Claim>, bases: Map<string, string[]>, fees: Map<string, bigint>}} Books
  */
 
-/** @param {string} task @param {TaskSummary} summary @returns {Promise<Books>} */
-export async function readBooks(task, summary) {
+/** @param {Call} call @param {string} task @param {TaskSummary} summary @returns {Promise<Books>} */
+export async function readBooks(call, task, summary) {
   const small = Number(summary.claims ?? 0) <= mostClaims;
-  const standing = await readStanding(task, small);
-  const events = small ? await readHistory(task) : undefined;
+  const standing = await readStanding(call, task, small);
+  const events = small ? await readHistory(call, task) : undefined;
   /** @type {Books} */
   const books = { whole: events !== undefined, standing, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map() };
   for (const { claim, related, fee } of events ?? []) {
@@ -40,34 +40,36 @@ export function claimsAfter(events) {
   return new Map(moves.flatMap(({ claim }) => (claim ? [/** @type {const} */ ([claim.token, claim])] : [])));
 }
 
-/** @param {string} task @param {boolean} allPages */
-async function readStanding(task, allPages) {
+/** @param {Call} call @param {string} task @param {boolean} allPages */
+async function readStanding(call, task, allPages) {
   /** @type {StandingEffect[]} */
   const effects = [];
-  /** @type {string | undefined} */
-  let afterSeq = "0";
-  while (afterSeq) {
-    /** @type {Standing} */
-    const page = await call("Ledger/GetStanding", { task, afterSeq });
+  for await (const page of standingPages(call, task)) {
     effects.push(...(page.effects ?? []));
-    afterSeq = allPages ? page.nextSeq : undefined;
+    if (!allPages) break;
   }
   return effects;
 }
 
-/** Nothing, if it is too long. @param {string} task */
-async function readHistory(task) {
+/** Nothing, if it is too long. @param {Call} call @param {string} task */
+async function readHistory(call, task) {
   /** @type {TaskEvent[]} */
   const events = [];
-  /** @type {string | undefined} */
-  let cursor = "0";
-  for (let pages = 0; cursor && pages < mostHistoryPages; pages++) {
-    /** @type {Responses["Review/GetHistory"]} */
-    const page = await call("Review/GetHistory", { task, cursor, limit: 1000 });
+  let pages = 0;
+  for await (const page of historyPages(call, { task })) {
     events.push(...(page.events ?? []));
-    cursor = page.nextCursor;
+    if (page.nextCursor && ++pages === mostHistoryPages) return undefined;
   }
-  return cursor ? undefined : events;
+  return events;
+}
+
+/**
+ * An amendment's amount is its effect's new total. Until it is committed its base still counts, as may a retry's amendment of that base.
+ * @param {Claim} claim @param {Map<string, Claim>} claims @returns {Claim | undefined} The base, if the claim is such an amendment.
+ */
+export function countedBase(claim, claims) {
+  const base = claim.follows?.how === "SUCCESSION_AMEND" && !claim.commitSeq ? claims.get(claim.follows.token) : undefined;
+  return base && stateOf(base) !== "COMPENSATED" ? base : undefined;
 }
 
 /** @typedef {{kind: string, budget: string, spent: bigint, fees: bigint, pending: bigint, unsettled: bigint, unknown: number}} Sums */
@@ -86,8 +88,9 @@ export function sumsOf({ claims, fees }) {
     const sums = byName.get(key) ?? { kind, budget, spent: 0n, fees: 0n, pending: 0n, unsettled: 0n, unknown: 0 };
     byName.set(key, sums);
     sums.fees += fee;
+    const change = BigInt(claim.amount ?? 0) - BigInt(countedBase(claim, claims)?.amount ?? 0);
     if (column && claim.amountUnknown) sums.unknown++;
-    else if (column) sums[column] += BigInt(claim.amount ?? 0);
+    else if (column && (column !== "unsettled" || change > 0n)) sums[column] += change; // A refund in doubt has charged nothing.
   }
   return [...byName.values()].sort((a, b) => a.budget.localeCompare(b.budget) || a.kind.localeCompare(b.kind));
 }

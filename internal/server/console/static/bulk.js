@@ -1,31 +1,31 @@
 // Settling many claims at once. Each is sent and confirmed by itself, exactly as from its own dialog.
 
+import { aFewAtOnce } from "./api.js";
 import { choiceBox, choicesFor } from "./choices.js";
 import { actions, field, form, h, line, link, name, nodes, notice, openDialog, table } from "./dom.js";
 import { hasTwoReadings, isBrokenJson, readingChoice, storedReceipt } from "./receipt.js";
 import { sendFinding } from "./record.js";
-import { count, counted, effect, stateOf, stateWords, timelineOf } from "./words.js";
+import { count, counted, effect, stateOf, stateWords } from "./words.js";
 
 /** @typedef {import("./choices.js").Choice} Choice */
 /**
- * A claim, with what a list says of it. It has no `claim` if none that waits has its token.
- * @typedef {{claim?: Claim, token: string, outcome: string, receipt: string, amount: string, note: string, line?: number, problem?: string}} Entry
+ * A claim, with what a list says of it. It has no `claim`, and no address of its `timeline`, unless just one that waits has its token.
+ * `repeats` says who has recorded its outcome before.
+ * @typedef {{claim?: Claim, timeline?: string, token: string, outcome: string, receipt: string, amount: string, note: string, line?: number, problem?: string, repeats?: string}} Entry
  */
 /** @typedef {{entry: Entry, claim: Claim, choice: Choice}} Planned */
 /** @typedef {{entry: Entry, why: string}} LeftAlone */
 
-const sentAtOnce = 4;
-
 /** Says which outcome an entry gets, or why it gets none. @param {Entry} entry @param {Choice | undefined} chosen @returns {Planned | LeftAlone} */
 function plan(entry, chosen) {
-  const { claim, outcome, problem } = entry;
+  const { claim, outcome, problem, repeats } = entry;
   if (problem) return { entry, why: problem };
   if (!claim) return { entry, why: "No claim with this token waits in this namespace." };
   if (!outcome && !chosen) return { entry, why: "No outcome is chosen." };
   const choice = choicesFor(claim).find((c) => (outcome ? c.outcome === outcome : c === chosen));
   if (!choice) return { entry, why: `It is ${stateWords(claim)}, which this outcome does not fit.` };
-  if (outcome && (choice.accepts || choice.needsAmount && claim.pending)) {
-    return { entry, why: `It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
+  if (outcome && (repeats || choice.accepts || choice.needsAmount && claim.pending)) {
+    return { entry, why: `${repeats ? `${repeats} ` : ""}It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
   }
   if (choice.needsAmount && entry.amount === "") return { entry, why: "It needs its amount, from a list." };
   if (!choice.amount && (entry.amount !== "" && Number(entry.amount) !== 0 || entry.receipt !== "")) return { entry, why: `${choice.outcome} takes no receipt or amount.` };
@@ -37,9 +37,9 @@ function plan(entry, chosen) {
 const lacksReceipt = ({ entry, choice }) => choice.outcome === "EXISTS" && choice.from.includes("IN_DOUBT") && entry.receipt === "";
 
 /** @param {Entry} entry */
-const label = ({ line: at, token, claim }) => [
+const label = ({ line: at, token, claim, timeline }) => [
   line(at !== undefined && `Line ${at}: `, h("code", { className: "token" }, token.slice(0, 40))),
-  claim && line(link(timelineOf(claim), name(claim.task))),
+  claim && timeline && line(link(timeline, name(claim.task))),
 ];
 
 /** @param {LeftAlone[]} left */
@@ -60,7 +60,8 @@ function preview(planned, left) {
 }
 
 /** @param {Entry[]} entries @param {string[]} remarks @param {Context} context @param {() => void} [onSent] */
-export function openBulkDialog(entries, remarks, { who, settled }, onSent) {
+export function openBulkDialog(entries, remarks, context, onSent) {
+  const { who, settled } = context;
   if (entries.length === 0) return settled(notice("info", "No claim is ticked, or matches. ", remarks.join(" ")));
   const undecided = entries.flatMap(({ claim, outcome, problem }) => (claim && !outcome && !problem ? choicesFor(claim) : []));
   const note = h("textarea", { required: true, rows: 2, placeholder: "How do you know?", oninput: () => note.setCustomValidity(note.value.trim() ? "" : "Say how you know.") });
@@ -99,18 +100,14 @@ export function openBulkDialog(entries, remarks, { who, settled }, onSent) {
 
   async function submit() {
     for (const control of dialog.querySelectorAll("input, select, textarea, .primary")) control.toggleAttribute("disabled", true);
-    const queue = [...planned];
     /** @type {Claim[]} */
     const done = [];
-    const work = async () => {
-      for (let next = queue.shift(); next; next = queue.shift()) {
-        const result = dialog.open ? await send(findingOf(next), who.name) : "You stopped before it was sent.";
-        if (typeof result === "string") left.push({ entry: next.entry, why: result });
-        else done.push(result);
-        progress.textContent = `Settled ${count(done.length)} of ${count(planned.length)}. Cancel stops the rest.`;
-      }
-    };
-    await Promise.all(Array.from({ length: sentAtOnce }, work));
+    await aFewAtOnce(planned, async (next) => {
+      const result = dialog.open ? await send(findingOf(next), context) : "You stopped before it was sent.";
+      if (typeof result === "string") left.push({ entry: next.entry, why: result });
+      else done.push(result);
+      progress.textContent = `Settled ${count(done.length)} of ${count(planned.length)}. Cancel stops the rest.`;
+    });
     dialog.close();
     if (done.length > 0) onSent?.();
     settled(report(done, left));
@@ -118,7 +115,7 @@ export function openBulkDialog(entries, remarks, { who, settled }, onSent) {
 
   const options = [...Map.groupBy(undecided, (choice) => choice)].map(([choice, same]) => choiceBox(choice, () => choose(choice), `fits ${count(same.length)}`));
   choose();
-  const dialog = openDialog(`Settle ${counted(entries.length, "claim")} by hand`,
+  const dialog = openDialog(`Settle ${counted(entries.length, "claim")}${who.choosesNamespace ? ` in ${who.namespace}` : ""} by hand`,
     remarks.map((remark) => notice("warn", remark)),
     form(() => void submit(),
       options.length > 0 && h("fieldset", {}, h("legend", {}, entries.some((e) => e.outcome) ? "What became of those with no outcome?" : "What became of them?"), options),
@@ -129,10 +126,10 @@ export function openBulkDialog(entries, remarks, { who, settled }, onSent) {
       actions("This cannot be taken back.", confirm)));
 }
 
-/** @param {Finding} finding @param {string} actor @returns {Promise<Claim | string>} The claim as settled, or why it was not. */
-async function send(finding, actor) {
+/** @param {Finding} finding @param {Context} context @returns {Promise<Claim | string>} The claim as settled, or why it was not. */
+async function send(finding, context) {
   try {
-    const { now, recorded } = await sendFinding(finding, actor);
+    const { now, recorded } = await sendFinding(finding, context);
     if (recorded === finding) return now;
     return `${recorded ? "An earlier send of yours was recorded instead" : "Someone else settled or moved it first"}. It is ${stateWords(now)}.`;
   } catch (error) {

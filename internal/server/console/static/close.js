@@ -1,8 +1,8 @@
 // Closing a task.
 
-import { call } from "./api.js";
 import { choiceBox } from "./choices.js";
-import { actions, field, form, h, line, name, notice, openDialog } from "./dom.js";
+import { actions, field, form, h, line, notice, openDialog } from "./dom.js";
+import { taskName } from "./words.js";
 
 const keeping = {
   outcome: "KEEP", title: "Keep its effects",
@@ -21,7 +21,7 @@ export function closeButton(task, context) {
 }
 
 /** @param {string} task @param {Context} context */
-function openCloseDialog(task, { settled }) {
+function openCloseDialog(task, { who, call, settled }) {
   let cancel = false;
   const note = h("textarea", { required: true, rows: 2, placeholder: "Why?" });
   const problem = line();
@@ -30,7 +30,7 @@ function openCloseDialog(task, { settled }) {
     try {
       await call("Review/CloseTask", { task, cancel, note: note.value.trim() });
       dialog.close();
-      settled(notice("good", name(task), " is closed."));
+      settled(notice("good", taskName(task, who), " is closed."));
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
       problem.replaceChildren(notice("bad", message.includes("CONFLICT") ? "Someone else closed it first. " : "The ledger did not confirm this, and it is safe to send it again. ", message));
@@ -38,7 +38,7 @@ function openCloseDialog(task, { settled }) {
   }
 
   const dialog = openDialog("Close a task",
-    h("p", {}, "The attempts of ", name(task), " are fenced, and later ones are refused."),
+    h("p", {}, "The attempts of ", taskName(task, who), " are fenced, and later ones are refused."),
     form(() => void submit(),
       h("fieldset", {}, [keeping, cancelling].map((way) => choiceBox(way, () => (cancel = way === cancelling)))),
       field("Note (required; the history keeps it)", note),

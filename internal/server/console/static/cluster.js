@@ -1,7 +1,6 @@
 // Racks, nodes and partitions. What needs attention comes first, so that a large cluster is read
 // as quickly as a small one.
 
-import { call } from "./api.js";
 import { badge, commas, empty, field, form, h, href, line, link, muted, name, notice, table, tiles, visible } from "./dom.js";
 import { count, hold, partitionLink } from "./words.js";
 
@@ -26,7 +25,7 @@ const conditionBadge = (p) => badge(condition(p).tone, condition(p).text);
 /** @typedef {(id: string) => Child} NodeLink */
 
 /** @param {Context} context */
-export async function clusterPage({ params }) {
+export async function clusterPage({ params, call }) {
   const status = await call("Admin/Status");
   const { cluster, directory, nodes = [], partitions = [], warnings = [] } = status;
   const notices = warnings.map((text) => notice("warn", text));

@@ -1,7 +1,5 @@
 // Building pages. Strings only ever become text nodes, so users' text cannot become markup.
 
-import { chosenNamespace } from "./api.js";
-
 /** Characters that hide, or reorder their neighbours. Joiners stay, since scripts and emoji need them. */
 const invisible = /(?![\n\t]|\u200c|\u200d)[\p{Cc}\p{Cf}]/gu;
 
@@ -25,6 +23,9 @@ export function h(tag, properties, ...children) {
   element.append(...nodes(children));
   return element;
 }
+
+/** The namespace that an operator of * has chosen in the address, or empty. */
+export const chosenNamespace = () => new URLSearchParams(/\?.*/s.exec(location.hash)?.[0]).get("ns") ?? "";
 
 /** An address stays in the chosen namespace, unless `ns` names another.
  * @param {string} page @param {Record<string, string | number | undefined>} [params] */

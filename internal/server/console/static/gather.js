@@ -1,24 +1,29 @@
 // Choosing many claims to settle: those that are ticked, all that match the queue's filter, or those of a list.
 
-import { call } from "./api.js";
+import { aFewAtOnce } from "./api.js";
 import { openBulkDialog } from "./bulk.js";
+import { keyOf } from "./claims.js";
 import { actions, field, form, h, line, muted, notice, openDialog } from "./dom.js";
+import { waitingPages } from "./pages.js";
+import { manualEvents, states } from "./record.js";
 import { mostBytes, mostRows, readSheet } from "./sheet.js";
-import { count } from "./words.js";
+import { count, stateOf, timelineOf } from "./words.js";
 
 /** @typedef {import("./bulk.js").Entry} Entry */
 
 /** @param {Claim} claim */
-export const tickBox = (claim) => h("input", { type: "checkbox", className: "tick", value: claim.token, ariaLabel: `Select ${claim.token}` });
+export const tickBox = (claim) => h("input", { type: "checkbox", className: "tick", value: keyOf(claim), ariaLabel: `Select ${claim.token}` });
 
 /** @param {Claim[]} shown @param {object} query The queue's, for ListWaiting. @param {Context} context */
 export function manyButtons(shown, query, context) {
+  /** @param {Claim} claim @returns {Entry} */
+  const entryOf = (claim) => ({ claim, timeline: timelineOf(claim, context.namespace), token: claim.token, outcome: "", receipt: "", amount: "", note: "" });
   const ticked = () => {
-    const tokens = [...document.querySelectorAll(".tick:checked")].map((box) => box.getAttribute("value"));
-    const claims = shown.filter((claim) => tokens.includes(claim.token));
+    const keys = [...document.querySelectorAll(".tick:checked")].map((box) => box.getAttribute("value"));
+    const claims = shown.filter((claim) => keys.includes(keyOf(claim)));
     openBulkDialog(claims.map(entryOf), [], context);
   };
-  const all = () => allMatching(query).then(
+  const all = () => allMatching(context.call, query).then(
     ({ claims, remarks }) => openBulkDialog(claims.map(entryOf), remarks, context),
     (error) => context.settled(notice("bad", error.message)),
   );
@@ -28,55 +33,65 @@ export function manyButtons(shown, query, context) {
     h("button", { value: "list", onclick: () => openListDialog(context) }, "Settle from a list…"));
 }
 
-/** @param {Claim} claim @returns {Entry} */
-const entryOf = (claim) => ({ claim, token: claim.token, outcome: "", receipt: "", amount: "", note: "" });
-
-/** @param {object} query */
-async function* pagesOf(query) {
-  /** @type {string | undefined} */
-  let cursor = "";
-  while (cursor !== undefined) {
-    /** @type {Responses["Review/ListWaiting"]} */
-    const page = await call("Review/ListWaiting", { ...query, cursor, limit: 1000 });
-    yield page;
-    cursor = page.nextCursor;
-  }
-}
-
 const silentPartitions = "Some partitions did not answer, so their claims are left out.";
 
-/** @param {object} query */
-async function allMatching(query) {
+/** @param {Call} call @param {object} query */
+async function allMatching(call, query) {
   /** @type {Map<string, Claim>} A claim that moves may be on two pages. */
-  const byToken = new Map();
+  const byKey = new Map();
   /** @type {Set<string>} */
   const remarks = new Set();
-  for await (const page of pagesOf(query)) {
-    for (const { claim } of page.claims ?? []) byToken.set(claim.token, claim);
+  for await (const page of waitingPages(call, query)) {
+    for (const { claim } of page.claims ?? []) byKey.set(keyOf(claim), claim);
     if (page.unreached) remarks.add(silentPartitions);
-    if (byToken.size > mostRows) {
+    if (byKey.size > mostRows) {
       remarks.add(`These are the ${count(mostRows)} that have waited longest. Settle the rest afterwards.`);
       break;
     }
   }
-  return { claims: [...byToken.values()].slice(0, mostRows), remarks: [...remarks] };
+  return { claims: [...byKey.values()].slice(0, mostRows), remarks: [...remarks] };
 }
 
-/** Looks the tokens up among all that wait or are pending. @param {string} text */
-async function entriesOfList(text) {
+/** Looks the tokens up among all that wait or are pending. @param {string} text @param {Context} context */
+async function entriesOfList(text, { call, namespace }) {
   const { rows, unread } = readSheet(text);
   /** @type {Map<string, Claim>} */
-  const byToken = new Map();
-  const missing = new Set(rows.map((row) => row.token));
+  const byKey = new Map();
+  const tokens = new Set(rows.map((row) => row.token));
   const remarks = new Set(unread.length > 0 ? [`These columns were not read: ${unread.join(", ")}.`] : []);
   for (const pending of [false, true]) {
-    for await (const page of pagesOf({ pending })) {
-      for (const { claim } of page.claims ?? []) if (missing.delete(claim.token)) byToken.set(claim.token, claim);
+    for await (const page of waitingPages(call, { pending })) {
+      for (const { claim } of page.claims ?? []) if (tokens.has(claim.token)) byKey.set(keyOf(claim), claim);
       if (page.unreached) remarks.add(silentPartitions);
-      if (missing.size === 0) break;
     }
   }
-  return { entries: rows.map((row) => ({ ...row, claim: byToken.get(row.token) })), remarks: [...remarks] };
+  const byToken = Map.groupBy(byKey.values(), (claim) => claim.token);
+  /** @type {Entry[]} */
+  const entries = rows.map((row) => {
+    const claims = byToken.get(row.token) ?? [];
+    const [claim] = claims;
+    if (claims.length <= 1) return { ...row, claim, timeline: claim && timelineOf(claim, namespace) };
+    const tasks = claims.map((c) => c.task).sort().join(" and ");
+    return { ...row, problem: row.problem ?? `The tasks ${tasks} each have a claim with this token. Settle the one that you mean from its row of the queue.` };
+  });
+  await markRepeats(call, entries);
+  return { entries, remarks: [...remarks] };
+}
+
+/**
+ * An outcome means different things in different states, so a row that has been recorded must not reach the state that
+ * its claim has gone on to. No claim goes back to IN_DOUBT. One that moves after this has another version.
+ * @param {Call} call @param {Entry[]} entries Each that has been recorded gets its `repeats`.
+ */
+async function markRepeats(call, entries) {
+  const suspects = entries.flatMap((entry) => (entry.claim && entry.outcome && !entry.problem && stateOf(entry.claim) !== "IN_DOUBT" ? [{ entry, claim: entry.claim }] : []));
+  await aFewAtOnce([...Map.groupBy(suspects, ({ claim }) => claim.task)], async ([task, ofTask]) => {
+    const events = await manualEvents(call, task);
+    for (const { entry, claim } of ofTask) {
+      const said = events.findLast((e) => states(e, { token: claim.token, outcome: `OUTCOME_${entry.outcome}`, amount: entry.amount || undefined }));
+      if (said) entry.repeats = `${said.actor} has already recorded this (${said.note}).`;
+    }
+  });
 }
 
 /** @param {Context} context */
@@ -99,7 +114,7 @@ function openListDialog(context) {
 
   async function check() {
     try {
-      const { entries, remarks } = await entriesOfList(text.value);
+      const { entries, remarks } = await entriesOfList(text.value, context);
       if (dialog.open) openBulkDialog(entries, remarks, context, () => dialog.close());
     } catch (error) {
       refuse(/** @type {Error} */ (error).message);

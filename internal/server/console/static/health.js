@@ -1,7 +1,7 @@
 // The line at the foot of the window that says what is wrong with the cluster, or with the page's data.
 // It has a timer of its own and covers no button's place, so it is current even while a page keeps still.
 
-import { ApiError, call } from "./api.js";
+import { ApiError, callEverywhere } from "./api.js";
 import { commas, h, href, link, name, nodes } from "./dom.js";
 import { redraw } from "./redraw.js";
 import { count, duration } from "./words.js";
@@ -51,7 +51,7 @@ export async function watchHealth(signedIn) {
   setInterval(show, 1000);
   for (;;) {
     const wanted = signedIn() && !document.hidden;
-    trouble = wanted && (await call("Admin/Status", {}, answerWithinMs).then(troubleOf, troubleOfFailure));
+    trouble = wanted && (await callEverywhere("Admin/Status", {}, answerWithinMs).then(troubleOf, troubleOfFailure));
     show();
     await new Promise((resolve) => setTimeout(resolve, askEveryMs));
   }

@@ -1,9 +1,9 @@
 // The frame: addresses, signing in, refreshing and keys. An address is #/PAGE?PARAMS, so a task's
 // name never reaches a server's or a proxy's log of URLs.
 
-import { ApiError, call, chooseNamespace, chosenNamespace, forgetKey, hasKey, keepKey, whoami } from "./api.js";
+import { ApiError, callEverywhere, callsIn, forgetKey, hasKey, keepKey, whoami } from "./api.js";
 import { clusterPage } from "./cluster.js";
-import { empty, field, form, h, href, link, muted, name, nodes, notice, visible } from "./dom.js";
+import { chosenNamespace, empty, field, form, h, href, link, muted, name, nodes, notice, visible } from "./dom.js";
 import { markDrawn, watchHealth } from "./health.js";
 import { providersPage } from "./providers.js";
 import { queuePage } from "./queue.js";
@@ -28,6 +28,7 @@ const search = /** @type {HTMLInputElement} */ (part("query"));
 
 /** @type {Identity | undefined} */
 let who;
+let whoIn = ""; // The chosen namespace for which `who` was asked.
 /** @type {string[]} Those that an operator of * may choose. */
 let namespaces = [];
 let latest = 0; // A slow answer for an earlier address must not replace a later page.
@@ -44,12 +45,12 @@ function settled(message) {
   void draw();
 }
 
-async function identify() {
-  const asked = chosenNamespace();
-  const answer = await whoami();
-  if (asked === chosenNamespace()) who = answer;
+/** @param {string} namespace */
+async function identify(namespace) {
+  const answer = await whoami(namespace);
+  if (namespace === whoIn) who = answer;
   if (answer.choosesNamespace) {
-    const { keys = [] } = await call("Admin/ListKeys").catch(() => ({ keys: [] })); // Pages must open while the directory is down.
+    const { keys = [] } = await callEverywhere("Admin/ListKeys").catch(() => ({ keys: [] })); // Pages must open while the directory is down.
     namespaces = [...new Set(["default", answer.namespace, ...keys.map((key) => key.namespace)])].filter((other) => other !== "*").sort();
   }
   return answer;
@@ -58,13 +59,14 @@ async function identify() {
 async function content() {
   const { page, params } = address();
   if (!page) return empty("There is no such page", link(href("queue"), "Go to the review queue."));
-  if (chosenNamespace() !== (params.get("ns") ?? "")) who = undefined;
-  chooseNamespace(params.get("ns") ?? "");
-  const self = who ?? (await identify());
+  const namespace = chosenNamespace();
+  if (namespace !== whoIn) who = undefined;
+  whoIn = namespace;
+  const self = who ?? (await identify(namespace));
   const refreshButton = h("button", { onclick: () => void draw(), title: "Shortcut: r" }, "Refresh");
   const subject = params.get("name");
   const title = h("h1", {}, page.title, subject && [" ", name(subject)]);
-  const body = await page.draw({ params, who: self, settled });
+  const body = await page.draw({ params, who: self, namespace, call: callsIn(namespace), settled });
   return [h("div", { className: "title" }, title, muted(`as of ${new Date().toISOString().slice(11, 19)} UTC`), refreshButton), body];
 }
 

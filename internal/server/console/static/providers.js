@@ -1,6 +1,5 @@
 // Each provider's backlog: the claims that wait for it, and its queue of chores.
 
-import { call } from "./api.js";
 import { empty, h, href, link, muted, name, pager, table } from "./dom.js";
 import { count, duration, hold, unreached } from "./words.js";
 
@@ -8,7 +7,7 @@ import { count, duration, hold, unreached } from "./words.js";
 const pageSize = 20;
 
 /** @param {Context} context */
-export async function providersPage({ params, who }) {
+export async function providersPage({ params, who, call }) {
   const [{ providers = [] }, status] = await Promise.all([call("Review/ListProviders"), call("Admin/Status")]);
   const queues = status.providers ?? [];
   const own = new Map(queues.filter((q) => q.namespace === who.namespace).map((q) => [q.name, q]));

@@ -1,6 +1,5 @@
 // The review queue: how many claims wait where, and each of them, longest in its state first.
 
-import { call } from "./api.js";
 import { badge, empty, field, form, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
 import { fenceButton } from "./fence.js";
 import { manyButtons, tickBox } from "./gather.js";
@@ -18,14 +17,14 @@ const states = ["IN_DOUBT", "FOUND", "CANCELLING", "STRAY", "DUPLICATE", "CLAIME
 
 /** @param {Context} context */
 export async function queuePage(context) {
-  const { params, who } = context;
+  const { params, who, call } = context;
   const filter = { provider: params.get("provider") ?? "", state: params.get("state") ?? "", age: params.get("age") ?? "", pending: params.get("pending") ?? "" };
   if (filter.state && !states.includes(filter.state)) return empty("There is no such state", link(href("queue"), "Show all waiting claims."));
   const cursor = params.get("cursor") ?? "";
   const query = { provider: filter.provider, state: `CLAIM_STATE_${filter.state || "UNSPECIFIED"}`, minAgeMs: filter.age || 0, pending: filter.pending !== "" };
   const [page, unknownProvider, counts, status] = await Promise.all([
     call("Review/ListWaiting", { ...query, cursor, limit: pageSize }),
-    filter.provider !== "" && isUnknown(filter.provider),
+    filter.provider !== "" && isUnknown(call, filter.provider),
     // The claims matter more than their counts, and than the hold.
     call("Review/CountWaiting", { pending: query.pending }).catch(() => undefined),
     call("Admin/Status").catch(() => undefined),
@@ -54,8 +53,8 @@ export async function queuePage(context) {
   ];
 }
 
-/** @param {string} provider */
-async function isUnknown(provider) {
+/** @param {Call} call @param {string} provider */
+async function isUnknown(call, provider) {
   const { providers = [] } = await call("Review/ListProviders");
   return !providers.some((p) => p.name === provider);
 }

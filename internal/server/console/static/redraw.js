@@ -8,7 +8,7 @@ const identityOf = (control) => `${control.tagName} ${control.getAttribute("href
 
 /**
  * Replaces the children of a page. What was unfolded, typed or focused stays so, and a part that
- * has not changed is left alone, along with any selection in it.
+ * has not changed is left alone, along with any selection in it. Only its buttons for claims get the new handlers.
  * @param {HTMLElement} page @param {(Node | string)[]} children
  */
 export function redraw(page, children) {
@@ -27,11 +27,20 @@ export function redraw(page, children) {
     const before = old[i];
     if (!before) page.append(part);
     else if (!before.isEqualNode(part)) before.replaceWith(part);
+    else if (before instanceof Element && part instanceof Element) renewHandlers(before, part);
   });
   for (const extra of old.slice(parts.length)) extra.remove();
 
   const successor = focused && !focused.isConnected && alike(page, focused)[place];
   if (successor instanceof HTMLElement) successor.focus({ preventScroll: true });
+}
+
+/** A button may look the same while the claims behind it, or their versions, have changed. @param {Element} kept @param {Element} fresh */
+function renewHandlers(kept, fresh) {
+  /** @param {Element} part */
+  const buttonsOf = (part) => [...part.querySelectorAll("button")].filter((button) => button.value);
+  const renewed = buttonsOf(fresh);
+  buttonsOf(kept).forEach((button, i) => (button.onclick = renewed[i]?.onclick ?? null));
 }
 
 /** @param {HTMLElement} page */

@@ -1,6 +1,7 @@
 // The search box's page. A token or a whole name leads straight to its task, and a part of a name to a list.
 
-import { ApiError, call, callEverywhere } from "./api.js";
+import { callEverywhere } from "./api.js";
+import { findByToken } from "./claims.js";
 import { empty, h, href, line, link, muted, name, nodes, notice, pager, table } from "./dom.js";
 import { redraw } from "./redraw.js";
 import { counted, unreached } from "./words.js";
@@ -8,11 +9,11 @@ import { counted, unreached } from "./words.js";
 const pageSize = 50;
 
 /** @param {Context} context */
-export async function searchPage({ params, who }) {
+export async function searchPage({ params, who, call }) {
   const typed = params.get("q") ?? "";
   const part = typed.trim();
   const cursor = params.get("cursor") ?? "";
-  const destination = !params.has("list") && ((await taskOfToken(part)) ?? (await taskNamed(typed)) ?? (await taskNamed(part)));
+  const destination = !params.has("list") && ((await taskOfToken(part)) ?? (await taskNamed(call, typed)) ?? (await taskNamed(call, part)));
   if (destination) {
     if (location.hash.startsWith("#/search")) location.replace(destination); // Unless the user has moved on.
     return muted("Opening the task…");
@@ -71,18 +72,12 @@ function resultsOf(found, typed, who) {
 
 /** @param {string} token */
 async function taskOfToken(token) {
-  try {
-    const { claim, namespace } = await callEverywhere("Review/FindClaim", { token });
-    return claim && href("task", { name: claim.task, claim: claim.token, ns: namespace });
-  } catch (error) {
-    // It is no token, or the cluster is being upgraded. Either way it may be a name.
-    if (error instanceof ApiError && ["invalid_argument", "unimplemented"].includes(error.code)) return undefined;
-    throw error;
-  }
+  const { claim, namespace } = await findByToken(callEverywhere, token);
+  return claim && href("task", { name: claim.task, claim: claim.token, ns: namespace });
 }
 
-/** @param {string} task */
-async function taskNamed(task) {
+/** @param {Call} call @param {string} task */
+async function taskNamed(call, task) {
   const known = task !== "" && (await call("Review/DescribeTask", { task })).known;
   return known ? href("task", { name: task }) : undefined;
 }

@@ -1,27 +1,38 @@
 // Settling a claim by hand.
 
-import { call } from "./api.js";
 import { choiceBox, choicesFor, correction } from "./choices.js";
+import { readClaim } from "./claims.js";
 import { actions, field, form, h, line, link, muted, name, nodes, notice, openDialog } from "./dom.js";
 import { receiptFields } from "./receipt.js";
 import { sendFinding } from "./record.js";
-import { count, effect, payload, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
+import { count, effect, payload, stateBadge, stateMeaning, taskName, timelineOf, token } from "./words.js";
 
 /** @typedef {import("./choices.js").Choice} Choice */
+
+const notCorrected = "Not corrected: the record has changed since this page showed it. ";
 
 /** Nothing, unless the key may settle and some outcome would move the claim. @param {Claim} claim @param {Context} context */
 export function settleButton(claim, context) {
   return context.who.role === "operator" && choicesFor(claim).length > 0 && h("button", { value: `settle ${claim.token}`, onclick: () => openSettleDialog(claim, context) }, "Settle…");
 }
 
-/** @param {TaskEvent} event The one that brought the claim's receipt. @param {Context} context */
-export function correctButton({ claim, payload: receipt = "" }, context) {
-  const onclick = () => claim && openSettleDialog(claim, context, receipt);
-  return context.who.role === "operator" && line(h("button", { className: "quiet", value: `correct ${claim?.token}`, onclick }, "Correct…"));
+/**
+ * An event has neither its claim's version nor, for certain, its receipt and amount.
+ * @param {Claim} claim As an event shows it. @param {Claim | undefined} onRecord As the page has read it, if it has. @param {Context} context
+ */
+export function correctButton(claim, onRecord, context) {
+  async function open() {
+    const now = onRecord ?? (await readClaim(context, claim));
+    if (!now) throw new Error(`${claim.token} no longer stands, so it has nothing to correct.`);
+    openSettleDialog(now, context, now.receipt ?? "");
+  }
+  const onclick = () => open().catch((error) => context.settled(notice("bad", error.message)));
+  return context.who.role === "operator" && line(h("button", { className: "quiet", value: `correct ${claim.token}`, onclick }, "Correct…"));
 }
 
 /** @param {Claim} claim @param {Context} context @param {string} [corrects] The receipt on record, if it is to be corrected. */
-function openSettleDialog(claim, { who, settled }, corrects) {
+function openSettleDialog(claim, context, corrects) {
+  const { who, namespace, settled } = context;
   const correcting = corrects !== undefined;
   const title = correcting ? "Correct a receipt or amount" : "Settle a claim by hand";
   /** @type {Choice | undefined} */
@@ -56,14 +67,14 @@ function openSettleDialog(claim, { who, settled }, corrects) {
     if (correcting && !finding.receipt && !finding.amount) return problem.replaceChildren(notice("bad", "Give the right receipt, or the right amount."));
     confirm.disabled = true;
     try {
-      const { now, recorded } = await sendFinding(finding, who.name);
+      const { now, recorded } = await sendFinding(finding, context);
       dialog.close();
       if (recorded && recorded !== finding) settled(reportEarlierSend(now, recorded));
-      else settled(correcting ? reportCorrection(now, recorded !== undefined) : report(now, choice, recorded !== undefined));
+      else settled(correcting ? reportCorrection(now, finding, recorded !== undefined) : report(now, choice, recorded !== undefined, namespace));
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
       const refused = correcting && message.includes("CONFLICT");
-      const failed = notice("bad", refused ? "Not corrected: the record has changed since this page showed it. " : "The ledger did not confirm this, and it is safe to send it again. ", message);
+      const failed = notice("bad", refused ? notCorrected : "The ledger did not confirm this, and it is safe to send it again. ", message);
       if (dialog.open) problem.replaceChildren(failed);
       else settled(failed);
       confirm.disabled = false;
@@ -71,7 +82,7 @@ function openSettleDialog(claim, { who, settled }, corrects) {
   }
 
   const dialog = openDialog(title,
-    correcting ? line(token(claim), " ", effect(claim), ". Receipt on record: ", corrects ? payload(corrects) : muted("none")) : facts(claim),
+    correcting ? line(token(claim), " ", effect(claim), ". Receipt on record: ", corrects ? payload(corrects) : muted("none")) : facts(claim, context),
     form(() => void submit(),
       h("fieldset", {}, h("legend", {}, "What became of it at ", name(claim.provider), "?"), (correcting ? [correction] : choicesFor(claim)).map(option)),
       extras,
@@ -81,19 +92,16 @@ function openSettleDialog(claim, { who, settled }, corrects) {
   if (correcting) /** @type {HTMLElement | null} */ (dialog.querySelector("input[type=radio]"))?.click();
 }
 
-/** What a person needs in order to look the call up. The queue has no requests, so that is fetched. @param {Claim} claim */
-function facts(claim) {
+/** What a person needs in order to look the call up. The queue has no requests, so that is fetched. @param {Claim} claim @param {Context} context */
+function facts(claim, context) {
   const request = line(muted("loading…"));
-  call("Ledger/GetTask", { task: claim.task }).then(
-    ({ open = [] }) => {
-      const sent = open.find((other) => other.token === claim.token);
-      request.replaceChildren(sent?.request ? payload(sent.request) : muted(sent ? "none" : "unknown: the claim may have been settled meanwhile"));
-    },
+  readClaim(context, claim).then(
+    (sent) => request.replaceChildren(sent?.request ? payload(sent.request) : muted(sent ? "none" : "unknown: it could not be read. The timeline has it.")),
     (error) => request.replaceChildren(muted(error.message)),
   );
   /** @type {[string, Child][]} */
   const rows = [
-    ["Task", [name(claim.task), ", attempt ", name(claim.step), `/${claim.epoch}`]],
+    ["Task", [taskName(claim.task, context.who), ", attempt ", name(claim.step), `/${claim.epoch}`]],
     ["Effect", effect(claim)],
     ["Token", token(claim)],
     ["Request", request],
@@ -108,17 +116,19 @@ function reportEarlierSend(claim, earlier) {
     "Its note is “", name(earlier.note), "”. What you changed since was not recorded. ", token(claim), " is ", stateBadge(claim), ".", onRecord(claim));
 }
 
-/** @param {Claim} claim @param {Choice} choice @param {boolean} recorded */
-function report(claim, choice, recorded) {
-  const state = [stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim), "See its timeline.")];
+/** @param {Claim} claim @param {Choice} choice @param {boolean} recorded @param {string} namespace */
+function report(claim, choice, recorded, namespace) {
+  const state = [stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim, namespace), "See its timeline.")];
   if (recorded) return notice("good", token(claim), " is now ", state);
   const stands = (claim.receipt || claim.amount) && onRecord(claim);
   return notice("bad", h("strong", {}, `Not settled as ${choice.outcome}. `),
     "Someone else settled or moved the claim first, so your note, receipt and amount were not recorded. ", token(claim), " is ", state, stands);
 }
 
-/** @param {Claim} claim @param {boolean} recorded */
-function reportCorrection(claim, recorded) {
+/** @param {Claim} claim @param {Finding} finding @param {boolean} recorded */
+function reportCorrection(claim, { receipt, amount }, recorded) {
+  const otherAmount = amount !== undefined && (claim.amountUnknown === true || BigInt(amount) !== BigInt(claim.amount ?? 0));
+  if (!recorded && (otherAmount || receipt && receipt !== claim.receipt)) return notice("bad", notCorrected, token(claim), " is ", stateBadge(claim), ".", onRecord(claim));
   return notice(recorded ? "good" : "info", token(claim), recorded ? " is corrected." : " had that receipt and amount already, so your note was not recorded.", onRecord(claim));
 }
 

@@ -8,8 +8,16 @@ const columns = ["token", "outcome", "receipt", "amount", "note"];
 const separators = ["\t", ";", ",", "|"];
 const outcomes = ["EXISTS", "BARRED", "ENDED", "CANCELLED", "KEPT"];
 
+/** What programs make of an id that they take for a number or a formula. internal/tools/backup/effect.go has the same for imports.
+ * @type {[RegExp, string][]} */
+const ruinedIds = [
+  [/^[+-]?(\d+([.,]\d+[eE][+-]?|[eE]\+)\d+|\d{5,}\.0)$/, "looks like a number that a spreadsheet has rounded. Format the column as text, and fill it in again."],
+  [/^#(N\/A|NAME\?|(REF|VALUE|NUM|NULL|DIV\/0)!|##+)$/, "is a spreadsheet's error. Fill the cell in."],
+  [/^[1-9]\d{14}00+$/, "may have been rounded to 15 digits by a spreadsheet. If it is right, settle this claim from its row of the queue."],
+];
+
 /**
- * Takes tokens alone, or a table whose header has the column "token". Rows above the header are skipped.
+ * Takes tokens alone, or a table whose header has the column "token". Titles above the header are skipped.
  * A fault of the whole list is thrown, and a fault of one row is that row's `problem`.
  * @param {string} text @returns {{rows: Row[], unread: string[]}} With the names of the columns that were not read.
  */
@@ -23,6 +31,9 @@ export function readSheet(text) {
   return { rows: withoutRepeats(rows), unread };
 }
 
+/** @param {string} text */
+const isToken = (text) => /^[A-Z0-9]{20}$/i.test(text.replaceAll("-", ""));
+
 /** @param {string} cell */
 const columnName = (cell) => cell.replaceAll('"', "").trim().toLowerCase();
 
@@ -35,10 +46,21 @@ function readTable(lines) {
     const names = header?.cells.map(columnName) ?? [];
     const twice = columns.find((column) => names.indexOf(column) !== names.lastIndexOf(column));
     if (twice) throw new Error(`The header has the column "${twice}" twice.`);
-    const filled = records.filter(({ cells }) => cells.some((cell) => cell !== ""));
-    return { rows: filled.map((record) => readRow(record, names)), unread: names.filter((n) => n !== "" && !columns.includes(n)) };
+    const headers = records.filter(({ cells }) => cells.map(columnName).includes("token") && !cells.some(isToken)); // As in files that were joined.
+    const other = headers.find(({ cells }) => cells.map(columnName).join() !== names.join());
+    if (other) throw new Error(`Line ${other.line} is a second header, with other columns. Give each table a list of its own.`);
+    const filled = records.filter((record) => !headers.includes(record) && record.cells.some((cell) => cell !== ""));
+    return { rows: [...rowsAbove(lines.slice(0, at), separator), ...filled.map((record) => readRow(record, names))], unread: names.filter((n) => n !== "" && !columns.includes(n)) };
   }
   return undefined;
+}
+
+/** A sort may leave claims among the titles. @param {string[]} titles @param {string} separator @returns {Row[]} */
+function rowsAbove(titles, separator) {
+  return titles.flatMap((title, at) => {
+    const token = title.split(separator).map(columnName).find(isToken);
+    return token ? [{ ...readRow({ line: at + 1, cells: [token] }, ["token"]), problem: "It is above the header. Move the header to the top." }] : [];
+  });
 }
 
 /** A cell in double quotes may hold separators, line breaks and doubled quotes.
@@ -71,14 +93,14 @@ function problemOf({ token, outcome, receipt, amount }, stray) {
   if (token === "") return "It has no token.";
   if (outcome !== "" && !outcomes.includes(outcome)) return `The outcome "${outcome}" is none of ${outcomes.join(", ")}.`;
   if (!/^\d{0,18}$/.test(amount)) return `The amount "${amount}" is not a whole number of minor units. Write 12.50 as 1250, with no separators.`;
-  if (/^\d([.,]\d+)?E\+\d\d$/i.test(receipt)) return `The receipt "${receipt}" looks like a number that a spreadsheet has rounded. Format the column as text.`;
-  return undefined;
+  const [, ruined] = ruinedIds.find(([pattern]) => pattern.test(receipt.replace(/^"|"$/g, ""))) ?? [];
+  return ruined && `The receipt "${receipt}" ${ruined}`;
 }
 
 /** Anything else beside the tokens might be their outcomes, which must not be dropped unnoticed. @param {string[]} lines */
 function readTokens(lines) {
   return lines.flatMap((text, at) => text.split(/[\s,;"']+/).filter(Boolean).map((word) => {
-    if (!/^[A-Z0-9]{20}$/i.test(word.replaceAll("-", ""))) throw new Error(`Line ${at + 1} has "${word.slice(0, 40)}", which is no token. A table needs a header with the column "token".`);
+    if (!isToken(word)) throw new Error(`Line ${at + 1} has "${word.slice(0, 40)}", which is no token. A table needs a header with the column "token".`);
     return readRow({ line: at + 1, cells: [word] }, ["token"]);
   }));
 }

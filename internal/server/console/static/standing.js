@@ -1,6 +1,6 @@
 // The top of a task's page: its totals, what stands, and what was cancelled.
 
-import { sumsOf } from "./books.js";
+import { countedBase, sumsOf } from "./books.js";
 import { h, href, line, link, muted, name, notice, table, tiles } from "./dom.js";
 import { count, counted, intent, payload, stateBadge, stateOf, timelineOf, token } from "./words.js";
 
@@ -13,13 +13,14 @@ export function statement(books, budgets) {
   const claims = [...books.claims.values()];
   const needs = new Map(books.standing.map((effect) => [effect.claim.token, effect.needs ?? []]));
   const standing = claims.filter((claim) => needs.has(claim.token) || stateOf(claim) === "DUPLICATE");
+  const effects = standing.filter((claim) => !countedBase(claim, books.claims)).length;
   const cancelled = claims.filter((claim) => stateOf(claim) === "COMPENSATED");
   const sums = books.whole ? sumsOf(books) : [];
   return [
     budgets.length > 0 && tiles(budgets.map((budget) => budgetTile(budget, books))),
     !books.whole && notice("info", "This task is too large to add up here, so only its first effects are shown. ", h("code", {}, "intentledger task standing"), " lists all, with totals."),
     sums.length > 0 && section("sums", "Totals, in minor units", ["Kind", "Budget", "Spent", "Of which fees", "Pending", "Not settled"], sums.map(sumsRow)),
-    section("standing", `What stands: ${books.whole ? "" : "at least "}${counted(standing.length, "effect")}`, ["Effect", "Provider", "Amount", "Receipt", "Depends on"],
+    section("standing", `What stands: ${books.whole ? "" : "at least "}${counted(effects, "effect")}`, ["Effect", "Provider", "Amount", "Receipt", "Depends on"],
       standing.map((claim) => [what(claim), name(claim.provider), amount(claim), claim.receipt && payload(claim.receipt), relations(claim, needs.get(claim.token) ?? [], books)])),
     cancelled.length > 0 && section("cancelled", `Cancelled or ended: ${counted(cancelled.length, "effect")}`, ["Effect", "Provider", "Amount", "Fee kept"],
       cancelled.map((claim) => [what(claim), name(claim.provider), amount(claim), count(books.fees.get(claim.token))])),

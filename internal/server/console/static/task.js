@@ -1,6 +1,5 @@
 // One task: its books, its open claims, and a page of its history.
 
-import { call } from "./api.js";
 import { readBooks } from "./books.js";
 import { closeButton } from "./close.js";
 import { empty, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
@@ -18,7 +17,7 @@ const shownClaims = 10;
 
 /** @param {Context} context */
 export async function taskPage(context) {
-  const { params, who } = context;
+  const { params, who, call } = context;
   const task = params.get("name") ?? "";
   const summary = await call("Review/DescribeTask", { task });
   const similar = link(href("search", { q: task, list: 1 }), "Find similar names.");
@@ -30,9 +29,11 @@ export async function taskPage(context) {
   const focus = params.get("claim") ?? "";
   const [{ open = [], budgets = [] }, books, page] = await Promise.all([
     call("Ledger/GetTask", { task }),
-    readBooks(task, summary),
-    history(task, step, params),
+    readBooks(call, task, summary),
+    history(call, task, step, params),
   ]);
+  const withReceipts = [...books.standing.map(({ claim }) => claim), ...open].filter((claim) => !claim.payloadsLeftOut);
+  const onRecord = new Map(withReceipts.map((claim) => [claim.token, claim]));
   const here = { name: task, step, claim: focus };
   const elsewhere = !step && !page.events.some((e) => e.claim?.token === focus) && open.find((claim) => claim.token === focus);
   const paging = () => pager(
@@ -47,14 +48,14 @@ export async function taskPage(context) {
     h("h2", {}, "Timeline", step && [" of the step ", name(step), " ", link(href("task", { ...here, step: "" }), "Show all steps")]),
     elsewhere && notice("info", token(elsewhere), " is not on this page. ", link(href("task", { ...here, step: elsewhere.step }), "Show the events of its step.")),
     paging(),
-    page.events.length > 0 ? timeline(task, page.events, focus, !page.later, context) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
+    page.events.length > 0 ? timeline(task, page.events, focus, !page.later, onRecord, context) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
     paging(),
   ];
 }
 
 /** Reads a page, oldest first, and the cursors of its neighbours. With no cursor it is the latest.
- * @param {string} task @param {string} step @param {URLSearchParams} params */
-async function history(task, step, params) {
+ * @param {Call} call @param {string} task @param {string} step @param {URLSearchParams} params */
+async function history(call, task, step, params) {
   const newestFirst = !params.has("after");
   const start = params.get("after") ?? params.get("before") ?? "0";
   /** @type {TaskEvent[]} */

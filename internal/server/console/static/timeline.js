@@ -58,12 +58,13 @@ function place(element, lane, first, last = first) {
 /**
  * @param {string} task @param {TaskEvent[]} history @param {string} focus The token of a claim to mark.
  * @param {boolean} latest No later page follows, so each claim is still as its last event here left it.
+ * @param {Map<string, Claim>} onRecord By token, the claims that the page has read with their receipts and versions.
  * @param {Context} context
  */
-export function timeline(task, history, focus, latest, context) {
+export function timeline(task, history, focus, latest, onRecord, context) {
   const events = withOwnersOfRelations(history);
   const present = claimsAfter(latest ? events : []);
-  const correctable = correctableEvents(events);
+  const correctable = correctableEvents(events, onRecord);
   const { attempts, lanes } = layOut(events);
   const attemptsHeading = h("div", { className: "heading" }, "Attempts");
   attemptsHeading.style.gridArea = `1 / 2 / 2 / span ${lanes}`;
@@ -79,7 +80,7 @@ export function timeline(task, history, focus, latest, context) {
       const owner = span && (span.first === row || span.shared) &&
         Object.assign(link(href("task", { name: task, step: e.step }), name(e.step ?? ""), `/${e.epoch}`), { className: "owner", title: "Show only this step" });
       const className = ["event", tone(e), (!span || span.shared) && "alone", focus && e.claim?.token === focus && "focus"].filter(Boolean).join(" ");
-      const box = h("div", { className }, owner, words(e, present), correctable.has(e) && correctButton(e, context));
+      const box = h("div", { className }, owner, words(e, present), e.claim && correctable.has(e) && correctButton(e.claim, onRecord.get(e.claim.token), context));
       if (span && !owner) box.dataset.attempt = visible(`${e.step}/${e.epoch}`); // A phone has no columns to tell it.
       return [
         place(h("time", {}, newDay && line(day), time), -1, row),
@@ -100,15 +101,17 @@ function withOwnersOfRelations(events) {
   });
 }
 
-/** For each effect that stands as far as the page shows, the event that brought its receipt. @param {TaskEvent[]} events */
-function correctableEvents(events) {
+/** For each effect that stands as far as the page shows, the event that brought its receipt.
+ * @param {TaskEvent[]} events @param {Map<string, Claim>} onRecord */
+function correctableEvents(events, onRecord) {
   /** @type {Map<string, TaskEvent>} */
   const byToken = new Map();
   const present = claimsAfter(events);
   for (const e of events) {
     if (!e.claim) continue;
     const reportsEffect = e.outcome === "OUTCOME_EXISTS" || effectCauses.includes(e.cause ?? "");
-    if (e.kind === "EVENT_KIND_MOVED" && reportsEffect && (e.payload ?? !byToken.has(e.claim.token))) byToken.set(e.claim.token, e);
+    const bringsReceipt = e.payload !== undefined && e.payload === (onRecord.get(e.claim.token)?.receipt ?? e.payload);
+    if (e.kind === "EVENT_KIND_MOVED" && reportsEffect && (bringsReceipt || !byToken.has(e.claim.token))) byToken.set(e.claim.token, e);
   }
   return new Set([...byToken].filter(([key]) => ["CLAIM_STATE_FOUND", "CLAIM_STATE_COMMITTED"].includes(present.get(key)?.state ?? "")).map(([, e]) => e));
 }

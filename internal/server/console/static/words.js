@@ -1,6 +1,6 @@
 // How the ledger's values are shown.
 
-import { badge, commas, h, href, link, name, notice } from "./dom.js";
+import { badge, chosenNamespace, commas, h, href, link, name, notice } from "./dom.js";
 
 const numbers = new Intl.NumberFormat("en");
 
@@ -88,8 +88,11 @@ export function effect(claim) {
   return [intent(claim), " at ", name(claim.provider), cost];
 }
 
-/** @param {Claim} claim */
-export const timelineOf = (claim) => href("task", { name: claim.task, claim: claim.token });
+/** @param {Claim} claim @param {string} [ns] The claim's namespace, if the address may have changed since it was read. */
+export const timelineOf = (claim, ns = chosenNamespace()) => href("task", { ns, name: claim.task, claim: claim.token });
+
+/** A task's name, and for a key that has several namespaces its own. @param {string} task @param {Identity} who */
+export const taskName = (task, who) => [name(task), who.choosesNamespace && ` in ${who.namespace}`];
 
 /** @param {number} partition */
 export const partitionLink = (partition) => link(href("cluster", { partition }), partition || "directory");

@@ -331,8 +331,8 @@ export type Claim = Message<"intentledger.v1.Claim"> & {
   refunded: bigint;
 
   /**
-   * Names the claim's present state and loose ends, for Finding.version. Only in GetTask and
-   * ListWaiting, and 0 below cluster level 2.
+   * Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
+   * GetStanding, FindClaim and ListWaiting, and 0 below cluster level 2.
    *
    * @generated from field: uint64 version = 35;
    */

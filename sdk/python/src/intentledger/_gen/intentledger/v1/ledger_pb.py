@@ -340,8 +340,8 @@ class Claim(Message[_ClaimFields]):
             int64 refunded = 34;
             ```
         version:
-            Names the claim's present state and loose ends, for Finding.version. Only in GetTask and
-            ListWaiting, and 0 below cluster level 2.
+            Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
+            GetStanding, FindClaim and ListWaiting, and 0 below cluster level 2.
 
             ```proto
             uint64 version = 35;
