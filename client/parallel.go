@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 type rank int
 
 const (
-	accounting rank = iota // A keep, a cancel, or a claim that follows an effect or has exactly its slot.
+	accounting rank = iota // A keep, a cancel, or a claim that meets an effect, and so is granted nothing.
+	changing               // It may account for an effect, and also be granted.
 	refusable              // The ledger refuses it for now, perhaps over an inherited effect.
 	grantable              // The ledger grants it unless another was refused first.
 )
@@ -27,19 +29,41 @@ const (
 // gatherTime is how long a claim waits for calls that were started along with it to show up.
 const gatherTime = 50 * time.Millisecond
 
-// place is a call's place in that order.
+// position is what decides a call's place in that order.
+type position struct {
+	rank  rank
+	kinds []string
+}
+
+func (p position) sharesKind(other position) bool {
+	return slices.ContainsFunc(p.kinds, func(kind string) bool { return slices.Contains(other.kinds, kind) })
+}
+
+// waitsFor goes by rank, with one exception. A change goes before the refusable calls of its own kind, which it may
+// make grantable. But it goes after those that no change could, since their refusal must hold it back.
+func (p position) waitsFor(other position, all []*place) bool {
+	switch {
+	case p.rank == refusable && other.rank == changing:
+		return p.sharesKind(other)
+	case p.rank == changing && other.rank == refusable:
+		return !slices.ContainsFunc(all, func(c *place) bool { return c.rank == changing && c.sharesKind(other) })
+	}
+	return other.rank < p.rank
+}
+
+// place is held by a call until the ledger has answered it.
 type place struct {
-	rank    rank
+	position
 	guarded chan struct{} // Closed once its guard has passed. It is nil if there is none.
 	over    chan struct{}
 }
 
-// inGuard gives a guard's context the rank of its place. Its own calls cannot wait for that place, so none ranks later.
+// inGuard gives a guard's context the position of its place. Its own calls cannot wait for that place, so they share it.
 type inGuard struct{ attempt *Attempt }
 
-// takePlace holds up calls of a later rank until end is called, which may be done twice.
-func (a *Attempt) takePlace(r rank, guarded chan struct{}) (end func()) {
-	p := &place{rank: r, guarded: guarded, over: make(chan struct{})}
+// takePlace holds up later calls until end is called, which may be done twice.
+func (a *Attempt) takePlace(at position, guarded chan struct{}) (end func()) {
+	p := &place{position: at, guarded: guarded, over: make(chan struct{})}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.tokens.places = append(a.tokens.places, p)
@@ -60,32 +84,28 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 		}
 		return claim()
 	}
-	endFirst, r := a.takePlace(accounting, nil), grantable // Until its rank is known, it holds up all others.
-	for _, e := range o.effects {
-		if r = min(r, a.rankOf(f, e)); r == accounting {
-			break
-		}
-	}
-	if ofGuard, ok := f.ctx.Value(inGuard{a}).(rank); ok {
-		r = min(r, ofGuard)
+	endFirst := a.takePlace(position{rank: accounting}, nil) // Until its rank is known, it holds up all others.
+	at := a.positionOf(f, o.effects)
+	if ofGuard, ok := f.ctx.Value(inGuard{a}).(position); ok && ofGuard.rank != grantable && at.rank != accounting {
+		at = ofGuard
 	}
 	guarded := make(chan struct{})
 	passed := sync.OnceFunc(func() { close(guarded) })
 	defer passed()
-	defer a.takePlace(r, guarded)()
+	defer a.takePlace(at, guarded)()
 	endFirst()
-	if err := approve(context.WithValue(f.ctx, inGuard{a}, r), o.before); err != nil {
+	if err := approve(context.WithValue(f.ctx, inGuard{a}, at), o.before); err != nil {
 		return err
 	}
 	passed()
-	if err := a.awaitRanksBefore(f.ctx, r); err != nil {
+	if err := a.awaitPlacesBefore(f.ctx, at); err != nil {
 		return err
 	}
 	return claim()
 }
 
-func (a *Attempt) awaitRanksBefore(ctx context.Context, r rank) error {
-	if r == accounting {
+func (a *Attempt) awaitPlacesBefore(ctx context.Context, at position) error {
+	if at.rank == accounting {
 		return nil
 	}
 	if err := a.client.sleep(ctx, gatherTime); err != nil {
@@ -94,7 +114,7 @@ func (a *Attempt) awaitRanksBefore(ctx context.Context, r rank) error {
 	// A guard may itself be waiting for this call.
 	patient, cancel := context.WithTimeoutCause(ctx, max(a.step.Patience, gatherTime), errGuardAhead)
 	defer cancel()
-	for ahead := a.placeBefore(r); ahead != nil; ahead = a.placeBefore(r) {
+	for ahead := a.placeBefore(at); ahead != nil; ahead = a.placeBefore(at) {
 		if err := waitFor(patient, ahead.guarded); err != nil && (ctx.Err() != nil || !isClosed(ahead.guarded)) {
 			return err
 		}
@@ -120,27 +140,42 @@ func isClosed(event <-chan struct{}) bool {
 	}
 }
 
-func (a *Attempt) placeBefore(r rank) *place {
+func (a *Attempt) placeBefore(at position) *place {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, p := range a.tokens.places {
-		if p.rank < r {
+		if at.waitsFor(p.position, a.tokens.places) {
 			return p
 		}
 	}
 	return nil
 }
 
+// positionOf ranks a batch that meets some effects and asks for others as a change.
+func (a *Attempt) positionOf(f *flight, effects []*Effect) position {
+	var at position
+	var ranks []rank
+	for _, e := range effects {
+		at.kinds, ranks = append(at.kinds, strings.ToLower(e.Intent.GetKind())), append(ranks, a.rankOf(f, e))
+	}
+	if at.rank = slices.Min(ranks); at.rank == accounting && slices.Max(ranks) != accounting {
+		at.rank = changing
+	}
+	return at
+}
+
 // rankOf asks the ledger, which alone compares intents.
 func (a *Attempt) rankOf(f *flight, e *Effect) rank {
 	if e.follows() != nil {
-		return accounting
+		return changing
 	}
 	switch answer, err := a.lookInSlot(f.ctx, f, e); {
 	case err != nil:
 		return refusable
 	case answer.Granted:
 		return grantable
+	case e.displaces():
+		return changing
 	}
 	return accounting
 }

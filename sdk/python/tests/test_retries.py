@@ -262,3 +262,42 @@ def test_tools_that_give_the_same_request_make_the_same_call(ledger, task, hotel
     with ledger.begin(task, "hotel"):
         book("Harbour")
     assert ledger.run(task, "hotel", lambda _: renamed("Harbour")) == "Harbour"
+
+
+@pytest.mark.parametrize("guard_awaits_charge", [False, True])
+def test_a_charge_does_not_overtake_the_guard_of_the_hotel_beside_it(ledger, task, book, bank, guard_awaits_charge):
+    async def charge(grant):
+        return bank.charge(grant.token, 900)
+
+    async def retry():
+        async def guard():
+            await asyncio.wait([paying], timeout=None if guard_awaits_charge else 1)
+
+        @il.protect(provider=first.claim.provider, intent=ROOM, before=guard)
+        async def book_suite(grant):
+            pytest.fail("it differs")
+
+        patience = 1 if guard_awaits_charge else 60
+        async with il.AsyncLedger() as client, await client.begin(task, "book", patience=patience) as attempt:
+            paying = asyncio.create_task(attempt.perform(Intent("payment"), charge, provider=bank.provider))
+            return await asyncio.gather(book_suite(), paying, return_exceptions=True)
+
+    with ledger.begin(task, "book") as attempt:
+        first = book(attempt, ROOM)
+    assert [type(end) for end in asyncio.run(retry())] == [il.Differs, il.Drift] and bank.total() == 0
+
+
+def test_a_guards_own_call_does_not_wait_for_it(ledger, task, hotel, bank):
+    @il.protect(provider=bank.provider, intent=Intent("deposit"))
+    def deposit(grant):
+        return bank.charge(grant.token, 50)
+
+    @il.protect(
+        provider=hotel.provider, intent=ROOM, before=lambda: not il.Attempt.current().earlier or bool(deposit())
+    )
+    def book(grant):
+        return hotel.book(grant)
+
+    with ledger.begin(task, "book"):
+        book()
+    assert (ledger.run(task, "book", lambda _: book(), patience=1), bank.total()) == ("a room", 50)

@@ -12,7 +12,7 @@ import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Outcomes } from "./outcomes.js";
 import { type Plan, planOf, type Slot } from "./plan.js";
-import { type Precedence, Rank } from "./precedence.js";
+import { type Position, type Precedence, Rank } from "./precedence.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, type Signal, within } from "./signals.js";
@@ -102,7 +102,7 @@ export class Performer {
   async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: Plan[], ask: Ask | undefined): Promise<void> {
     await this.resolver.adoptInherited(flight);
     const guard = () => abortable(runGuard(work), flight);
-    if (work.before) await (this.resolver.owed().length === 0 ? guard() : this.precedence.guard(this.#firstRank(flight, plans), guard));
+    if (work.before) await (this.resolver.owed().length === 0 ? guard() : this.precedence.guard(this.#positionOf(flight, plans), guard));
     await toolCallOf(this.life)?.admit(ask, flight);
   }
 
@@ -154,20 +154,25 @@ export class Performer {
   }
 
   #inOrder<T>(flight: Flight, plans: Plan[], claim: () => Promise<T>): Promise<T> {
-    return this.resolver.owed().length === 0 ? claim() : this.precedence.inOrder(this.#firstRank(flight, plans), flight, claim);
+    return this.resolver.owed().length === 0 ? claim() : this.precedence.inOrder(this.#positionOf(flight, plans), flight, claim);
   }
 
-  async #firstRank(flight: Flight, plans: Plan[]): Promise<Rank> {
-    return (await Promise.all(plans.map((plan) => this.#rankOf(flight, plan)))).reduce((a, b) => (a < b ? a : b));
+  /** A batch that meets some effects and asks for others ranks as a change. */
+  async #positionOf(flight: Flight, plans: Plan[]): Promise<Position> {
+    const ranks = await Promise.all(plans.map((plan) => this.#rankOf(flight, plan)));
+    const first = ranks.reduce((a, b) => (a < b ? a : b));
+    const isMixed = first === Rank.Accounting && ranks.some((rank) => rank !== first);
+    return { rank: isMixed ? Rank.Changing : first, kinds: plans.map(({ intent }) => intent.kind.toLowerCase()) };
   }
 
   /** Only the ledger can compare intents, so it is asked what the slot holds. */
-  async #rankOf(flight: Flight, { slot: { intent, provider, follows } }: Plan): Promise<Rank> {
-    if (follows) return Rank.Accounting;
+  async #rankOf(flight: Flight, { slot: { intent, provider, follows, ifDiffers } }: Plan): Promise<Rank> {
+    if (follows) return Rank.Changing;
     const request = { intent, provider, claimId: randomUUID(), ifDiffers: IfDiffers.UNSPECIFIED, seen: flight.seen, dry: {} };
     const answer = await this.life.send("claim", request, flight);
     if (answer instanceof LedgerError) return Rank.Refused;
-    return answer.granted ? Rank.New : Rank.Accounting;
+    if (answer.granted) return Rank.New;
+    return ifDiffers === IfDiffers.REFUSE || ifDiffers === IfDiffers.KEEP ? Rank.Accounting : Rank.Changing;
   }
 
   /** Waits for the cancellation that a swap's commit began. */

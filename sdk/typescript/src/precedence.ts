@@ -5,8 +5,10 @@ import { abortable, ignore, type Signal, sleep, within } from "./signals.js";
 
 /** Parallel calls go in this order while an inherited effect is owed. */
 export enum Rank {
-  /** A keep, a cancel, or a claim that meets or follows an effect. */
+  /** A keep, a cancel, or a claim that meets an effect, and so is granted nothing. */
   Accounting,
+  /** It may account for an effect, and also be granted. */
+  Changing,
   /** The ledger would refuse it as things stand. */
   Refused,
   /** The ledger grants it unless another was refused first. */
@@ -16,13 +18,30 @@ export enum Rank {
 /** How long a claim waits for calls that were started along with it to show up. */
 const GATHER_MS = 50;
 
+/** What decides a call's place in that order. */
+export interface Position {
+  rank: Rank;
+  kinds: readonly string[];
+}
+
+/**
+ * It goes by rank, with one exception. A change goes before the refused calls of its own kind, which it may
+ * make grantable. But it goes after those that no change could, since their refusal must hold it back.
+ */
+function waitsFor(own: Position, other: Position, all: Position[]): boolean {
+  const sharesKind = ({ kinds }: Position) => kinds.some((kind) => other.kinds.includes(kind));
+  if (own.rank === Rank.Refused && other.rank === Rank.Changing) return sharesKind(own);
+  if (own.rank === Rank.Changing && other.rank === Rank.Refused) return !all.some((one) => one.rank === Rank.Changing && sharesKind(one));
+  return other.rank < own.rank;
+}
+
 interface Place {
-  rank: Promise<Rank>;
+  position: Promise<Position>;
   over: Promise<unknown>;
   isGuard: boolean;
 }
 
-/** Set in a guard that holds a place. Its own calls cannot wait for that, so none ranks later. */
+/** Set in a guard that holds a place. Its own calls cannot wait for that, so they share its position. */
 const guarding = new AsyncLocalStorage<Place>();
 
 /**
@@ -36,27 +55,27 @@ export class Precedence {
   constructor(private readonly patienceMs: number) {}
 
   /** Holds a call's place while its guard runs, so that a slow one lets no later call overtake it. */
-  guard(rank: Promise<Rank>, guard: () => Promise<void>): Promise<void> {
+  guard(position: Promise<Position>, guard: () => Promise<void>): Promise<void> {
     // The place outlasts the guard by a timer's turn, in which the call takes its next one.
-    return this.#hold(this.#withinGuard(rank), true, (place) => guarding.run(place, guard), () => sleep(0));
+    return this.#hold(this.#withinGuard(position), true, (place) => guarding.run(place, guard), () => sleep(0));
   }
 
-  /** Runs the work once the calls of lower ranks are over. */
-  inOrder<T>(rank: Promise<Rank>, signal: Signal, work: () => Promise<T>): Promise<T> {
-    const own = this.#withinGuard(rank);
+  /** Runs the work once the calls that must go first are over. */
+  inOrder<T>(position: Promise<Position>, signal: Signal, work: () => Promise<T>): Promise<T> {
+    const own = this.#withinGuard(position);
     return this.#hold(own, false, () => this.#wait(own, signal).then(work), ignore);
   }
 
-  async #withinGuard(rank: Promise<Rank>): Promise<Rank> {
+  async #withinGuard(position: Promise<Position>): Promise<Position> {
     const guard = guarding.getStore();
-    if (!guard || !this.#places.has(guard)) return rank;
-    const [own, ofGuard] = await Promise.all([rank, guard.rank]);
-    return own < ofGuard ? own : ofGuard;
+    if (!guard || !this.#places.has(guard)) return position;
+    const [own, ofGuard] = await Promise.all([position, guard.position]);
+    return own.rank === Rank.Accounting || ofGuard.rank === Rank.New ? own : ofGuard;
   }
 
-  async #hold<T>(rank: Promise<Rank>, isGuard: boolean, work: (place: Place) => Promise<T>, linger: () => unknown): Promise<T> {
+  async #hold<T>(position: Promise<Position>, isGuard: boolean, work: (place: Place) => Promise<T>, linger: () => unknown): Promise<T> {
     let end: (value?: unknown) => void = ignore;
-    const place = { rank: rank.catch(() => Rank.New), over: new Promise((resolve) => (end = resolve)), isGuard };
+    const place = { position: position.catch(() => ({ rank: Rank.New, kinds: [] })), over: new Promise((resolve) => (end = resolve)), isGuard };
     this.#places.add(place);
     try {
       return await work(place);
@@ -65,13 +84,17 @@ export class Precedence {
     }
   }
 
-  async #wait(ranking: Promise<Rank>, signal: Signal): Promise<void> {
-    const rank = await ranking;
-    if (rank === Rank.Accounting) return;
+  async #wait(position: Promise<Position>, signal: Signal): Promise<void> {
+    const own = await position;
+    if (own.rank === Rank.Accounting) return;
     await sleep(GATHER_MS, signal);
-    for (const other of this.#places) {
-      if ((await other.rank) < rank) await (other.isGuard ? this.#awaitGuard(other, signal) : abortable(other.over, signal));
-    }
+    for (let other; (other = await this.#placeBefore(own)); ) await (other.isGuard ? this.#awaitGuard(other, signal) : abortable(other.over, signal));
+  }
+
+  async #placeBefore(own: Position): Promise<Place | undefined> {
+    const places = [...this.#places];
+    const all = await Promise.all(places.map(({ position }) => position));
+    return places[all.findIndex((other) => waitsFor(own, other, all))];
   }
 
   /** The wait is bounded, since the guard may itself be waiting for this call. */

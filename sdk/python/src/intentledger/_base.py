@@ -14,6 +14,7 @@ from ._core import step as steps
 from ._core import task as tasks
 from ._core.asks import Cancel, Keep
 from ._core.attempt import KEY_PREFIX, AttemptState, Step
+from ._core.drift import guard_place
 from ._core.effect import Effect
 from ._core.perform import perform, perform_all
 from ._core.scope import spawn
@@ -242,7 +243,8 @@ class BaseAttempt:
             effect = self._effect(intent, options)
         except Invalid as error:
             return _then_raise(self._turned_down_job(None, error), error)
-        return watched(self._state, [effect], lambda job: perform(self._state, job.scope, job.post, effect))
+        guard = guard_place.get()
+        return watched(self._state, [effect], lambda job: perform(self._state, job.scope, job.post, effect, guard))
 
     def _perform_all_job(self, items: Sequence[Item], provider: str | Provider) -> Work[list[Performed | Refused]]:
         self._check_process()
@@ -250,7 +252,8 @@ class BaseAttempt:
             effects = effects_of(self._state.ref, items, provider)
         except Invalid as error:
             return _then_raise(self._turned_down_job(None, error), error)
-        return watched(self._state, effects, lambda job: perform_all(self._state, job.scope, job.post, effects))
+        guard = guard_place.get()
+        return watched(self._state, effects, lambda job: perform_all(self._state, job.scope, job.post, effects, guard))
 
     def _turned_down_job(self, intent: Intent | None, error: Exception) -> Work[None]:
         """Notes that a protected call failed before its claim."""

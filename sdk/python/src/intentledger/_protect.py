@@ -3,19 +3,20 @@
 import functools
 import inspect
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
 from ._asyncio import AsyncAttempt
 from ._base import BaseAttempt
 from ._blocking import Attempt
+from ._core.turn import Phase
 from ._grant import Grant
 from ._injected import default_request
 from ._input import checked_intent
 from ._model import IfDiffers, Intent, Performed
 from ._options import EffectOptions, Need, OnLoss, Ref
 from ._provider import Provider
-from ._tool_call import tool_call
+from ._tool_call import tool_call, tool_call_of
 from ._values import Pending
 from .errors import Declined, Invalid, NotPerformed, Stale
 
@@ -116,15 +117,17 @@ def protect(
 
         def blocking(*args: Any, **kwargs: Any) -> Any:
             attempt, wanted = Attempt.current(), None
-            try:
-                arguments = arguments_of(signature, args, kwargs)
-                wanted, options = plan(arguments)
-                with _guarding(attempt):
-                    _heed(guard(arguments))
-            except Exception as error:
-                attempt._engine.run(attempt._turned_down_job(wanted, error))
-                raise
-            performed = attempt.perform(wanted, lambda grant: _receipt(tool(grant, *args, **kwargs)), **options)
+            with ExitStack() as call_ends:
+                try:
+                    arguments = arguments_of(signature, args, kwargs)
+                    wanted, options = plan(arguments)
+                    if before is not None:
+                        with _guarding(attempt, wanted, options, call_ends):
+                            _heed(guard(arguments))
+                except Exception as error:
+                    attempt._engine.run(attempt._turned_down_job(wanted, error))
+                    raise
+                performed = attempt.perform(wanted, lambda grant: _receipt(tool(grant, *args, **kwargs)), **options)
             return _answer(performed, plan, returns_text)
 
         async def awaiting(*args: Any, **kwargs: Any) -> Any:
@@ -132,16 +135,19 @@ def protect(
                 return _receipt(await cast(Any, tool(grant, *args, **kwargs)))
 
             attempt, wanted = AsyncAttempt.current(), None
-            try:
-                arguments = arguments_of(signature, args, kwargs)
-                wanted, options = plan(arguments)
-                with _guarding(attempt):
-                    answer = guard(arguments)
-                    _heed(await answer if inspect.isawaitable(answer) else answer)
-            except Exception as error:
-                await attempt._engine.arun(attempt._turned_down_job(wanted, error))
-                raise
-            return _answer(await attempt.perform(wanted, call, **options), plan, returns_text)
+            with ExitStack() as call_ends:
+                try:
+                    arguments = arguments_of(signature, args, kwargs)
+                    wanted, options = plan(arguments)
+                    if before is not None:
+                        with _guarding(attempt, wanted, options, call_ends):
+                            answer = guard(arguments)
+                            _heed(await answer if inspect.isawaitable(answer) else answer)
+                except Exception as error:
+                    await attempt._engine.arun(attempt._turned_down_job(wanted, error))
+                    raise
+                performed = await attempt.perform(wanted, call, **options)
+            return _answer(performed, plan, returns_text)
 
         wrapper: Any = functools.wraps(tool)(awaiting if is_async else blocking)
         wrapper.__signature__ = signature
@@ -162,14 +168,20 @@ def has_guard(function: object) -> bool:
 
 
 @contextmanager
-def _guarding(attempt: BaseAttempt) -> Iterator[None]:
-    stale_before = attempt._state.latest_stale
+def _guarding(attempt: BaseAttempt, intent: Intent, options: EffectOptions, call_ends: ExitStack) -> Iterator[None]:
+    a, place = attempt._state, None
+    stale_before, call = a.latest_stale, tool_call_of(a)
+    # A turn that has yet to be sent waits for its guards, and has an order of its own.
+    if a.drift.owed and (call is None or call.member.phase is Phase.SENDING):
+        place = call_ends.enter_context(a.drift.guarding(attempt._effect(intent, options)))
     try:
         yield
     except Declined as e:  # It must not go on, where it could pass for that of an enclosing call.
         raise NotPerformed(f"the call was not made: {e}") from e
+    if place is not None:
+        place.in_guard = False
     # A parallel call was told of a change meanwhile. The ledger would take that to hold for this approval too.
-    if (stale := attempt._state.latest_stale) is not None and stale is not stale_before:
+    if (stale := a.latest_stale) is not None and stale is not stale_before:
         raise Stale(f"{stale}; ask for the approval again", stale.claims, stale.advice)
 
 

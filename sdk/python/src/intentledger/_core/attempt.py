@@ -82,7 +82,7 @@ class AttemptState:
         self.decisions = self.earlier_decisions.copy()
         self.earlier = [Claim(c) for c in begun.inherited]
         self.unsettled = [c.token for c in self.earlier if c.state != "committed"]
-        self.drift = DriftGuard(self.earlier)
+        self.drift = DriftGuard(self.earlier, step.patience)
         self.requires = [intent_message(checked_intent(intent)) for intent in step.requires]
         self.calls = CallRecord(step.allow_undone)
         self.observed = False

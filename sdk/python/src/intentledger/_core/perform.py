@@ -11,6 +11,7 @@ from ..errors import Kept, LedgerError, NotFound, Refused, Unresolved, words
 from .attempt import UNANSWERED, AttemptState
 from .call import Offer, Unsent
 from .claim import claim, patiently
+from .drift import Place
 from .effect import Effect
 from .resolve import adopt_inherited, resolve
 from .scope import GRACE, Scope, in_thread
@@ -22,12 +23,12 @@ _BOTH_STAND = "The new one was made, but the provider will not undo the old one,
 _STILL_CANCELLING = "The new one was made, and the old one, below, is still being cancelled. Do not book again."
 
 
-async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect) -> Performed:
+async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, guard: Place | None) -> Performed:
     with a.flight(scope):
         effect.request.seen = a.seen
         await adopt_inherited(a, scope)
         request = await _priced(a, scope, effect)
-        async with a.drift.claiming(scope, effect):
+        async with a.drift.claiming(scope, guard, effect):
             answer = await _claim(a, scope, request)
         performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
         await _await_swapped(a, scope, performed.claim)
@@ -35,7 +36,7 @@ async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect) -
 
 
 async def perform_all(
-    a: AttemptState, scope: Scope, offer: Offer, effects: Sequence[Effect]
+    a: AttemptState, scope: Scope, offer: Offer, effects: Sequence[Effect], guard: Place | None
 ) -> list[Performed | Refused]:
     with a.flight(scope):
         if not effects:
@@ -43,7 +44,7 @@ async def perform_all(
         for effect in effects:
             effect.request.seen = a.seen
         await adopt_inherited(a, scope)
-        async with a.drift.claiming(scope, *effects):
+        async with a.drift.claiming(scope, guard, *effects):
             answers = await claim(a, scope, pb.ClaimAllRequest(claims=[effect.request for effect in effects]))
         granted = [answer for answer in answers if answer.granted]
         sent = iter(await send_all(a, scope, offer, effects[0], granted) if granted else ())
