@@ -7,6 +7,7 @@ import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import eventually
 
 import intentledger as il
 
@@ -247,3 +248,24 @@ def test_a_step_that_a_job_begins_may_start_tasks_while_the_job_goes_on(task):
             return [seen async for seen in streamed(ledger)]
 
     assert asyncio.run(main()) == [True, f"{task}-inner"]
+
+
+@pytest.mark.parametrize("reader", [lambda step: step, asyncio.ensure_future], ids=["same task", "another task"])
+def test_the_end_of_a_jobs_attempt_interrupts_the_job_and_not_its_reader(ledger, task, reader):
+    async def streamed(client):
+        async with await client.begin(task, "pay", lease=1) as attempt:
+            yield attempt
+            await asyncio.Event().wait()
+
+    async def main():
+        async with il.AsyncLedger() as client:
+            running = streamed(client)
+            attempt = await anext(running)
+            with ledger.begin(task, "pay", takeover=True):
+                await asyncio.to_thread(eventually, lambda: attempt._state.ended)
+            await client.get_task(task)
+            with pytest.raises(il.Fenced):
+                await reader(anext(running))
+            assert not asyncio.current_task().cancelling()
+
+    asyncio.run(main())

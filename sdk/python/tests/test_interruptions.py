@@ -37,12 +37,12 @@ def time_limit():
 
 
 @contextmanager
-def signal_at(point, handler):
+def signal_at(point, handler, within=SDK):
     """Runs the handler at this thread's nth call or line in the SDK. The list that it gives says whether it has."""
     points, ran = itertools.count(), []
 
     def trace(frame, event, _):
-        if not frame.f_code.co_filename.startswith(SDK) or frame.f_code.co_flags & inspect.CO_GENERATOR:
+        if not frame.f_code.co_filename.startswith(within) or frame.f_code.co_flags & inspect.CO_GENERATOR:
             return None
         if event in ("call", "line") and next(points) == point:
             ran.append(f"{frame.f_code.co_name}:{frame.f_lineno}")
@@ -74,6 +74,8 @@ def cut_off_at_each_point(task, run):
 def test_a_time_limit_anywhere_in_a_run_frees_its_step(ledger, task):
     ledger.get_task(task)
     cut = cut_off_at_each_point(task, lambda name: ledger.run(name, "pay", lambda _: "done", lease=1))
+    with pytest.raises(il.LedgerError, match="no attempt is current"):
+        il.Attempt.current()
     for name in cut:  # Their tracebacks are still held, as by a queue's error handler.
         assert ledger.run(name, "pay", lambda _: "done", patience=20) == "done"
 
@@ -89,6 +91,41 @@ def test_a_time_limit_anywhere_in_a_with_block_frees_its_step(ledger, task):
         gc.collect()
         for name in names:
             assert ledger.run(name, "pay", lambda _: "done", patience=20) == "done"
+
+
+def test_a_grant_runs_no_library_code_that_a_signal_could_leave_holding_a_lock(ledger, task, bank):
+    def charge(grant):
+        with signal_at(0, lambda: None, (threading.__file__, str(Path(concurrent.futures.__file__).parent))) as ran:
+            grant.charged = 300
+            grant.on_cancel(lambda: None)
+            assert not grant.cancelled
+            receipt = bank.charge(grant.token, 300)
+            grant.charged = 310
+        locked.extend(ran)
+        return receipt
+
+    locked = []
+    ledger.run(task, "pay", lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider).receipt)
+    assert locked == []
+
+
+@pytest.mark.parametrize("kind", [TimeoutError, RuntimeError])
+def test_a_time_limit_anywhere_in_the_setting_of_an_amount_reaches_the_tool(ledger, task, bank, kind):
+    def strike():
+        raise kind("out of time")
+
+    def charge(grant):
+        receipt = bank.charge(grant.token, 300)
+        for point in itertools.count():
+            with suppress(kind), signal_at(point, strike) as ran:
+                grant.charged = 300 + point
+                dropped.extend(ran)
+            if not ran:
+                return receipt
+
+    dropped = []
+    ledger.run(task, "pay", lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider).receipt)
+    assert dropped == []
 
 
 def test_a_close_anywhere_in_a_call_returns_and_ends_the_call(task):

@@ -301,6 +301,35 @@ def test_an_approval_does_not_pay_for_a_room_that_was_swapped_during_the_pause(l
     assert run(True, "4", 4) == "charged" and bank.total() == 300
 
 
+def test_the_retry_of_an_approved_activity_is_not_stale_over_its_own_change(ledger, task, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    def book(grant, name):
+        return hotel.book(grant, name)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], amount=900)
+    def charge(grant):
+        return bank.charge(grant.token, 900)
+
+    @as_step(ledger, task=task, step="move")
+    def move(failure):
+        if not isinstance(failure, Pause):
+            book("Station")
+        if failure is not None:
+            raise failure
+        return charge()
+
+    def run(failure, job, attempt):
+        activities = environment()
+        activities.info = dataclasses.replace(activities.info, activity_id=job, attempt=attempt)
+        return activities.run(move, failure)
+
+    ledger.run(task, "book", lambda _: book("Harbour"))
+    for failure, job, attempt in (Pause("May I?"), "1", 1), (TimeoutError(), "2", 1), (TimeoutError(), "2", 2):
+        with pytest.raises(type(failure)):
+            run(failure, job, attempt)
+    assert run(None, "2", 3) == "charged" and hotel.standing() == ["Station"]
+
+
 def test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date(ledger, task, hotel, bank):
     book, run = approved_payment(ledger, task, hotel, bank)
     book("Harbour")

@@ -149,6 +149,43 @@ def test_a_subclass_is_stored_whole_whatever_its_base_lacks():
     assert stored == {"method": {"number": "42"}, "payee": {"name": "a", "iban": "1"}, "place": {"number": 7}}
 
 
+class Open(pydantic.BaseModel, extra="allow"):
+    currency: str = "eur"
+
+
+class Computed(pydantic.BaseModel):
+    @pydantic.computed_field
+    def kind(self) -> str:
+        return type(self).__name__
+
+
+class Tagged(pydantic.BaseModel):
+    @pydantic.model_serializer(mode="wrap")
+    def tag(self, dump):
+        return {"type": type(self).__name__, **dump(self)}
+
+
+@pytest.mark.parametrize("base", [Open, Computed, Tagged])
+def test_a_subclass_is_stored_whole_whatever_its_base_adds(base):
+    card = pydantic.create_model("Card", __base__=base, number=(str, ...))(number="42", note="a gift")
+    order = pydantic.create_model("Order", method=(base, ...))
+    assert decode(request(order(method=card))) == {"method": card.model_dump()}
+
+
+def test_a_mask_is_refused_as_a_key_and_as_a_computed_field():
+    class Keyed(pydantic.BaseModel):
+        shares: dict[pydantic.SecretStr, int]
+
+    class Derived(pydantic.BaseModel):
+        @pydantic.computed_field
+        def card(self) -> pydantic.SecretStr:
+            return pydantic.SecretStr("4242")
+
+    for model in Keyed(shares={"4242": 1}), Derived():
+        with pytest.raises(ValueError, match="mask"):
+            request(model)
+
+
 def test_a_mask_is_refused_wherever_it_ends_up():
     class Voucher(pydantic.BaseModel):
         code: pydantic.SecretBytes

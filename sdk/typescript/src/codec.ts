@@ -29,7 +29,7 @@ const STRINGS_AND_NUMBERS = /"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g;
 
 function toBytes(value: unknown, replacer: typeof canonical): Uint8Array {
   if (value === undefined) return new Uint8Array();
-  return Buffer.from(JSON.stringify(value, replacer).replace(new RegExp(`"${LONG}(-?\\d+)"`, "g"), "$1"));
+  return Buffer.from(JSON.stringify(value, replacer).replace(new RegExp(`"${LONG}([-+.\\de]+)"`, "g"), "$1"));
 }
 
 /** A number may print as an integer that it does not hold, and the other way round. */
@@ -62,7 +62,7 @@ export function decodeReceipt(codec: Codec, bytes: Uint8Array): unknown {
     return asText(bytes);
   }
   if (codec !== json) return value;
-  const garbledNumber = typeof value === "number" && String(value) !== asText(bytes);
+  const garbledNumber = typeof value === "number" && (!Number.isFinite(value) || Buffer.compare(json.encode(value), bytes) !== 0);
   return garbledNumber || value instanceof Uint8Array ? asText(bytes) : value;
 }
 
@@ -75,6 +75,8 @@ function canonical(_key: string, value: unknown): unknown {
   // A smaller one would come back as a number, so JSON.stringify is left to refuse it.
   if (typeof value === "bigint" && !Number.isSafeInteger(Number(value))) return `${LONG}${value}`;
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}`);
+  // Its digits would be read back as an integer that it does not hold.
+  if (typeof value === "number" && isLong(String(value))) return `${LONG}${value.toExponential()}`;
   if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
   const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
   if (kind !== "Object") throw new TypeError(`JSON has no ${kind}`);

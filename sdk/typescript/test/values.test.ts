@@ -37,6 +37,10 @@ test("an integer comes back whole, though a number would print like it", () => {
   assert.deepEqual(json.decode(json.encode([2 ** 53, -0.5])), [2 ** 53, -0.5]);
 });
 
+test("a large number comes back as that number, though it prints like an integer that it does not hold", () => {
+  for (const at of [1_790_000_000_123 * 1e6, -(2 ** 60), 2 ** 53 + 2, 1e21]) for (const value of [at, { at }]) assert.deepEqual(json.decode(json.encode(value)), value);
+});
+
 test("bad options are refused by name", () => {
   const cases: [LedgerOptions, RegExp][] = [
     [{ addrs: [] }, /addrs is empty/],

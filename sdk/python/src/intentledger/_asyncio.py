@@ -77,7 +77,8 @@ class AsyncAttempt(BaseAttempt):
             await self._engine.arun(lambda _: steps.release(self._state))
 
     async def __aenter__(self) -> Self:
-        self._block, self._body = _current.enter(self), interrupted_by(self._state.broken)
+        self._block = _current.enter(self)
+        self._body = interrupted_by(self._state.broken, self._block.generator)
         return self
 
     async def __aexit__(self, *failure: Any) -> None:

@@ -139,6 +139,7 @@ class Ledger(BaseLedger):
         if inspect.iscoroutinefunction(work):
             raise Invalid("the work is async, so it needs an AsyncLedger")
         begun: list[Scope] = []
+        attempt = None
         try:
             try:
                 attempt = self._begin(task, step, options, begun)
@@ -149,6 +150,8 @@ class Ledger(BaseLedger):
         except BaseException:  # A signal handler may have raised just before the block, or in its release.
             for scope in begun:
                 self._engine.abandon(scope)
+            if attempt is not None:
+                _current.forget(attempt)
             raise
 
     def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> Attempt:

@@ -95,6 +95,11 @@ def enter(attempt: "BaseAttempt") -> Block:
     return block
 
 
+def forget(attempt: "BaseAttempt") -> None:
+    """For a block whose end may have been cut off."""
+    _entered.set(tuple(block for block in _entered.get() if block.attempt._state is not attempt._state))
+
+
 def current_attempt() -> "BaseAttempt | None":
     """Raises if it could be either of two."""
     blocks = _entered.get()

@@ -17,17 +17,18 @@ import threading
 import weakref
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
-from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
+from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
 from ._core.call import Abandoned, Call, Unsent
 from ._core.cluster import Cluster
 from ._core.inbox import soon, wake
+from ._core.latch import Latch
 from ._core.leases import Renewer
 from ._core.observer import Observer
-from ._core.scope import GRACE, Interruption, Scope, in_thread
+from ._core.scope import GRACE, GeneratorInterruption, Interruption, Scope, in_thread
 from ._settings import Settings
 from .errors import Ended, Invalid
 
@@ -292,8 +293,8 @@ def _result(end: _End, call: Call | None) -> Any:
     return end.result
 
 
-def interrupted_by(stop: Future[Exception]) -> Interruption:
+def interrupted_by(stop: Latch, generator: FrameType | None = None) -> Interruption:
     """Cancels the body when `stop` is set, from any thread, and raises its value instead."""
-    body = Interruption()
-    stop.add_done_callback(lambda stopped: soon(body.loop, body.cut, stopped.result()))
+    body = Interruption() if generator is None else GeneratorInterruption(generator)
+    stop.listen(lambda cause: soon(body.loop, body.cut, cause))
     return body

@@ -2,9 +2,9 @@
 
 import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
 from typing import Any
 
+from ._core.latch import Latch
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import whole
 from ._model import Amended, Claim
@@ -29,7 +29,7 @@ class Grant:
         self._charged: int | None = None
         self._bad_amount: Exception | None = None
         self._record_amount: Callable[[int, bool], None] = lambda amount, before_call: None
-        self._stop: Future[Exception] = Future()
+        self._stop = Latch()
         self._needs: list[Claim] = []
         self._claim: Claim | None = None
 
@@ -112,14 +112,14 @@ class Grant:
     @property
     def cancelled(self) -> bool:
         """The attempt is over, so a call that has not been sent should not be."""
-        return self._stop.done()
+        return self._stop.cause is not None
 
     def on_cancel(self, stop: Callable[[], object]) -> None:
         """Has `stop` called, on another thread, when the call should end. It must not block.
 
         This is for blocking calls. A coroutine is cancelled without it.
         """
-        self._stop.add_done_callback(lambda _: stop())
+        self._stop.listen(lambda _: stop())
 
     def _read(self) -> None:
         self._exposed.add(self._token)

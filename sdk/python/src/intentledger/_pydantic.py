@@ -71,10 +71,10 @@ def _parts(value: Any) -> Iterator[Any]:
     yield value
     held: Iterable[Any] = ()
     if isinstance(value, Mapping):
-        held = value.values()
+        held = [*value, *value.values()]
     elif isinstance(value, list | tuple | deque | set | frozenset):
         held = value
-    elif names := _field_names(type(value)):
+    elif names := _field_names(type(value)) | set(getattr(type(value), "model_computed_fields", ())):
         fields = getattr(type(value), "model_fields", {})
         held = [getattr(value, name, None) for name in names if not getattr(fields.get(name), "exclude", False)]
         held = [*held, getattr(value, "model_extra", None)]
@@ -92,9 +92,16 @@ def _field_names(kind: type) -> set[str]:
 
 def _is_cut_to_a_base(value: Any, dumped: Mapping[str, Any]) -> bool:
     """Pydantic dumps a field by its declared type, whatever its value's class adds."""
-    own, *bases = map(_field_names, type(value).__mro__)
-    own |= set(getattr(value, "model_extra", None) or ())
-    return any((base or not dumped) and base < own and dumped.keys().isdisjoint(own - base) for base in bases)
+    own, extra = _field_names(type(value)), set(getattr(value, "model_extra", None) or ())
+    for base in type(value).__mro__[1:]:
+        inherited = _field_names(base)
+        # Every class has bases such as `object`. Those show only in a dump that is empty.
+        may_be_declared = (
+            inherited or not dumped or ("__pydantic_validator__" in vars(base) and base.__name__ != "BaseModel")
+        )
+        if may_be_declared and any(added and dumped.keys().isdisjoint(added) for added in (own - inherited, extra)):
+            return True
+    return False
 
 
 def _own_json(value: Any) -> Any:

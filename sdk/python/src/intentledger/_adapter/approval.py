@@ -20,6 +20,7 @@ from .holder import Try
 
 _KEY = f"{KEY_PREFIX}approval"
 _FIRST_KEY = f"{KEY_PREFIX}approval/first"  # An attempt cannot revise its own decision, so this is another.
+_TRIED_KEY = f"{KEY_PREFIX}approval/tried"
 VIEW_OF_FIRST_BEGIN = "0"
 
 
@@ -46,8 +47,12 @@ class Approval:
     async def take_up(self, a: AttemptState, scope: Scope) -> None:
         if not self._on_record:
             await steps.decide(a, scope, _FIRST_KEY, encode({"asked": self.view}), False)
-        if self.view:
-            a.seen, a.keeps_view = (await a.refresh(scope, self.view)).view, True
+        if not self.view:
+            return
+        # What earlier tries did under the same approval is no change by someone else.
+        tried = decode(a.earlier_decisions[_TRIED_KEY].value) if _TRIED_KEY in a.earlier_decisions else {}
+        a.seen, a.keeps_view = (await a.refresh(scope, tried.get(self.view, self.view))).view, True
+        await steps.decide(a, scope, _TRIED_KEY, encode({self.view: a.seen}), True)
 
     async def ask(self, a: AttemptState, scope: Scope, is_void: bool) -> None:
         """Journals a pause, or that the job's approval is out of date."""

@@ -5,7 +5,6 @@ import itertools
 import os
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from concurrent.futures import Future
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -18,6 +17,7 @@ from .._model import Claim, Intent, intent_message
 from ..errors import Ended, Fenced, Invalid, Stale, TaskClosed, Unavailable, Undone
 from .cluster import Cluster, R
 from .drift import DriftGuard
+from .latch import Latch
 from .leases import Lease
 from .record import CallRecord
 from .scope import GRACE, Scope
@@ -91,7 +91,7 @@ class AttemptState:
 
         self.ended: Exception | None = None
         """Why no more work may start."""
-        self.broken: Future[Exception] = Future()
+        self.broken = Latch()
         """Set if the attempt ends other than by its own Finish or Release. Safe on any thread."""
         self.deadline: asyncio.TimerHandle | None = None
         self.closing = False
@@ -195,7 +195,7 @@ class AttemptState:
             if self.deadline is not None:
                 self.deadline.cancel()
             if not orderly:
-                self.broken.set_result(cause)
+                self.broken.set(cause)
         for scope in list(self.flights):
             scope.cancel(self.ended)
 

@@ -126,7 +126,7 @@ class Call:
         elif isinstance(cause, Abandoned):
             # An exception that was thrown into the caller's thread can cut off its report.
             self._end([cause] * len(self.grants))
-        self.grant._stop.set_result(cause)
+        self.grant._stop.set(cause)
 
     def _report(self, outcomes: list[Outcome] | None) -> None:
         soon(self._loop, self._end, outcomes)

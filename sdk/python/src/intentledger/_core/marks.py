@@ -6,18 +6,20 @@
 """
 
 import asyncio
+import queue
 import threading
-from collections.abc import Coroutine
-from concurrent.futures import CancelledError, Future
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from ..errors import Ended, LedgerError
+from ..errors import Ended
 from .attempt import AttemptState
 from .call import Call
+from .inbox import soon
 from .scope import GRACE, Scope, spawn
+
+_Marking = Callable[[], Awaitable[None]]
 
 
 class Marks:
@@ -30,9 +32,9 @@ class Marks:
         self._over: Ended | None = None
         self._sending_amount = asyncio.Lock()
         if call.grant._needs_token and not unread:  # The cluster is of an older release.
-            spawn(self._best_effort(self._mark_tokens(read=False)))
+            self._start(partial(self._mark_tokens, read=False))
         for grant in call.grants:
-            grant._record_read = lambda: self._wait_for(self._mark_tokens(read=True))
+            grant._record_read = partial(self._wait_for, partial(self._mark_tokens, read=True))
             grant._record_amount = partial(self._record_amount, grant._token)
 
     async def close(self) -> None:
@@ -47,36 +49,47 @@ class Marks:
 
     def _record_amount(self, token: str, amount: int, before_call: bool) -> None:
         """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""
-        marking = self._mark_amount(
-            pb.MarkRequest(attempt=self._a.ref, token=token, amount=amount, read=not before_call)
-        )
+        request = pb.MarkRequest(attempt=self._a.ref, token=token, amount=amount, read=not before_call)
+        marking = partial(self._mark_amount, request)
         if before_call:
             self._wait_for(marking)
             return
-        with suppress(Ended, TimeoutError, CancelledError):
-            sent = self._start(self._best_effort(marking))
-            if asyncio._get_running_loop() is None:  # An event loop is not held up for it.
-                sent.result(GRACE)
+        ended = self._start(marking)
+        if asyncio._get_running_loop() is None and not self._loop.is_closed():  # An event loop is not held up for it.
+            with suppress(queue.Empty):
+                ended.get(timeout=GRACE)
 
-    def _start(self, marking: Coroutine[Any, Any, None]) -> Future[None]:
-        try:
-            return asyncio.run_coroutine_threadsafe(marking, self._loop)
-        except RuntimeError:
-            raise Ended("the client is closed") from None
+    def _start(self, marking: _Marking) -> queue.SimpleQueue[Exception | None]:
+        """The queue gets its failure, or None. A signal handler that raises could leave a Future's lock held."""
 
-    def _wait_for(self, marking: Coroutine[Any, Any, None]) -> None:
+        async def run() -> None:
+            failure: Exception | None = Ended("the client is closed")
+            try:
+                await marking()
+                failure = None
+            except Exception as error:
+                failure = error
+            finally:
+                ended.put(failure)
+
+        ended: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
+        soon(self._loop, lambda: spawn(run()))
+        return ended
+
+    def _wait_for(self, marking: _Marking) -> None:
         """On the tool's thread, which it blocks."""
         if threading.get_ident() == self._core:
-            marking.close()
             raise Ended("an on_cancel function cannot set the amount, or read the token for the first time")
-        try:
-            self._start(marking).result()
-        except CancelledError:
-            raise Ended("the client is closed") from None
-
-    async def _best_effort(self, marking: Coroutine[Any, Any, None]) -> None:
-        with suppress(LedgerError):
-            await marking
+        ended = self._start(marking)
+        while not self._loop.is_closed():
+            try:
+                failure = ended.get(timeout=GRACE)
+            except queue.Empty:
+                continue
+            if failure is not None:
+                raise failure
+            return
+        raise Ended("the client is closed")
 
     async def _mark_tokens(self, *, read: bool) -> None:
         await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=read) for token in self._tokens])

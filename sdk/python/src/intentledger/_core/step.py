@@ -180,7 +180,7 @@ async def release(a: AttemptState) -> None:
     for scope in a.flights - a.calling:
         scope.cancel(released)
     patience = Scope()
-    a.broken.add_done_callback(lambda broken: patience.cancel(broken.result()))
+    a.broken.listen(patience.cancel)
     with suppress(LedgerError, TimeoutError):
         await patience.wait(a.idle.wait(), GRACE)
         a.end(released, orderly=True)

@@ -1,0 +1,39 @@
+"""Tells other threads why something has ended."""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+
+class Latch:
+    """As a Future that is set once, but with no lock: a signal handler that raises could leave that held."""
+
+    def __init__(self) -> None:
+        self.cause: Exception | None = None
+        self._listeners: deque[Callable[[Exception], object]] = deque()
+
+    def set(self, cause: Exception) -> None:
+        self.cause = cause
+        with suppress(IndexError):
+            while True:
+                listener = self._listeners.popleft()
+                try:
+                    listener(cause)
+                except Exception:
+                    logging.getLogger("intentledger").exception("intentledger: an on_cancel function failed")
+
+    def listen(self, listener: Callable[[Exception], object]) -> None:
+        """It runs once: on the thread that sets the latch, or here if that has happened."""
+        once = [listener]
+
+        def run(cause: Exception) -> None:
+            try:
+                taken = once.pop()
+            except IndexError:
+                return
+            taken(cause)
+
+        self._listeners.append(run)
+        if self.cause is not None:
+            run(self.cause)
