@@ -24,7 +24,7 @@ import (
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
 //	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= tool= request= budget= amount= decide=KEY:VALUE wait]
 //	      [unread=IF_NEEDED|ALWAYS strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
-//	      [needs=ID,@KIND,... on-loss replaces=ID swaps=ID amends=ID seq=]
+//	      [needs=ID,@KIND[/SPAN],... on-loss replaces=ID swaps=ID amends=ID seq=]
 //	group STEP/EPOCH ID KIND [as claim] + ID KIND [as claim] + ...
 //	report ID OUTCOME [receipt= amount=];  standing [after=];  fence STEP/EPOCH;  calls STEP [older=]
 //	mark STEP/EPOCH ID read|unread
@@ -248,7 +248,8 @@ func (w words) members() (claims []words) {
 func (s *script) needs(w words) (needs []*v1.Need) {
 	for _, id := range w.list("needs") {
 		if kind, isIntent := strings.CutPrefix(id, "@"); isIntent {
-			needs = append(needs, &v1.Need{Intent: &v1.Intent{Kind: kind}})
+			kind, nights, _ := strings.Cut(kind, "/")
+			needs = append(needs, &v1.Need{Intent: &v1.Intent{Kind: kind, Span: span(nights)}})
 		} else {
 			needs = append(needs, &v1.Need{Token: s.token(id)})
 		}

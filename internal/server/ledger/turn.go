@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
+	"intentledger/internal/server/wire"
 )
 
 // Rule 4: a turn is the calls that a model asks for at once. None is sent unless all pass a dry run, in
@@ -173,7 +174,11 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
 		v.ruling = u.ruleOnClaim(r, v)
 	}
-	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && !amends(r) && earlier.verdict.slot != v.slot {
+	knowsMoves := u.env.Level >= wire.TermsLevel
+	if v.ruling == claimGranted && knowsMoves {
+		u.judgeNeedsOfMoved(c)
+	}
+	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && (knowsMoves || !amends(r)) && earlier.verdict.slot != v.slot {
 		v.ruling, v.unfit, v.others = claimBaseUnfit, "an earlier call of the turn takes its place", []*claim{v.base}
 	}
 	if v.ruling == claimExists && v.repeated != nil {
@@ -187,6 +192,24 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
 		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, r.Amount})
+	}
+}
+
+// judgeNeedsOfMoved refuses a call whose need is met only by an effect that an earlier amendment moves out of it.
+// An amendment that stays within the need has already taken that need off the call.
+func (u *turn) judgeNeedsOfMoved(c *turnCall) {
+	moved := func(effect *claim) bool {
+		return slices.ContainsFunc(c.request.Needs, func(need *v1.Need) bool {
+			return need.Intent != nil && effect.overlaps(new(slotOf(need.Intent)))
+		})
+	}
+	if !slices.ContainsFunc(u.dry.amended, moved) {
+		return
+	}
+	after := claimVerdict{step: u.step, slot: c.verdict.slot, unpriced: c.Unpriced, losesNeed: c.verdict.losesNeed}
+	after.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: slices.DeleteFunc(slices.Clone(u.dry.amended), moved), beside: u.dry.beside, kept: u.dry.kept}
+	if after.ruling = u.ruleOnClaim(c.request, &after); after.ruling != claimGranted {
+		c.verdict = after
 	}
 }
 
