@@ -68,11 +68,11 @@ def receipt_of(grant, answer):
     return il.Pending(answer["receipt"]) if answer.get("pending") else answer["receipt"]
 
 
-def ask_call(c, grant):
+def call_question(c, grant):
     if "charged" in c:
         grant.charged = c["charged"]
     seen = {name: [effect.receipt for effect in getattr(grant, name)] for name in ("needs", "amended")}
-    return ask(ask="call", id=c["id"], token=grant.token, **seen)
+    return {"ask": "call", "id": c["id"], "token": grant.token, **seen}
 
 
 def batch_of(c):
@@ -80,7 +80,7 @@ def batch_of(c):
         answers = []
         for grant in grants:
             try:
-                answers.append(receipt_of(grant, ask_call(c, grant).result()))
+                answers.append(receipt_of(grant, ask(**call_question(c, grant)).result()))
             except (il.Declined, TimeoutError) as e:
                 answers.append(e)
         return answers
@@ -99,8 +99,12 @@ def call_of(c):
         if c.get("wait"):
             ask(ask="wait", id=c["id"]).result()
         grant.on_cancel(interrupted)
-        answer = ask_call(c, grant)
+        question = call_question(c, grant)
+        # The harness may abort as soon as it has the question, which can be before this thread is in the try.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+        answer = ask(**question)
         try:
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])
             return receipt_of(grant, answer.result())
         except Abort:
             interrupted()
@@ -110,7 +114,7 @@ def call_of(c):
     async def awaiting(grant):
         if c.get("wait"):
             await asyncio.wrap_future(ask(ask="wait", id=c["id"]))
-        answer, cancelled = asyncio.wrap_future(ask_call(c, grant)), None
+        answer, cancelled = asyncio.wrap_future(ask(**call_question(c, grant))), None
         while not answer.done():
             try:
                 await asyncio.shield(answer)
