@@ -102,6 +102,9 @@ The first 40,000 seeds then had 21 disagreements. 16 were of two kinds that were
 | 26249 | is not STALE over a part that ended during the attempt's own amendment of it | none seen: the Commit showed the effect as disputed, and it is listed |
 | 36702 | is CONFLICT where the model is UNRESOLVED | another refusal |
 
+At level 4, the 20,000 seeds from 1000000 had 15 disagreements. I read the shortest of six kinds. In none did the ledger pass a budget or grant a slot twice: the model keeps a replacement's share for too long
+(1016357, 1013922), and lists a commit that a report has confirmed (1010736). The others are of STEP_DIED, of what a repeated `Begin` shows (1005337), and of a group's charge that has no bases (1009302).
+
 ## The property test at level 2
 
 The witness now runs its 60 seeds at both levels. At level 2 it does not predict rules 1 and 2. It requires that each of their refusals has a cause in its

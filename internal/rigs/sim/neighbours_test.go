@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // groupApartFrom returns a partition that shares no machine with the given ones.
@@ -91,6 +92,34 @@ func TestGroupsThatCannotMoveKeepNoOtherFromRepair(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACutLinkKeepsNoGroupFromRepair(t *testing.T) {
+	shape := set(9, 3, 36)
+	shape.repairAfter = time.Second
+	play(t, shape, func(s scene) {
+		keepers := s.holders(0)
+		first := s.holders(s.groupApartFrom(keepers))
+		second := s.holders(s.groupApartFrom(slices.Concat(keepers, first)))
+		inRack := func(machines []*machine, of *machine) *machine {
+			return machines[slices.IndexFunc(machines, func(m *machine) bool { return m.member.Rack == of.member.Rack })]
+		}
+		spare := keepers[1]
+		victims := []*machine{inRack(first, spare), inRack(second, spare)}
+		for _, m := range first {
+			defer s.cutLink(m, spare)()
+		}
+		for _, victim := range victims {
+			victim.kill()
+			s.sleep(15 * time.Second)
+		}
+		dead := func(id uint64) bool {
+			return slices.ContainsFunc(victims, func(m *machine) bool { return m.member.Name == s.history.dir.Member(id).Name })
+		}
+		s.within(90*time.Second, "no group has a dead node", func() bool {
+			return !slices.ContainsFunc(s.history.dir.Placements, func(p *wire.Placement) bool { return slices.ContainsFunc(p.Holders(), dead) })
+		})
+	})
 }
 
 func TestANodeWithNoReplicaLeavesALeaderThatIsStuck(t *testing.T) {

@@ -263,9 +263,7 @@ func (m *Machine) Serve(q *call.Request) {
 	case q.Command.GetKnownLevel() != nil:
 		m.noteLevel(q)
 	case q.Command.GetSighting().GetStalls():
-		if id := q.Command.GetSighting().Member; m.host.Probe(id) && !slices.Contains(m.absent, id) {
-			m.absent, m.planned = append(m.absent, id), 0
-		}
+		m.noteStall(q.Command.GetSighting())
 		q.Answer(&wire.Reply{})
 	case q.Command.GetSighting().GetLost() && !m.host.Probe(q.Command.GetSighting().Member):
 		q.Answer(&wire.Reply{}) // one broken link is no reason to move data

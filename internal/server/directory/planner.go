@@ -36,12 +36,12 @@ type planner struct {
 // nothing moves, leaders are evened out. It returns none when the cluster is in order.
 // Absent members keep what they hold, but are given nothing, and moves to them go elsewhere.
 // The moves of stalled groups keep no other from starting.
-func Plan(d *wire.Directory, stalled []uint32, absent ...uint64) []*wire.Target {
+func Plan(d *wire.Directory, stalled map[uint32]Stall, absent ...uint64) []*wire.Target {
 	p := newPlanner(d, absent...)
-	for _, group := range stalled {
+	for group := range stalled {
 		p.joining[d.Placements[group].Joining]--
 	}
-	p.repair()
+	p.repair(stalled)
 	p.fill()
 	if !p.filling {
 		p.balance()
@@ -165,12 +165,14 @@ func (p *planner) move(group int, old, fresh uint64) {
 	p.joining[fresh]++
 }
 
-func (p *planner) repair() {
+func (p *planner) repair(stalled map[uint32]Stall) {
 	for group, target := range p.targets {
-		// A group that is moving waits, unless it moves to a member that should be given nothing.
+		// A group that is moving waits, unless it moves to a member that should be given nothing, or is in need of repair
+		// and cannot reach that member. A move that only evens the load would be planned again at once.
 		i := slices.IndexFunc(target, func(id uint64) bool {
 			if p.busy[group] {
-				return id == p.d.Placements[group].Joining && !slices.Contains(p.usable, id)
+				cutOff := stalled[uint32(group)] == CutOffFromJoiner && p.needsRepair(group)
+				return id == p.d.Placements[group].Joining && (cutOff || !slices.Contains(p.usable, id))
 			}
 			return p.member(id).Lost
 		})
@@ -185,6 +187,10 @@ func (p *planner) repair() {
 			p.move(group, target[i], fresh)
 		}
 	}
+}
+
+func (p *planner) needsRepair(group int) bool {
+	return slices.ContainsFunc(p.d.Placements[group].Holders(), func(id uint64) bool { return !usable(p.member(id)) })
 }
 
 func (p *planner) mostAreLost(ids []uint64) bool {

@@ -1036,7 +1036,8 @@ type Sighting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
-	Stalls        bool                   `protobuf:"varint,3,opt,name=stalls,proto3" json:"stalls,omitempty"` // It is not lost yet, but a move waits for it. This is never logged.
+	Stalls        bool                   `protobuf:"varint,3,opt,name=stalls,proto3" json:"stalls,omitempty"`                                       // It is not lost yet, but a move waits for it. This is never logged.
+	StalledGroup  *uint32                `protobuf:"varint,4,opt,name=stalled_group,json=stalledGroup,proto3,oneof" json:"stalled_group,omitempty"` // With stalls: whose move it is. Nodes before 0.5.0 do not say.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1091,13 @@ func (x *Sighting) GetStalls() bool {
 		return x.Stalls
 	}
 	return false
+}
+
+func (x *Sighting) GetStalledGroup() uint32 {
+	if x != nil && x.StalledGroup != nil {
+		return *x.StalledGroup
+	}
+	return 0
 }
 
 // A member could work at a higher level than the cluster's.
@@ -1517,11 +1525,13 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x10may_be_cancelled\x18\x06 \x01(\bR\x0emayBeCancelled\x12!\n" +
 	"\fanswer_bytes\x18( \x01(\rR\vanswerBytes\"\x0f\n" +
 	"\rReadDirectory\"\t\n" +
-	"\aInspect\"N\n" +
+	"\aInspect\"\x8a\x01\n" +
 	"\bSighting\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x16\n" +
-	"\x06stalls\x18\x03 \x01(\bR\x06stalls\":\n" +
+	"\x06stalls\x18\x03 \x01(\bR\x06stalls\x12(\n" +
+	"\rstalled_group\x18\x04 \x01(\rH\x00R\fstalledGroup\x88\x01\x01B\x10\n" +
+	"\x0e_stalled_group\":\n" +
 	"\n" +
 	"KnownLevel\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
@@ -1700,6 +1710,7 @@ func file_wire_command_proto_init() {
 		(*Command_StoreDirectory)(nil),
 	}
 	file_wire_command_proto_msgTypes[1].OneofWrappers = []any{}
+	file_wire_command_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -566,6 +566,10 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.Member = m.Member
 	r.Lost = m.Lost
 	r.Stalls = m.Stalls
+	if rhs := m.StalledGroup; rhs != nil {
+		tmpVal := *rhs
+		r.StalledGroup = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1774,6 +1778,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if this.Stalls != that.Stalls {
+		return false
+	}
+	if p, q := this.StalledGroup, that.StalledGroup; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3461,6 +3468,11 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalledGroup != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StalledGroup))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Stalls {
 		i--
 		if m.Stalls {
@@ -4540,6 +4552,9 @@ func (m *Sighting) SizeVT() (n int) {
 	}
 	if m.Stalls {
 		n += 2
+	}
+	if m.StalledGroup != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StalledGroup))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7464,6 +7479,26 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalls = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StalledGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11108,6 +11143,26 @@ func (m *Sighting) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stalls = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledGroup", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StalledGroup = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
