@@ -209,7 +209,7 @@ func (s *Shard) reportStalls() {
 	for _, r := range s.replicas {
 		joining := s.dir.Placements[r.Group()].Joining
 		if r.Serving() && joining != 0 && s.link(joining).Status().Absent && !s.dir.Member(joining).Lost {
-			s.TellDirectory(&wire.Command{Kind: &wire.Command_Sighting{Sighting: &wire.Sighting{Member: joining, Stalls: true}}})
+			s.TellDirectory(&wire.Command{Kind: &wire.Command_Sighting{Sighting: &wire.Sighting{Member: joining, Stalls: true, StalledGroup: new(r.Group())}}})
 		}
 	}
 }
