@@ -103,6 +103,42 @@ func TestRevokedKeyMakesNoKeyAtANodeThatIsBehind(t *testing.T) {
 	}
 }
 
+func TestKeyThatRevokesItselfGetsItsAnswer(t *testing.T) {
+	secret := apikey.New()
+	operator := func(revoked bool) *wire.Directory {
+		return directoryWith(secret, &v1.Key{Name: "old", Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR, Revoked: revoked})
+	}
+	f := start(t, setup{secure: true, answer: func(c *wire.Command) *wire.Reply {
+		if c.GetReadDirectory() != nil {
+			return &wire.Reply{}
+		}
+		return nil
+	}})
+	f.fake.directory.Store(operator(false))
+	send := func(path, body string) <-chan int {
+		answer := make(chan int, 1)
+		go func() {
+			code, _ := f.post(t.Context(), path, secret, body)
+			answer <- code
+		}()
+		return answer
+	}
+	own := send(ledgerv1connect.AdminRevokeKeyProcedure, `{"name":"old"}`)
+	f.awaitHeld(1)
+	other := send(ledgerv1connect.AdminRevokeKeyProcedure, `{"name":"`+f.keys.first.Key.Name+`"}`)
+	f.awaitHeld(2)
+
+	f.fake.directory.Store(operator(true))
+	if code := <-other; code != http.StatusUnauthorized {
+		t.Fatalf("its other waiting call got %d", code)
+	}
+	time.Sleep(2 * superviseEvery)
+	f.fake.release()
+	if code := <-own; code != http.StatusOK {
+		t.Fatalf("its own revocation got %d", code)
+	}
+}
+
 func TestStreamRunsNothingOnceItsKeyIsRevoked(t *testing.T) {
 	f := start(t, setup{secure: true, answer: answerAll})
 	secret := apikey.New()

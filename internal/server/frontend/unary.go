@@ -30,7 +30,11 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		case <-supervise.C:
-			if err = s.keys.check(requestOf(ctx).who); isOp && s.host.HeldUp(call) {
+			who := requestOf(ctx).who
+			if name := cmd.GetRevokeKey(); name != "" && name == who.key.Name {
+				continue // A key that revokes itself must still hear which nodes have not stored that.
+			}
+			if err = s.keys.check(who); isOp && s.host.HeldUp(call) {
 				err = errHeldUp
 			}
 		}
