@@ -32,7 +32,7 @@ func defaultAddrs() list {
 func addClientFlags(f flags, timeout time.Duration) *clientFlags {
 	c := &clientFlags{}
 	f.StringVar(&c.addrs, "addr", strings.Join(defaultAddrs(), ","),
-		"some nodes' `HOST:PORT,...`, of which the first that answers is called; https:// before one means TLS; $INTENTLEDGER_ADDR, if that is set")
+		"some nodes' `HOST:PORT,...`, of which the first that is ready is called; https:// before one means TLS; $INTENTLEDGER_ADDR, if that is set")
 	f.StringVar(&c.ca, "ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
 	f.StringVar(&c.key, "key", "", "API `KEY`; other users of the machine can see a flag (default $INTENTLEDGER_KEY)")
 	f.StringVar(&c.keyFile, "key-file", "", "`FILE` that holds the API key")

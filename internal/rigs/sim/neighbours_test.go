@@ -68,6 +68,30 @@ func TestAStandInSendsAnIdleWorkerAway(t *testing.T) {
 	})
 }
 
+func TestAStandInDoesNotSayThatTheCancellersHaveLeft(t *testing.T) {
+	play(t, set(6, 3, 6), func(s scene) {
+		owners := s.holders(s.history.dir.Partition("fencing"))
+		doomed := owners[:2]
+		home := pick(s.dice, s.others(doomed...)...)
+		g := s.begin(s.tripIn(s.groupApartFrom(owners)), "stay", time.Hour)
+		booked := s.claim(g, "fencing", night(1))
+		s.do(booked.send())
+		s.do(&v1.PollChoresRequest{Provider: "fencing"})
+		s.sleep(time.Second)
+		each(doomed, (*machine).kill)
+		for range 11 * 60 {
+			s.post(home, s.command(&v1.PollChoresRequest{Provider: "fencing", CannotCancel: true, WaitMs: 1000}), 10*time.Second, func(*v1.Result) {})
+			s.sleep(time.Second)
+		}
+		dry := s.claimFor(g.attempt, booked.order)
+		dry.Dry = &v1.DryRun{Cancelled: []string{booked.token}}
+		s.expect(reasonOf(s.do(dry)) != v1.Reason_REASON_KEPT, "the provider is taken to cancel nothing")
+		each(doomed, (*machine).start)
+		s.settle()
+		g.finish()
+	})
+}
+
 func TestGroupsThatCannotMoveKeepNoOtherFromRepair(t *testing.T) {
 	for how, stop := range map[string]func(s scene, m *machine){
 		"two are dead":                   func(_ scene, m *machine) { m.kill() },

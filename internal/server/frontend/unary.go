@@ -18,7 +18,7 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 		release()
 		done <- reply
 	}}
-	isOp := cmd.GetOp() != nil
+	repeatable := cmd.SafeToRepeat()
 	s.host.Submit(call)
 	supervise := time.NewTicker(superviseEvery)
 	defer supervise.Stop()
@@ -34,7 +34,7 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 			if name := cmd.GetRevokeKey(); name != "" && name == who.key.Name {
 				continue // A key that revokes itself must still hear which nodes have not stored that.
 			}
-			if err = s.keys.check(who); isOp && s.host.HeldUp(call) {
+			if err = s.keys.check(who); repeatable && s.host.HeldUp(call) {
 				err = errHeldUp
 			}
 		}

@@ -34,10 +34,9 @@ func (r *nodeRun) watchLoops(done <-chan struct{}) {
 
 func (r *runner) stuck() bool { return r.looks.Load() > stuckAfterLooks }
 
-// turnsAway reports whether a call must not wait for the loop. An operation is safe to repeat at
-// another node, and administration may not be.
+// turnsAway reports whether a call must not wait for the loop.
 func (r *runner) turnsAway(c *node.Call) bool {
-	return r.stuck() && (c.Command == nil || c.Command.GetOp() != nil)
+	return r.stuck() && (c.Command == nil || c.Command.SafeToRepeat())
 }
 
 func refuseAsStuck(c *node.Call) {

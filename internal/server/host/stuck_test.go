@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -30,6 +31,11 @@ func TestAStuckLoopTurnsOperationsAwayUntilItMovesAgain(t *testing.T) {
 	if got := c.call(0, read()).Result.GetError(); got.GetCode() != uint32(connect.CodeUnavailable) {
 		t.Errorf("a new call got %v", got)
 	}
+	describe := &node.Call{Command: wire.ForReview("", &wire.Review{Kind: &wire.Review_Describe{Describe: &v1.DescribeTaskRequest{Task: "trip"}}})}
+	var turnedAway atomic.Bool
+	describe.Done = func(r *wire.Reply) { turnedAway.Store(r.Result.GetError().GetCode() == uint32(connect.CodeUnavailable)) }
+	h.Submit(describe)
+	c.until("an operator's read is turned away", turnedAway.Load)
 	free()
 	c.until("it serves again", func() bool { return !h.Stuck() && c.call(0, read()).Result.GetError() == nil })
 }

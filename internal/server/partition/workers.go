@@ -28,7 +28,8 @@ func (l *leadership) noteWorker(p chores.Provider, poll *v1.PollChoresRequest) {
 	}
 	hadCanceller := stored == wire.Cancels_CANCELS_YES || seen.cancellerSeen
 	tooSoon := poll.CannotCancel && hadCanceller && now-seen.cancellerAt < cancellersAwayFor
-	if says == stored || tooSoon || seen.telling {
+	mayMissOthers := poll.CannotCancel && hadCanceller && l.standsInFor(p) // In a split they may poll the queue's own partition.
+	if says == stored || tooSoon || mayMissOthers || seen.telling {
 		return
 	}
 	seen.telling = true

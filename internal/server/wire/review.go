@@ -60,3 +60,7 @@ func (x *NamePage) Trim(limit int) {
 		x.Tasks = x.Tasks[:end]
 	}
 }
+
+// SafeToRepeat reports whether a client may be told to try another node, although the command may have landed.
+// Administration may not be.
+func (x *Command) SafeToRepeat() bool { return x.GetOp() != nil || x.GetReview() != nil }
