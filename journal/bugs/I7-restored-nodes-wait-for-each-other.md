@@ -16,4 +16,4 @@ The directory's empty replicas search there too. Its retired ones answer searche
 
 **Cost.** Such a group now goes on from its longest copy with nobody asked. It is held, as after any `--restored`.
 
-**Test.** `TestCopiesFromBetweenDrainsNeedNoVouch`, which fails without any one of the four changes. 14 of 60 such recoveries were stuck before, and 1 of 600 is now: [I12](I12-directory-voters-have-no-replica.md).
+**Test.** `TestCopiesFromBetweenDrainsNeedNoVouch`, which fails without any one of the four changes. 14 of 60 such recoveries were stuck before, and 1 of 600 after: [I12](I12-directory-voters-have-no-replica.md).

@@ -83,3 +83,127 @@ func TestRestoredReplicasDoNotWaitForANodeThatWasRemovedSince(t *testing.T) {
 		})
 	})
 }
+
+func TestOneRestoredCopyAndEmptyFoldersNeedNoVouch(t *testing.T) {
+	play(t, set(3, 3, 2), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			r.sleep(time.Second)
+			kept := pick(r.dice, r.machines...)
+			kept.takeBackup()
+			r.restoring, r.restoredReplies = true, map[*wire.Reply]bool{}
+			for _, m := range r.machines {
+				m.cutPower()
+			}
+			for _, m := range r.machines {
+				if m == kept {
+					m.restore()
+				} else {
+					m.wipe()
+				}
+				m.restored = true
+				m.start()
+				m.restored = false
+			}
+			r.awaitHoldUnaided()
+			r.recoverAndChange()
+		})
+	})
+}
+
+// removeWholly returns once every member has stored the removal.
+func (r *rewind) removeWholly(m *machine) {
+	scene{r.actor}.drainWholly(m)
+	r.insist(removeCommand(m))
+	r.sleep(2 * time.Second)
+}
+
+func TestARestoredCopyGoesOnWithoutAMajorityThatWasRemovedSince(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(sprintf("%d replicas", replicas), func(t *testing.T) {
+			play(t, set(2*replicas, replicas, 1), func(s scene) {
+				s.afterwards(func(r *rewind) {
+					before := r.holders(uint32(r.IntN(2)))
+					informed := r.others(before...)[0] // Its copy knows of the removals, and holds nothing.
+					scene{r.actor}.drainWholly(informed)
+					r.sleep(2 * time.Second)
+					for _, m := range r.machines {
+						m.takeBackup()
+					}
+					r.Shuffle(len(before), func(i, j int) { before[i], before[j] = before[j], before[i] })
+					for _, gone := range before[:replicas/2+1] {
+						r.removeWholly(gone)
+					}
+					informed.takeBackup()
+					r.putBack(nil)
+					r.awaitHoldUnaided()
+					r.recoverAndChange()
+				})
+			})
+		})
+	}
+}
+
+// Its own Config has only itself left, but its group has gone on.
+func TestAReplicaThatMissedTheRemovalOfItsFellowsDoesNotLeadAlone(t *testing.T) {
+	play(t, set(5, 3, 1), func(s scene) {
+		before := s.holders(1)
+		away := before[0]
+		away.kill()
+		for _, gone := range before[1:] {
+			s.drainWholly(gone)
+			s.insist(removeCommand(gone))
+		}
+		s.drops = func(_, to *machine, _ *wire.GroupMessage) bool { return to == away }
+		away.start()
+		for end := s.now + 5*time.Second; s.now < end; s.sleep(50 * ms) {
+			for _, v := range away.process.views {
+				s.expect(!v.Serving() && len(v.OwedHolds()) == 0, "it goes on alone in group %d", v.Group())
+			}
+		}
+		s.expect(len(away.process.dir.Present()) == 3, "it has not heard of the removals")
+		s.drops = nil
+	})
+}
+
+func TestARemovedNodeWithTheOnlyCopyHandsItOver(t *testing.T) {
+	play(t, set(3, 1, 6), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			gone := pick(r.dice, r.machines...)
+			informed := r.others(gone)[0]
+			scene{r.actor}.drainWholly(informed)
+			r.sleep(2 * time.Second)
+			for _, m := range r.machines {
+				m.takeBackup()
+			}
+			r.removeWholly(gone)
+			informed.takeBackup()
+			r.putBack(nil)
+			r.awaitHoldUnaided()
+			r.recoverAndChange()
+			r.removeWholly(gone)
+		})
+	})
+}
+
+// One voter's copy has the directory. The others' are from after they left it, and their successors' from before they came.
+func TestTheDirectoryElectsThoughNoCopyListsMostOfItsVoters(t *testing.T) {
+	play(t, set(5, 3, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			r.sleep(time.Second)
+			for _, m := range r.machines {
+				m.takeBackup()
+			}
+			left := r.holders(directory.Group)[1:]
+			for _, m := range left {
+				scene{r.actor}.drainWholly(m)
+			}
+			r.sleep(2 * time.Second)
+			for _, m := range left {
+				m.takeBackup()
+			}
+			r.putBack(nil)
+			r.awaitHoldUnaided()
+			r.recoverAndChange()
+		})
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"intentledger/internal/server/replica/members"
@@ -33,13 +34,13 @@ func (r *Replica) startRaft() {
 		return
 	}
 	driver, err := raftdriver.New(raftdriver.Config{
-		Self: r.self, Applied: r.applied.Index, Members: members.ConfState(r.config),
+		Self: r.self, Applied: r.applied.Index, Members: members.ConfState(r.config, r.excused...),
 		MessageBytes: r.tuning.MessageBytes, Log: r.log, Replica: driverOwner{r},
 	})
 	if err != nil {
 		panic(fmt.Errorf("start group %d: %w", r.group, err))
 	}
-	r.raft = driver
+	r.raft, r.role = driver, raft.StateFollower
 	r.term, _, _ = r.log.HardState()
 	r.acked = r.log.Last()
 	r.standing.Synced()

@@ -187,6 +187,7 @@ type Replica struct {
 
 	config          *wire.Config // as applied; empty until a new replica has its snapshot
 	unapplied       members.Unapplied
+	excused         []uint64 // see DoWithoutRemoved
 	mover           members.Mover
 	reportSettledAt time.Duration
 

@@ -203,7 +203,7 @@ func (r *Replica) askToLead() {
 }
 
 func (r *Replica) tickLeader(now time.Duration) {
-	quorum := min(r.followers.Quorum(r.config.Voters), r.followers.Quorum(r.config.Outgoing))
+	quorum := min(r.followers.Quorum(r.counted(r.config.Voters)), r.followers.Quorum(r.counted(r.config.Outgoing)))
 	replaceable := len(r.config.Voters) > 1
 	switch {
 	case quorum == election.Lost || replaceable && r.host.DiskStalled():

@@ -157,6 +157,8 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 	switch {
 	case m.Group >= s.dir.Groups() || s.groups[m.Group].erasing:
 	case s.repeatsFetch(s.link(e.From), m):
+	case m.GetFound() != nil:
+		s.answerSummons(m.GetFound())
 	case s.answersSearch(m):
 		s.sendReport(e.From, m)
 	case s.groups[m.Group].replica != nil:

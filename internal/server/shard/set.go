@@ -70,6 +70,8 @@ type Config struct {
 	Peers *peers.Table
 	Probe partition.Probe
 	Log   *slog.Logger
+	// Restored is the operator's word that the disk is an old copy, or an empty one in its place.
+	Restored bool
 	// AdmitForward may be nil.
 	AdmitForward AdmitForward
 	// IdleBytes is the memory that all shards together spend on tasks with no work under way.

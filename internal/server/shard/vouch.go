@@ -28,8 +28,13 @@ func (s *Shard) Vouch(accept bool) (risks []string) {
 // vouchIfStranded takes --restored for the operator's word, once every voter that is still a member has answered.
 // A copy may be from a time when its node did not hold the group, or when a node that has since been removed did.
 func (s *Shard) vouchIfStranded(r *replica.Replica) {
-	if s.restored && r.Stranded(func(id uint64) bool { return s.dir.Member(id).GetRemoved() }) {
+	if s.restored && r.Stranded(s.isRemoved) {
 		s.Log.Warn("some of this group's voters are empty or removed, so it goes on from the restored copies that are left", "group", r.Group())
 		r.Vouch()
 	}
+	if r.DoWithoutRemoved(s.isRemoved) {
+		s.Log.Warn("most of this group's voters have been removed, so it goes on with the others", "group", r.Group())
+	}
 }
+
+func (s *Shard) isRemoved(member uint64) bool { return s.dir.Member(member).GetRemoved() }

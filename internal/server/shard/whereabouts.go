@@ -71,6 +71,7 @@ func (s *Shard) tickWhereabouts() {
 		if !s.awaitsCopies {
 			s.checkPlace(r)
 			s.vouchIfStranded(r)
+			s.summonKeepers(r)
 		}
 	}
 }
@@ -190,8 +191,46 @@ func (s *Shard) relist(r *replica.Replica, q *search, config *wire.Config) {
 	if g.id == directory.Group {
 		s.foundDirectory = request
 	}
-	s.TellDirectory(&wire.Command{Kind: &wire.Command_Relist{Relist: request}})
+	if s.removed() {
+		s.sendFound(q.Placement.Holders(), request)
+	} else {
+		s.askToRelist(request)
+	}
 	q.askAt = s.clock.Now + misfitFor
+}
+
+func (s *Shard) askToRelist(request *wire.Relist) {
+	s.TellDirectory(&wire.Command{Kind: &wire.Command_Relist{Relist: request}})
+}
+
+func (s *Shard) sendFound(to []uint64, found *wire.Relist) {
+	for _, id := range members.Without(to, []uint64{s.id}) {
+		s.link(id).Use()
+		out := s.Envelope(id)
+		out.Messages = append(out.Messages, &wire.GroupMessage{Group: found.Group, Kind: &wire.GroupMessage_Found{Found: found}})
+	}
+}
+
+// summonKeepers tells the voters of a directory that has been found, and has no leader, where it is. One that no copy
+// lists has no replica, and so could neither search nor vote.
+func (s *Shard) summonKeepers(r *replica.Replica) {
+	if r.Group() != directory.Group || r.Leader() != 0 || r.Blank() || s.groups[r.Group()].retired {
+		return
+	}
+	if p := s.placement(r.Group()); p != s.dir.Placements[r.Group()] {
+		s.sendFound(p.Holders(), s.foundDirectory)
+	}
+}
+
+// answerSummons opens an empty replica of the directory, which gives no vote until it is vouched for. Like any
+// other, it is given up once a later placement does not list it.
+func (s *Shard) answerSummons(found *wire.Relist) {
+	g := &s.groups[directory.Group]
+	if found.Group != directory.Group || g.replica != nil || s.awaitsCopies || !samePlan(s.dir.Placements[g.id], found.Seen) {
+		return
+	}
+	s.foundDirectory = found.CloneVT()
+	s.open(g.id, replica.Unknown)
 }
 
 // noteReport takes a member's answer, if that is to a search.
@@ -214,16 +253,19 @@ func (s *Shard) sendReport(to uint64, ask *wire.GroupMessage) {
 	out.Messages = append(out.Messages, &wire.GroupMessage{Group: ask.Group, Kind: &wire.GroupMessage_Report{Report: report}})
 }
 
-// AnswerRemoved lets a node that has been removed find out that it may erase its last replicas.
-// Nothing else of its envelopes is heeded.
+// AnswerRemoved lets a node that has been removed find out that it may erase its last replicas, or say that it has a
+// group's only one. Nothing else of its envelopes is heeded.
 func (s *Shard) AnswerRemoved(addr string, e *wire.Envelope) {
 	if s.dir == nil || e.Cluster != s.dir.Cluster || e.To != s.id || s.dir.Member(e.From).GetPeerAddr() != addr {
 		return
 	}
 	for _, m := range e.Messages {
-		if m.GetAsk() == nil || m.Group >= s.dir.Groups() || s.IndexOf(m.Group) != s.index || s.groups[m.Group].replica == nil {
-			continue
+		switch {
+		case m.Group >= s.dir.Groups() || s.IndexOf(m.Group) != s.index:
+		case len(m.GetFound().GetVoters()) == 1:
+			s.askToRelist(m.GetFound().CloneVT())
+		case m.GetAsk() != nil && s.groups[m.Group].replica != nil:
+			s.sendReport(e.From, m)
 		}
-		s.sendReport(e.From, m)
 	}
 }

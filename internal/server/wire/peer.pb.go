@@ -697,6 +697,7 @@ type GroupMessage struct {
 	//	*GroupMessage_Salvage
 	//	*GroupMessage_EntryRequest
 	//	*GroupMessage_EntryReply
+	//	*GroupMessage_Found
 	Kind          isGroupMessage_Kind `protobuf_oneof:"kind"`
 	Start         uint64              `protobuf:"fixed64,13,opt,name=start,proto3" json:"start,omitempty"`                                 // The number of the sender's start. 0 if it has no replica, or is of level 1.
 	KnownStarts   []*Start            `protobuf:"bytes,14,rep,name=known_starts,json=knownStarts,proto3" json:"known_starts,omitempty"`    // As in Standing. Most appends and their answers leave it out.
@@ -830,6 +831,15 @@ func (x *GroupMessage) GetEntryReply() *EntryReply {
 	return nil
 }
 
+func (x *GroupMessage) GetFound() *Relist {
+	if x != nil {
+		if x, ok := x.Kind.(*GroupMessage_Found); ok {
+			return x.Found
+		}
+	}
+	return nil
+}
+
 func (x *GroupMessage) GetStart() uint64 {
 	if x != nil {
 		return x.Start
@@ -891,6 +901,10 @@ type GroupMessage_EntryReply struct {
 	EntryReply *EntryReply `protobuf:"bytes,10,opt,name=entry_reply,json=entryReply,proto3,oneof"`
 }
 
+type GroupMessage_Found struct {
+	Found *Relist `protobuf:"bytes,11,opt,name=found,proto3,oneof"` // From a replica that cannot tell the directory itself. Up to 0.4.0 it is never sent or heeded.
+}
+
 func (*GroupMessage_Raft) isGroupMessage_Kind() {}
 
 func (*GroupMessage_Ask) isGroupMessage_Kind() {}
@@ -908,6 +922,8 @@ func (*GroupMessage_Salvage) isGroupMessage_Kind() {}
 func (*GroupMessage_EntryRequest) isGroupMessage_Kind() {}
 
 func (*GroupMessage_EntryReply) isGroupMessage_Kind() {}
+
+func (*GroupMessage_Found) isGroupMessage_Kind() {}
 
 // A replica takes a higher number each time that it must be vouched for. Peers ignore lower ones from then on.
 type Start struct {
@@ -1932,7 +1948,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\x04R\x06leader\x12(\n" +
 	"\x10may_have_applied\x18\x05 \x01(\bR\x0emayHaveApplied\x12\x18\n" +
 	"\aworking\x18\x06 \x01(\bR\aworking\x12\x12\n" +
-	"\x04term\x18\a \x01(\x04R\x04term\"\xb9\x05\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\"\xec\x05\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x124\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1e.intentledger.wire.RaftMessageH\x00R\x04raft\x12*\n" +
@@ -1945,7 +1961,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\rentry_request\x18\t \x01(\v2\x1f.intentledger.wire.EntryRequestH\x00R\fentryRequest\x12@\n" +
 	"\ventry_reply\x18\n" +
 	" \x01(\v2\x1d.intentledger.wire.EntryReplyH\x00R\n" +
-	"entryReply\x12\x14\n" +
+	"entryReply\x121\n" +
+	"\x05found\x18\v \x01(\v2\x19.intentledger.wire.RelistH\x00R\x05found\x12\x14\n" +
 	"\x05start\x18\r \x01(\x06R\x05start\x12;\n" +
 	"\fknown_starts\x18\x0e \x03(\v2\x18.intentledger.wire.StartR\vknownStarts\x12\x1d\n" +
 	"\n" +
@@ -2073,7 +2090,8 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Reply)(nil),          // 25: intentledger.wire.Reply
 	(*SalvageRequest)(nil), // 26: intentledger.wire.SalvageRequest
 	(*Salvage)(nil),        // 27: intentledger.wire.Salvage
-	(*Handoff)(nil),        // 28: intentledger.wire.Handoff
+	(*Relist)(nil),         // 28: intentledger.wire.Relist
+	(*Handoff)(nil),        // 29: intentledger.wire.Handoff
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	20, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
@@ -2097,25 +2115,26 @@ var file_wire_peer_proto_depIdxs = []int32{
 	27, // 18: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
 	17, // 19: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
 	18, // 20: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
-	7,  // 21: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
-	9,  // 22: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	10, // 23: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	28, // 24: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
-	10, // 25: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	13, // 26: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	13, // 27: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	14, // 28: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	15, // 29: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	10, // 30: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
-	12, // 31: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
-	19, // 32: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
-	10, // 33: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
-	9,  // 34: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	28, // 21: intentledger.wire.GroupMessage.found:type_name -> intentledger.wire.Relist
+	7,  // 22: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
+	9,  // 23: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	10, // 24: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	29, // 25: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
+	10, // 26: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	13, // 27: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	13, // 28: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	14, // 29: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	15, // 30: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	10, // 31: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	12, // 32: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	19, // 33: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	10, // 34: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	9,  // 35: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2139,6 +2158,7 @@ func file_wire_peer_proto_init() {
 		(*GroupMessage_Salvage)(nil),
 		(*GroupMessage_EntryRequest)(nil),
 		(*GroupMessage_EntryReply)(nil),
+		(*GroupMessage_Found)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

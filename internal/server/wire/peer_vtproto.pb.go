@@ -327,6 +327,15 @@ func (m *GroupMessage_EntryReply) CloneVT() isGroupMessage_Kind {
 	return r
 }
 
+func (m *GroupMessage_Found) CloneVT() isGroupMessage_Kind {
+	if m == nil {
+		return (*GroupMessage_Found)(nil)
+	}
+	r := new(GroupMessage_Found)
+	r.Found = m.Found.CloneVT()
+	return r
+}
+
 func (m *Start) CloneVT() *Start {
 	if m == nil {
 		return (*Start)(nil)
@@ -1263,6 +1272,31 @@ func (this *GroupMessage_EntryReply) EqualVT(thatIface isGroupMessage_Kind) bool
 		}
 		if q == nil {
 			q = &EntryReply{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *GroupMessage_Found) EqualVT(thatIface isGroupMessage_Kind) bool {
+	that, ok := thatIface.(*GroupMessage_Found)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Found, that.Found; p != q {
+		if p == nil {
+			p = &Relist{}
+		}
+		if q == nil {
+			q = &Relist{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2676,6 +2710,29 @@ func (m *GroupMessage_EntryReply) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *GroupMessage_Found) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *GroupMessage_Found) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Found != nil {
+		size, err := m.Found.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Start) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3980,6 +4037,20 @@ func (m *GroupMessage_EntryReply) SizeVT() (n int) {
 	_ = l
 	if m.EntryReply != nil {
 		l = m.EntryReply.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *GroupMessage_Found) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Found != nil {
+		l = m.Found.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6367,6 +6438,47 @@ func (m *GroupMessage) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &GroupMessage_EntryReply{EntryReply: v}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Found", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*GroupMessage_Found); ok {
+				if err := oneof.Found.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Relist{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &GroupMessage_Found{Found: v}
 			}
 			iNdEx = postIndex
 		case 13:
@@ -10707,6 +10819,47 @@ func (m *GroupMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &GroupMessage_EntryReply{EntryReply: v}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Found", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*GroupMessage_Found); ok {
+				if err := oneof.Found.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Relist{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &GroupMessage_Found{Found: v}
 			}
 			iNdEx = postIndex
 		case 13:

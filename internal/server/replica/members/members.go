@@ -35,10 +35,10 @@ func DecodeChange(e *pb.Entry) (*pb.ConfChangeV2, *wire.Config) {
 	return change, config
 }
 
-// ConfState is a Config as the Raft library has it.
-func ConfState(c *wire.Config) *pb.ConfState {
+// ConfState is a Config as the Raft library has it, less any excused voters.
+func ConfState(c *wire.Config, excused ...uint64) *pb.ConfState {
 	return &pb.ConfState{
-		Voters: slices.Clone(c.Voters), VotersOutgoing: slices.Clone(c.Outgoing), Learners: learners(c), AutoLeave: new(false),
+		Voters: Without(c.Voters, excused), VotersOutgoing: Without(c.Outgoing, excused), Learners: learners(c), AutoLeave: new(false),
 	}
 }
 

@@ -14,6 +14,31 @@ func Fits(c *wire.Config, p *wire.Placement) bool {
 	return inRange && !settledOnOthers && len(Without(Voters(c), p.Holders())) == 0
 }
 
+// Excused lists the removed voters of a Config, if the group has no majority without them. It then goes by a
+// majority of the others, of whom each set of voters needs one.
+//
+// A replica that has only missed those removals must not do so. But a member can be removed only while it holds
+// nothing, so a placement lists it only once a search has found that the group has no later Config.
+func Excused(c *wire.Config, p *wire.Placement, removed func(uint64) bool) []uint64 {
+	if !slices.ContainsFunc(c.Voters, removed) && !slices.ContainsFunc(c.Outgoing, removed) || !Fits(c, p) {
+		return nil
+	}
+	lacksMajority := false
+	for _, voters := range [][]uint64{c.Voters, c.Outgoing} {
+		switch left := len(slices.DeleteFunc(slices.Clone(voters), removed)); {
+		case len(voters) == 0:
+		case left == 0:
+			return nil
+		case left <= len(voters)/2:
+			lacksMajority = true
+		}
+	}
+	if !lacksMajority {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(Voters(c)), func(id uint64) bool { return !removed(id) })
+}
+
 // RelistOf asks the directory to replace a placement with one that fits a Config.
 func RelistOf(group uint32, c *wire.Config, seen *wire.Placement) *wire.Relist {
 	return &wire.Relist{Group: group, Seen: seen, Plan: c.Plan, Voters: c.Voters, Outgoing: c.Outgoing}

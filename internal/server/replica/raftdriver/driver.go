@@ -116,6 +116,12 @@ func (d *Driver) Progress(peer uint64) (found tracker.Progress) {
 	return found
 }
 
+// Counts reports whether a member is one of Raft's voters or learners.
+func (d *Driver) Counts(member uint64) (found bool) {
+	d.node.WithProgress(func(id uint64, _ raft.ProgressType, _ tracker.Progress) { found = found || id == member })
+	return found
+}
+
 // TickLeader sends a round of heartbeats, and counts towards QuorumCheckTicks. A follower must not
 // be ticked: it would campaign at a time drawn from the library's own source of randomness.
 func (d *Driver) TickLeader() {

@@ -119,6 +119,7 @@ func (s *Standing) Recover(start Start) (trusted bool) {
 	s.wentBack = stored.WentBack || start.Trust == Contradicted && !s.blank
 	s.welcomedAt, s.owedHolds = stored.WelcomedAt, stored.OwedHolds
 	if start.Trust == Restored {
+		s.welcomedAt = 0 // The entry that welcomed it may be lost, and it may have voted since.
 		s.owedHolds = append(s.owedHolds, s.replica.Rand().Uint64())
 		_, _, commit := s.log.HardState()
 		s.log.SetHardState(s.unusedTerm(), s.self, commit)

@@ -312,3 +312,15 @@ func TestAMalformedStandingIsDamage(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func TestARestoredNewcomerIsStrandedLikeAnyEmptyVoter(t *testing.T) {
+	o := newNewcomer()
+	first := o.start(Unknown)
+	report(first, 2, 40, welcome(28, first.Nonce()))
+	o.placement = &wire.Placement{Plan: 1, Settled: 1, Target: founders.Voters}
+	s := o.start(Restored)
+	report(s, 2, 10, founders)
+	if !s.Stranded(func(id uint64) bool { return id == 3 }) {
+		t.Error("it counts on a welcome that its group has lost")
+	}
+}
