@@ -19,7 +19,7 @@ func (a *actor) auditTours() {
 		state := a.askOnTour(&v1.GetTaskRequest{Task: t.task}).GetGetTask()
 		for _, c := range state.Open {
 			t.auditLooseEnds(c)
-			c.Why, c.Remedy, c.Version = "", "", 0 // No other answer has them.
+			c.Why, c.Remedy = "", "" // No other answer has them.
 		}
 		t.auditBooks(standing, state)
 		for _, e := range standing.Effects {
