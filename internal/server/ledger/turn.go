@@ -191,7 +191,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	u.planned = append(u.planned, c)
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
-		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, r.Amount})
+		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, u.amountHeld(r, v.base)})
 	}
 }
 

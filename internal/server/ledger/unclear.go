@@ -26,11 +26,19 @@ func (t rulebook) flagsAskedBy(r *v1.ClaimRequest, bases []*claim) (asked flags)
 // holdAmount gives an amendment that names no new total its base's amount, as an unknown one. A total of 0
 // would free the base's budget, and have the next charge leave it out. Older clients cannot say that 0 is meant.
 func (x *call) holdAmount(c *claim, r *v1.ClaimRequest, base *claim) {
-	if amends(r) && r.Amount == 0 && !r.AmountIsZero && !decidesItself(r) && base.amount > 0 && x.notes() {
+	if x.amountHeld(r, base) != r.Amount {
 		f := x.move(c, claimed, causeNoted)
 		f.status.amount, f.status.flags = base.amount, c.flags|flagAmountUnknown
 		x.record(&f, nil, c)
 	}
+}
+
+// amountHeld is what a claim takes of its budget at its grant.
+func (t rulebook) amountHeld(r *v1.ClaimRequest, base *claim) int64 {
+	if amends(r) && r.Amount == 0 && !r.AmountIsZero && !decidesItself(r) && base.amount > 0 && t.notes() {
+		return base.amount
+	}
+	return r.Amount
 }
 
 // amountSaidBy returns the flag that a Commit by a claim's own tool clears, although it names no amount. The
