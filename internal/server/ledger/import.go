@@ -30,10 +30,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		x.verdict = x.verdictOnObserved(r, wanted, x.findClaim(k))
 	}
 	if c := x.findClaim(k); c != nil {
-		if !c.isOnRecord() || !x.isImportOf(c, r, wanted) {
-			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "the ledger knows this token: %v; settle that claim instead", c)
-		}
-		return x.imported(c)
+		return x.importKnownToken(c, r, wanted)
 	}
 	twin, same, searched := x.findTwin(r, wanted)
 	if same {
@@ -51,7 +48,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; if the effect changed that one, say what it amends or replaces", holders[0])
 	}
 	if !searched {
-		return x.errorf(connect.CodeUnavailable, "the history of %s is being searched for this effect; try again", x.key.Name)
+		return x.refuseUntilSearched()
 	}
 	if twin != nil {
 		return x.refuseTwin(r, twin)
@@ -74,6 +71,24 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s/%s is finished; import the effect under another step", x.key.Name, s.name)
 	}
 	return x.imported(x.recordImport(r, s, terms{token: k, slot: wanted, provider: r.Provider, budget: r.Budget}, base, bases))
+}
+
+// importKnownToken changes nothing. The claim may have been corrected since it had the import's receipt and amount.
+func (x *call) importKnownToken(c *claim, r *v1.ImportRequest, wanted slot) *v1.Result {
+	switch {
+	case !c.isOnRecord():
+	case x.isImportOf(c, r, wanted):
+		return x.imported(c)
+	case !x.readSightings():
+		return x.refuseUntilSearched()
+	case x.wasSighted(c, r, wanted):
+		return x.imported(c)
+	}
+	return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "the ledger knows this token: %v; settle that claim instead", c)
+}
+
+func (x *call) refuseUntilSearched() *v1.Result {
+	return x.errorf(connect.CodeUnavailable, "the history of %s is being searched for this effect; try again", x.key.Name)
 }
 
 // refuseTwin is for an import that may or may not be an effect that no longer stands.

@@ -6,7 +6,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
-	"intentledger/internal/server/wire"
 )
 
 // Rule 4: a turn is the calls that a model asks for at once. None is sent unless all pass a dry run, in
@@ -174,11 +173,10 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
 		v.ruling = u.ruleOnClaim(r, v)
 	}
-	knowsMoves := u.env.Level >= wire.TermsLevel
-	if v.ruling == claimGranted && knowsMoves {
+	if v.ruling == claimGranted {
 		u.judgeNeedsOfMoved(c)
 	}
-	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && (knowsMoves || !amends(r)) && earlier.verdict.slot != v.slot {
+	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && earlier.verdict.slot != v.slot {
 		v.ruling, v.unfit, v.others = claimBaseUnfit, "an earlier call of the turn takes its place", []*claim{v.base}
 	}
 	if v.ruling == claimExists && v.repeated != nil {

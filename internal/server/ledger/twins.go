@@ -70,6 +70,14 @@ func (s *status) reachedProvider() bool {
 	return s.flags.has(flagPending) || s.state != claimed && s.state != inDoubt && s.state != void
 }
 
+// wasSighted reports whether a claim has ever had an import's receipt and amount. All sightings must have been read.
+func (t *taskState) wasSighted(c *claim, r *v1.ImportRequest, wanted slot) bool {
+	receipt := xxhash.Sum64(r.Receipt)
+	return slices.ContainsFunc(t.sightings.byPlace[t.placeHash(wanted, r.Provider)], func(seen sighting) bool {
+		return seen.claim == c.at && seen.receipt == receipt && (seen.amount == r.Amount || r.AmountUnknown)
+	})
+}
+
 // findTwin returns nil if the import has none. same says that the twin is taken for the import's effect. If
 // searched is false, some of the history is still to be read, and a later call may find one.
 func (t *taskState) findTwin(r *v1.ImportRequest, wanted slot) (twin *claim, same, searched bool) {

@@ -269,3 +269,47 @@ def test_the_end_of_a_jobs_attempt_interrupts_the_job_and_not_its_reader(ledger,
             assert not asyncio.current_task().cancelling()
 
     asyncio.run(main())
+
+
+def enter_step(stack, ledger, task):
+    stack.enter_context(ledger.begin(task, "pay"))
+
+
+class Step(contextlib.ExitStack):
+    def __init__(self, *names):
+        super().__init__()
+        self.names = names
+
+    def __enter__(self):
+        enter_step(self, *self.names)
+
+
+def test_jobs_that_enter_through_helpers_keep_their_attempts(ledger, task):
+    def managed(name):
+        with Step(ledger, name):
+            yield
+            yield current()
+
+    def stacked(name):
+        with contextlib.ExitStack() as stack:
+            enter_step(stack, ledger, name)
+            yield
+            yield current()
+
+    names = [f"{task}-{i}" for i in range(4)]
+    jobs = [kind(name) for kind, name in zip([managed, stacked] * 2, names, strict=True)]
+    assert list(list(itertools.zip_longest(*jobs))[1]) == names
+
+
+def test_a_step_that_a_job_runs_to_its_end_may_start_threads(ledger, task):
+    def run():
+        with contextlib.ExitStack() as stack:
+            enter_step(stack, ledger, f"{task}-stacked")
+            return in_another_thread()
+
+    def running():
+        yield run()
+        yield ledger.run(f"{task}-run", "pay", lambda _: in_another_thread())
+
+    with ledger.begin(task, "collect"):
+        assert list(running()) == [f"{task}-stacked", f"{task}-run"]

@@ -19,7 +19,7 @@ from conftest import eventually
 
 import intentledger as il
 from intentledger import _engine
-from intentledger._core import claim
+from intentledger._core import claim, marks
 from intentledger._core.cluster import Cluster
 from intentledger._core.leases import Lease, Renewer
 from intentledger._gen.intentledger.v1 import ledger_pb as pb
@@ -141,6 +141,24 @@ def test_a_close_anywhere_in_a_call_returns_and_ends_the_call(task):
     done = concurrent.futures.Future()
     threading.Thread(target=close_everywhere, daemon=True).start()
     assert done.result(100) > 50
+
+
+def test_a_close_anywhere_in_the_read_of_a_token_ends_the_call(task, bank, monkeypatch):
+    for module in (_engine, marks):
+        monkeypatch.setattr(module, "GRACE", 0.05)
+
+    def close_at(point):
+        def charge(grant):
+            with signal_at(point, client.close) as ran:
+                closed.append(ran)
+                return grant.token
+
+        closed = []
+        with il.Ledger() as client, suppress(il.Ended):
+            client.begin(f"{task}-{point}", "pay").perform(il.Intent("payment"), charge, provider=bank.provider)
+        return closed[0]
+
+    assert next(point for point in itertools.count() if not close_at(point)) > 10
 
 
 def test_no_finalizer_runs_on_the_callers_thread(ledger, task, hotel, monkeypatch):

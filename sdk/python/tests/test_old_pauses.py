@@ -88,8 +88,29 @@ def test_a_pause_is_also_journaled_as_release_0_2_reads_it(paused_trip, ledger, 
     assert known == decode(encode(expected))
 
 
+def test_a_graphs_calls_are_also_journaled_as_release_0_2_reads_them(ledger, task, hotel):
+    def declined(_):
+        raise il.Declined("sold out")
+
+    with ledger.begin(task, "plan") as attempt:
+        attempt._state.calls.by_adapter, attempt._state.calls.locate = True, lambda: "here"
+        token = attempt.perform(LODGING, hotel.book, provider=hotel.provider).token
+        with pytest.raises(il.NotPerformed):
+            attempt.perform(PAYMENT, declined, provider=hotel.provider)
+        attempt.cancel(token)
+    with ledger.begin(task, "plan") as attempt:
+        journal = attempt._state.earlier_decisions
+    calls = [decode(d.value) for key, d in journal.items() if key.startswith("intentledger/call/")]
+    expected = [(token, None), (None, decode(encode(missed(PAYMENT)))), (None, None)]
+    assert [(call["token"], call["undone"]) for call in calls] == expected
+    assert f"intentledger/cancelled/{token}" in journal
+
+
+@pytest.mark.parametrize("tries", [1, 2])
 @pytest.mark.parametrize("changed", [False, True])
-def test_an_activity_whose_pause_left_no_record_pays_only_if_nothing_has_changed(ledger, task, hotel, bank, changed):
+def test_an_activity_whose_pause_left_no_record_pays_only_if_nothing_has_changed(
+    ledger, task, hotel, bank, changed, tries
+):
     @il.protect(provider=hotel.provider, intent=LODGING, if_differs="swap")
     def book(grant, name):
         return hotel.book(grant, name)
@@ -105,9 +126,13 @@ def test_an_activity_whose_pause_left_no_record_pays_only_if_nothing_has_changed
         pass
     if changed:
         ledger.run(task, "change again", lambda _: book("Station"))
+    activities = environment()
+    activities.info = dataclasses.replace(activities.info, attempt=tries)
     with pytest.raises(ApplicationError, match="out of date") if changed else nullcontext():
-        environment().run(pay)
+        activities.run(pay)
     assert bank.total() == (0 if changed else 300)
+    environment().run(pay)  # It may never have asked anybody, so it is refused only once.
+    assert bank.total() == 300
 
 
 def test_an_activity_that_failed_without_a_pause_runs_again_on_what_stands(ledger, task, hotel, bank):

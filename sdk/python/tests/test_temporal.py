@@ -330,6 +330,37 @@ def test_the_retry_of_an_approved_activity_is_not_stale_over_its_own_change(ledg
     assert run(None, "2", 3) == "charged" and hotel.standing() == ["Station"]
 
 
+def test_a_local_activity_on_a_worker_whose_clock_is_fast_does_not_lock_its_step(ledger, task):
+    @as_step(ledger, task=task, step="book")
+    def book(approved):
+        if not approved:
+            raise Pause("May I?")
+        return "booked"
+
+    fast, right = environment(), environment()
+    ahead = right.info.current_attempt_scheduled_time + timedelta(hours=1)
+    fast.info = dataclasses.replace(fast.info, is_local=True, current_attempt_scheduled_time=ahead)
+    with pytest.raises(Pause):
+        fast.run(book, False)
+    assert right.run(book, True) == "booked"
+
+
+@pytest.mark.parametrize(("job", "names"), [("2", {}), ("3", {}), ("1", {"workflow_run_id": "reset"})])
+def test_an_approval_that_was_out_of_date_stays_so_if_its_refusal_is_lost(ledger, task, hotel, bank, job, names):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(False, "1")
+    book("Station")
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(True, "2")
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(True, job, **names)
+    with pytest.raises(Pause):
+        run(False, "4", **names)
+    assert run(True, "5", **names) == "charged" and bank.total() == 300
+
+
 def test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date(ledger, task, hotel, bank):
     book, run = approved_payment(ledger, task, hotel, bank)
     book("Harbour")

@@ -135,29 +135,42 @@ def _place(frame: FrameType) -> _Place:
 
 
 def _with_statement(frame: FrameType) -> FrameType:
-    """Skips the frames that enter on behalf of another, such as the generator of a `contextmanager`."""
-    user = frame
+    """Skips the frames that enter on behalf of another: the generator of a `contextmanager`, and helpers."""
+    user, helpers = frame, list[FrameType]()
     while (caller := frame.f_back) is not None:
-        if frame.f_code.co_name in _ENTERING:
-            user = caller
-        elif not frame.f_code.co_flags & _YIELDS:  # A manager's generator may delegate to others.
-            break
+        enters, yields = frame.f_code.co_name in _ENTERING, frame.f_code.co_flags & _YIELDS
+        if enters or (yields and helpers):
+            if any(_may_be_in_with(helper.f_code.co_filename, helper.f_lineno) for helper in helpers):
+                break
+            user, helpers = caller if enters else frame, []
+        elif not yields:  # A manager's generator may delegate to others.
+            if user.f_code.co_flags & _YIELDS:
+                break
+            helpers.append(frame)
         frame = caller
     return user
+
+
+def _with_statements(file: str) -> list[ast.With | ast.AsyncWith] | None:
+    """None if there is no source to tell from."""
+    try:
+        source = ast.parse("".join(linecache.getlines(file)))
+    except SyntaxError:  # The file is being edited, or is no plain Python.
+        return None
+    return [node for node in ast.walk(source) if isinstance(node, ast.With | ast.AsyncWith)] if source.body else None
+
+
+@cache
+def _may_be_in_with(file: str, line: int) -> bool:
+    """A function that is in none has nothing to end the block with, and so leaves it to its caller."""
+    statements = _with_statements(file)
+    return statements is None or any(node.lineno <= line <= (node.end_lineno or line) for node in statements)
 
 
 @cache
 def _may_yield_in_block(file: str, line: int) -> bool:
     """False only if the source shows a `with` statement at that line, and no `yield` in it."""
-    try:
-        source = ast.parse("".join(linecache.getlines(file)))
-    except SyntaxError:  # The file is being edited, or is no plain Python.
-        return True
-    statements = [
-        node
-        for node in ast.walk(source)
-        if isinstance(node, ast.With | ast.AsyncWith) and node.lineno <= line < node.body[0].lineno
-    ]
+    statements = [node for node in _with_statements(file) or () if node.lineno <= line < node.body[0].lineno]
     inside = (node for statement in statements for node in ast.walk(statement))
     return not statements or any(isinstance(node, ast.Yield | ast.YieldFrom) for node in inside)
 

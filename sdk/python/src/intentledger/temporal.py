@@ -108,11 +108,13 @@ def as_step(
                 leave_unfounded=leave_unfounded,
                 reopen=reopen_of(arguments),
             )
-            return task_of(arguments), step_of(arguments), cast(StepOptions, {**options, "may_fence": _try().may_fence})
+            # A local activity's time is its worker's, which cannot order tries. So it fences none, and waits.
+            order = {"rank": 0} if info.is_local else {"may_fence": _try().may_fence}
+            return task_of(arguments), step_of(arguments), cast(StepOptions, {**options, **order})
 
         def run(*args: Any, **kwargs: Any) -> Any:
             def work(attempt: Attempt) -> Any:
-                approval = _approval_for(attempt)
+                approval = _approval_for(attempt, arguments_of(signature, args, kwargs))
                 attempt._engine.run(attempt._job(_try().sign))
                 attempt._engine.run(attempt._job(approval.take_up))
                 try:
@@ -128,7 +130,7 @@ def as_step(
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
             async def work(attempt: AsyncAttempt) -> Any:
-                approval = _approval_for(attempt)
+                approval = _approval_for(attempt, arguments_of(signature, args, kwargs))
                 await attempt._engine.arun(attempt._job(_try().sign))
                 await attempt._engine.arun(attempt._job(approval.take_up))
                 try:
@@ -152,9 +154,9 @@ def _try() -> Try:
     return Try(f"{info.namespace}/{info.workflow_id}", f"{info.workflow_run_id}/{info.activity_id}", info.attempt > 1)
 
 
-def _approval_for(attempt: BaseAttempt) -> Approval:
+def _approval_for(attempt: BaseAttempt, arguments: dict[str, Any]) -> Approval:
     attempt._state.calls.by_adapter = True
-    return Approval(attempt._state, _try())
+    return Approval(attempt._state, _try(), arguments)
 
 
 @contextmanager

@@ -3,13 +3,16 @@
 The job that pauses journals what it has seen, and its workflow's next job acts on that view. If the view is out of
 date, so is the approval. That job fails, and the next one of the same workflow run starts from what it had seen.
 
-Another run has not heard of that failure, and may bring the same approval, as after a reset. So its job at the
-same place in the workflow is held to the old view, until one there asks anew.
+The workflow may not have heard of that failure, or may have been reset, and so may bring the same approval. A job is
+therefore held to the old view until one asks anew, if it has the failed job's arguments, or its place in another run.
 
-Release 0.2.0 journaled nothing at a pause. So a step's first run journals that it has asked nothing, and a new job
+Release 0.2.0 journaled nothing at a pause. So a step's first run journals that it has asked nothing, and a try
 that finds earlier attempts but no record takes it that they paused, on the oldest view that they could have had.
 """
 
+import hashlib
+from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 from .._core import step as steps
@@ -25,13 +28,13 @@ VIEW_OF_FIRST_BEGIN = "0"
 
 
 class Approval:
-    def __init__(self, a: AttemptState, this: Try) -> None:
+    def __init__(self, a: AttemptState, this: Try, arguments: Mapping[str, Any]) -> None:
         """All tries of one job have the same answers from people."""
-        self._this = this
+        self._this, self._arguments = this, _digest(arguments)
         record = a.earlier_decisions.get(_KEY, a.earlier_decisions.get(_FIRST_KEY))
         self._on_record = record is not None
         latest: dict[str, Any] = {} if record is None else decode(record.value)
-        if not self._on_record and not this.is_retry and a.ref.epoch > 1:
+        if not self._on_record and a.ref.epoch > 1:
             latest = {"asked": VIEW_OF_FIRST_BEGIN}
         self._pauses: dict[str, dict[str, str]] = latest.pop("workflows", {})
         """The latest of each workflow."""
@@ -39,10 +42,13 @@ class Approval:
         """By the place of the job that brought it: the view of an approval that was out of date."""
         pause = self._pauses.get(this.workflow, latest)
         run, self._place = _run_and_place(this.job)
-        self._held_back = self._place in self._void and _run_and_place(pause.get("job", ""))[0] != run
+        self._paused_with = pause.get("paused_with", "")
+        comes_again = pause.get("refused_with") == self._arguments
+        takes_its_place = self._place in self._void and _run_and_place(pause.get("job", ""))[0] != run
+        self._held_back = comes_again or takes_its_place
         # If an earlier try of this job paused, nobody has heard of it. Its question has not been answered.
-        own = pause.get("answered" if this.is_retry and pause.get("job") == this.job else "asked", "")
-        self.view: str = self._void[self._place] if self._held_back else own
+        own = pause.get("answered" if comes_again or (this.is_retry and pause.get("job") == this.job) else "asked", "")
+        self.view: str = self._void[self._place] if takes_its_place else own
 
     async def take_up(self, a: AttemptState, scope: Scope) -> None:
         if not self._on_record:
@@ -57,12 +63,24 @@ class Approval:
     async def ask(self, a: AttemptState, scope: Scope, is_void: bool) -> None:
         """Journals a pause, or that the job's approval is out of date."""
         asked = a.begun.view if a.stale is not None or self._held_back else a.seen
-        if is_void:
+        pause = {"job": self._this.job, "asked": asked, "answered": self.view}
+        pause["paused_with"] = self._paused_with if is_void else self._arguments
+        if not is_void and self._held_back:
+            self._void.pop(self._place, None)
+        elif is_void and self.view != VIEW_OF_FIRST_BEGIN:  # That job may be of a workflow that never asks.
             self._void[self._place] = self.view
-        elif self._held_back:
-            del self._void[self._place]
-        pause = self._pauses[self._this.workflow] = {"job": self._this.job, "asked": asked, "answered": self.view}
+            if self._arguments != self._paused_with:  # Otherwise they do not show whether it has an approval.
+                pause["refused_with"] = self._arguments
+        self._pauses[self._this.workflow] = pause
         await steps.decide(a, scope, _KEY, encode({**pause, "workflows": self._pauses, "void": self._void}), True)
+
+
+def _digest(arguments: Mapping[str, Any]) -> str:
+    digest = hashlib.sha256()
+    for value in arguments.values():
+        with suppress(TypeError, ValueError):  # Such as a method's `self`.
+            digest.update(encode([value]))
+    return digest.hexdigest()[:16]
 
 
 def _run_and_place(job: str) -> tuple[str, str]:

@@ -7,15 +7,15 @@ While workers are upgraded, 0.2.0 may also resume what this release paused. So e
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import asdict
 from typing import Any
 
 import xxhash
 
 from .._core.attempt import KEY_PREFIX, AttemptState
+from .._core.journal import missed_in_0_2
 from .._core.record import Entry
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._model import Intent, Span, intent_from, intent_message
+from .._model import Intent, Span, intent_message
 from .._values import decode
 
 PAUSES = f"{KEY_PREFIX}paused/"
@@ -70,13 +70,7 @@ def downgraded(a: AttemptState, ids: Collection[str]) -> dict[str, Any]:
     return {
         "effects": sorted(a.calls.held()),
         "shown": sorted(a.calls.shown),
-        "undone": [_missed(a, entry.outcome) for entry in failures if not entry.waiting],
-        "awaited": {entry.call or "": _missed(a, entry.outcome) for entry in failures if entry.waiting},
+        "undone": [missed_in_0_2(a, entry.outcome) for entry in failures if not entry.waiting],
+        "awaited": {entry.call or "": missed_in_0_2(a, entry.outcome) for entry in failures if entry.waiting},
         "turn_refused": any(entry.call in ids and not entry.waiting for entry in failures),
     }
-
-
-def _missed(a: AttemptState, failure: pb.CallOutcome) -> dict[str, Any]:
-    intent = None if failure.intent is None else asdict(intent_from(failure.intent))
-    blockers = list(failure.in_the_way)
-    return {"intent": intent, "blockers": blockers, "rivals": [token for token in blockers if token in a.drift.owed]}
