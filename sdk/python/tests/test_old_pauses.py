@@ -131,7 +131,8 @@ def test_an_activity_whose_pause_left_no_record_pays_only_if_nothing_has_changed
     with pytest.raises(ApplicationError, match="out of date") if changed else nullcontext():
         activities.run(pay)
     assert bank.total() == (0 if changed else 300)
-    environment().run(pay)  # It may never have asked anybody, so it is refused only once.
+    activities.info = dataclasses.replace(activities.info, activity_id="again", attempt=tries + 1)
+    activities.run(pay)  # It may never have asked anybody, so it is refused only once.
     assert bank.total() == 300
 
 
