@@ -34,17 +34,14 @@ func runReleaseHold(ctx context.Context, args []string) error {
 	asked := time.Now()
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		// Leaders often change just after a recovery. A try that failed may have released some, so they are listed first.
-		// Every try names that list, or it could release a hold that has begun since. The list may have waited for the
-		// nodes too, so a try also says how old the command is.
-		var held *v1.ReleaseHoldResponse
-		err := apiclient.Retry(ctx, func() (err error) {
-			held, err = client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{})
-			return err
-		})
+		// Every try names that list, or it could release a hold that has begun since.
+		held, newest, err := listHolds(ctx, client)
 		if err == nil && *accept && len(held.Partitions) > 0 {
+			if newest.After(asked) {
+				return errors.New("a partition was held, or its leader restarted, while the release waited; reconcile, and release it again")
+			}
 			err = apiclient.Retry(ctx, func() error {
-				agoMs := uint64(time.Since(asked).Milliseconds())
-				_, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: true, Holds: held.Holds, AskedMsAgo: agoMs})
+				_, err := client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{AcceptDataLoss: true, Holds: held.Holds})
 				return err
 			})
 		}
@@ -61,4 +58,24 @@ func runReleaseHold(ctx context.Context, args []string) error {
 		}
 		return nil
 	})
+}
+
+// A hold's age was measured at some moment of the listing. It is taken for the first, if the listing is this quick.
+const quickListing = 250 * time.Millisecond
+
+// listHolds also says when the newest hold began, by this machine's clock. That is the zero time if no leader tells.
+func listHolds(ctx context.Context, client *apiclient.Client) (held *v1.ReleaseHoldResponse, newest time.Time, err error) {
+	var took time.Duration
+	for range 2 { // The first may have waited for leaders.
+		err = apiclient.Retry(ctx, func() (err error) {
+			sent := time.Now()
+			held, err = client.Admin.ReleaseHold(ctx, &v1.ReleaseHoldRequest{})
+			took = time.Since(sent)
+			return err
+		})
+		if err != nil || held.YoungestHoldMs == nil {
+			return held, time.Time{}, err
+		}
+	}
+	return held, time.Now().Add(-min(took, quickListing) - time.Duration(*held.YoungestHoldMs+1)*time.Millisecond), nil
 }

@@ -6,7 +6,8 @@ A tester (a model) found it while trying to break the fix of [I8](I8-release-hol
 
 **Cause.** The listing waits for the nodes, and the command released whatever its first answer showed.
 
-**Fix.** The release says how long ago it was asked for, and each leader says for how long it has known its hold. A younger hold is refused. Both are on monotonic clocks.
+**Fix.** Each leader says for how long it has known its hold, and the command refuses one that is younger than itself. Both go by monotonic clocks. It lists twice, since the first listing
+may wait for leaders. A hold that began within the time of the second, and at most 250 ms after the command, counts as older.
 
 **Wrong guesses.** Not retrying is too little, since one try also waits for leaders. A hold's floor is a time, but it can lie in the future, and the hold could then never be released.
 

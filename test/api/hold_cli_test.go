@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"intentledger/internal/tools/localcluster/clustertest"
 )
@@ -39,6 +42,13 @@ func TestReleaseHoldOutlastsAChangeOfLeader(t *testing.T) {
 	s.want(0, "No partition is held", "release-hold --addr %s", front)
 }
 
+// isRelease tells a release from a listing, whose request is empty.
+func isRelease(r *http.Request) bool {
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return len(body) > 0
+}
+
 func TestReleaseHoldLeavesAHoldThatBeganWhileItRetried(t *testing.T) {
 	s := newShell(t)
 	c := clustertest.Start(t, 1)
@@ -54,7 +64,7 @@ func TestReleaseHoldLeavesAHoldThatBeganWhileItRetried(t *testing.T) {
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: n.Addr})
 	var calls atomic.Int32
 	front := serveInFront(t, func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/ReleaseHold") && calls.Add(1) == 2 { // The first lists the holds.
+		if strings.HasSuffix(r.URL.Path, "/ReleaseHold") && isRelease(r) && calls.Add(1) == 1 {
 			holdAgain()
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
@@ -73,7 +83,11 @@ func TestReleaseHoldLeavesAHoldThatBeganWhileItListed(t *testing.T) {
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: n.Addr})
 	var calls atomic.Int32
 	front := serveInFront(t, func(w http.ResponseWriter, r *http.Request) {
+		if isRelease(r) {
+			time.Sleep(10 * time.Second) // The hold is then older than the command was when it sent this.
+		}
 		if strings.HasSuffix(r.URL.Path, "/ReleaseHold") && calls.Add(1) == 1 {
+			time.Sleep(time.Second)
 			if err := errors.Join(n.Kill(), n.Start(), c.WaitServing(t.Context())); err != nil {
 				t.Error(err)
 			}

@@ -15,7 +15,8 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 		return
 	}
 	if b == nil && p.Needs != nil {
-		for _, unpaid := range m.where(func(o *claim) bool { return (o.loose[lost] || m.leftOpenBy(p.by.step, o)) && overlap(o.intent(), p.Intent) }) {
+		inPlace := func(o *claim) bool { return (o.loose[lost] || m.isWithdrawn(o)) && overlap(o.intent(), p.Intent) }
+		for _, unpaid := range m.where(inPlace) {
 			if b == nil || unpaid.refunded > b.refunded {
 				b = unpaid
 			}
@@ -42,16 +43,19 @@ func (m *record) reprices(c *claim, p *plea) func() bool {
 	unfounded, by := m.unfounded(p.base), m.unfoundedBy(p.base)
 	atAnyAmount := unfounded && (p.Needs != nil || by != nil && by.step == p.by.step && price() < p.base.amount)
 	atThePrice := unfounded || p.Needs != nil
-	atGrant := price()
+	atGrant, goneAtGrant := price(), len(m.goneBases(c))
 	return func() bool {
-		return atAnyAmount || atThePrice && (c.amount == atGrant || !m.unfounded(c) && c.amount == price())
+		return atAnyAmount || atThePrice && (c.amount == atGrant || len(m.goneBases(c)) <= goneAtGrant && c.amount == price())
 	}
 }
 
-// leftOpenBy reports whether a step has cancelled an effect since it began, and nothing stands in its slot.
-func (m *record) leftOpenBy(s *step, c *claim) bool {
-	cancelled := c.in(compensated) && c.canceller != nil && c.canceller.step == s && c.cancelledAt > s.rank
-	return cancelled && m.where(func(o *claim) bool { return stands(o) && overlap(o.intent(), c.intent()) }) == nil
+// isWithdrawn reports whether an unfinished step has cancelled a charge, and no claim with needs has been committed in its place since.
+func (m *record) isWithdrawn(c *claim) bool {
+	by := c.withdrawnBy
+	took := func(o *claim) bool {
+		return o.n > c.n && o.wasCommitted() && (o.base == c || o.needs != nil && overlap(o.intent(), c.intent()))
+	}
+	return c.in(compensated) && by != nil && by.step.finishedAt < c.cancelledAt && c.cancelledAt > by.step.rank && m.where(took) == nil
 }
 
 // setAmount takes an actual amount, which is also the word on what an amendment gave back.

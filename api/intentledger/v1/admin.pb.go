@@ -894,9 +894,7 @@ type ReleaseHoldRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AcceptDataLoss bool                   `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"` // Without it, nothing changes and the held partitions are listed.
 	// From a listing. If there are any, the request is refused as aborted when a hold has begun since.
-	Holds []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
-	// How long ago the operator asked for the release. It is refused as aborted if a hold may be younger.
-	AskedMsAgo    uint64 `protobuf:"varint,3,opt,name=asked_ms_ago,json=askedMsAgo,proto3" json:"asked_ms_ago,omitempty"`
+	Holds         []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,19 +943,13 @@ func (x *ReleaseHoldRequest) GetHolds() []*HoldID {
 	return nil
 }
 
-func (x *ReleaseHoldRequest) GetAskedMsAgo() uint64 {
-	if x != nil {
-		return x.AskedMsAgo
-	}
-	return 0
-}
-
 type ReleaseHoldResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partitions    []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"` // Those that are held, or were.
-	Holds         []*HoldID              `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`                   // One for each of those.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Partitions     []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`                                // Those that are held, or were.
+	Holds          []*HoldID              `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`                                                  // One for each of those.
+	YoungestHoldMs *uint64                `protobuf:"varint,3,opt,name=youngest_hold_ms,json=youngestHoldMs,proto3,oneof" json:"youngest_hold_ms,omitempty"` // The least time for which a leader has known one of them. Nodes before 0.5.0 do not say.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReleaseHoldResponse) Reset() {
@@ -1002,6 +994,13 @@ func (x *ReleaseHoldResponse) GetHolds() []*HoldID {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *ReleaseHoldResponse) GetYoungestHoldMs() uint64 {
+	if x != nil && x.YoungestHoldMs != nil {
+		return *x.YoungestHoldMs
+	}
+	return 0
 }
 
 // Tells a partition's hold from its earlier and later ones.
@@ -1643,17 +1642,17 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\"\x8f\x01\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\"m\n" +
 	"\x12ReleaseHoldRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12-\n" +
-	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\x12 \n" +
-	"\fasked_ms_ago\x18\x03 \x01(\x04R\n" +
-	"askedMsAgo\"d\n" +
+	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\"\xa8\x01\n" +
 	"\x13ReleaseHoldResponse\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
 	"partitions\x12-\n" +
-	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\"<\n" +
+	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\x12-\n" +
+	"\x10youngest_hold_ms\x18\x03 \x01(\x04H\x00R\x0eyoungestHoldMs\x88\x01\x01B\x13\n" +
+	"\x11_youngest_hold_ms\"<\n" +
 	"\x06HoldID\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"6\n" +
@@ -1795,6 +1794,7 @@ func file_intentledger_v1_admin_proto_init() {
 		return
 	}
 	file_intentledger_v1_stream_proto_init()
+	file_intentledger_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

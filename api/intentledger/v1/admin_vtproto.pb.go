@@ -296,7 +296,6 @@ func (m *ReleaseHoldRequest) CloneVT() *ReleaseHoldRequest {
 	}
 	r := new(ReleaseHoldRequest)
 	r.AcceptDataLoss = m.AcceptDataLoss
-	r.AskedMsAgo = m.AskedMsAgo
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([]*HoldID, len(rhs))
 		for k, v := range rhs {
@@ -331,6 +330,10 @@ func (m *ReleaseHoldResponse) CloneVT() *ReleaseHoldResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Holds = tmpContainer
+	}
+	if rhs := m.YoungestHoldMs; rhs != nil {
+		tmpVal := *rhs
+		r.YoungestHoldMs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -996,9 +999,6 @@ func (this *ReleaseHoldRequest) EqualVT(that *ReleaseHoldRequest) bool {
 			}
 		}
 	}
-	if this.AskedMsAgo != that.AskedMsAgo {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1040,6 +1040,9 @@ func (this *ReleaseHoldResponse) EqualVT(that *ReleaseHoldResponse) bool {
 				return false
 			}
 		}
+	}
+	if p, q := this.YoungestHoldMs, that.YoungestHoldMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2058,11 +2061,6 @@ func (m *ReleaseHoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AskedMsAgo != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedMsAgo))
-		i--
-		dAtA[i] = 0x18
-	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Holds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2117,6 +2115,11 @@ func (m *ReleaseHoldResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.YoungestHoldMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.YoungestHoldMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2979,9 +2982,6 @@ func (m *ReleaseHoldRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.AskedMsAgo != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AskedMsAgo))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3004,6 +3004,9 @@ func (m *ReleaseHoldResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.YoungestHoldMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.YoungestHoldMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5049,25 +5052,6 @@ func (m *ReleaseHoldRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskedMsAgo", wireType)
-			}
-			m.AskedMsAgo = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AskedMsAgo |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5229,6 +5213,26 @@ func (m *ReleaseHoldResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YoungestHoldMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.YoungestHoldMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8239,25 +8243,6 @@ func (m *ReleaseHoldRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AskedMsAgo", wireType)
-			}
-			m.AskedMsAgo = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AskedMsAgo |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8419,6 +8404,26 @@ func (m *ReleaseHoldResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YoungestHoldMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.YoungestHoldMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

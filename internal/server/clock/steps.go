@@ -33,9 +33,10 @@ func noteSteps(s *wire.ClockSteps, nowMs, elapsedMs int64, restarted bool) (next
 }
 
 // learnSteps adds a peer's steps, as far as they lie in the past.
-func learnSteps(s *wire.ClockSteps, told []*wire.TimeGap) (next *wire.ClockSteps, news bool) {
-	skipped := limited(union(s.Skipped, without(told, s.NowMs, math.MaxInt64)))
-	return &wire.ClockSteps{NowMs: s.NowMs, BackFromMs: s.BackFromMs, Skipped: skipped}, digest(skipped) != digest(s.Skipped)
+func learnSteps(s *wire.ClockSteps, told *wire.ClockWord) (next *wire.ClockSteps, news bool) {
+	skipped := limited(union(s.Skipped, without(told.Skipped, s.NowMs, math.MaxInt64)))
+	next = &wire.ClockSteps{NowMs: s.NowMs, BackFromMs: max(s.BackFromMs, told.BackFromMs), Skipped: skipped}
+	return next, next.BackFromMs != s.BackFromMs || digest(skipped) != digest(s.Skipped)
 }
 
 // limited joins the oldest steps if there are too many. They stay in place, so that all nodes come to the same list.

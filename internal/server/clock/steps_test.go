@@ -24,7 +24,7 @@ func TestAStepThatIsUndoneDelaysNothing(t *testing.T) {
 	steps, _ = noteSteps(steps, 200*dayMs, 0, false)
 	ahead := steps.Skipped
 	steps, _ = noteSteps(steps, 100*dayMs, 0, false)
-	if steps, news := learnSteps(steps, ahead); news || len(steps.Skipped) > 0 {
+	if steps, news := learnSteps(steps, &wire.ClockWord{Skipped: ahead}); news || len(steps.Skipped) > 0 {
 		t.Errorf("%v is left", steps)
 	}
 }
@@ -40,7 +40,7 @@ func TestNodesComeToTheSameSteps(t *testing.T) {
 		}
 		for round := range 4 {
 			var news bool
-			if nodes[round%2], news = learnSteps(nodes[round%2], nodes[1-round%2].Skipped); news && round == 3 {
+			if nodes[round%2], news = learnSteps(nodes[round%2], &wire.ClockWord{Skipped: nodes[1-round%2].Skipped}); news && round == 3 {
 				t.Fatalf("seed %d: they still change: %v", seed, nodes)
 			}
 		}

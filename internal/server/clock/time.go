@@ -101,6 +101,7 @@ func (k *Keeper) Word(to uint64) *wire.ClockWord {
 		return nil
 	}
 	word := &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen), SkippedDigest: k.stepsDigest}
+	word.BackFromMs = k.Seen.Steps.GetBackFromMs()
 	if k.peers[to].word.GetSkippedDigest() != k.stepsDigest {
 		word.Skipped = k.Seen.Steps.GetSkipped()
 	}
@@ -180,9 +181,9 @@ func (k *Keeper) countSteps(steps *wire.ClockSteps, nowMs int64) (_ *wire.ClockS
 	steps, stepped = noteSteps(steps, nowMs, (k.steady - k.stepsAt).Milliseconds(), !k.stepsCounted)
 	k.stepsAt, k.stepsCounted = k.steady, true
 	for _, id := range k.heard {
-		if peer := k.peers[id]; len(peer.word.GetSkipped()) > 0 && !peer.agreed.Outvotes(OffsetOf(nowMs, k.steady)) {
+		if peer := k.peers[id]; (len(peer.word.GetSkipped()) > 0 || peer.word.GetBackFromMs() > steps.BackFromMs) && !peer.agreed.Outvotes(OffsetOf(nowMs, k.steady)) {
 			var news bool
-			steps, news = learnSteps(steps, peer.word.Skipped)
+			steps, news = learnSteps(steps, peer.word)
 			stepped = stepped || news
 		}
 	}

@@ -83,3 +83,24 @@ func TestAWordWithoutItsStepsClosesNoGapOfANodeThatLacksThem(t *testing.T) {
 		t.Errorf("%d ms count, of 3 s", passed)
 	}
 }
+
+func TestANodeThatWasDownWhenTheTimeWentBackNotesItsCorrection(t *testing.T) {
+	const weekMs = 7 * dayMs
+	p := newPair()
+	slowMs := p.now.WallMs
+	p.keepers[0] = NewKeeper(p.now, &wire.SeenTime{FromMs: 1, NowMs: slowMs - 1})
+	p.keepers[1] = NewKeeper(p.now, &wire.SeenTime{FromMs: 1, NowMs: slowMs + weekMs})
+	for range 4 {
+		p.pass(time.Second, 0)
+	}
+	right := Reading{WallMs: p.now.WallMs + weekMs, Uptime: time.Second}
+	k := NewKeeper(right, p.keepers[0].Seen)
+	for range 2 { // It hears one that was away, and saw that week pass.
+		k.Hear(&wire.Envelope{From: 2, WallMs: right.WallMs, Ping: true, Clock: &wire.ClockWord{AgreedMs: right.WallMs, SeenFromMs: 1}})
+		k.Vote([]uint64{2}, 2)
+		k.Count(time.Second)
+	}
+	if passed := PassedMs(k.Seen, slowMs); passed > 10_000 {
+		t.Errorf("%d ms count, of 4 s", passed)
+	}
+}

@@ -33,7 +33,9 @@ func TestAStuckLoopTurnsOperationsAwayUntilItMovesAgain(t *testing.T) {
 	}
 	describe := &node.Call{Command: wire.ForReview("", &wire.Review{Kind: &wire.Review_Describe{Describe: &v1.DescribeTaskRequest{Task: "trip"}}})}
 	var turnedAway atomic.Bool
-	describe.Done = func(r *wire.Reply) { turnedAway.Store(r.Result.GetError().GetCode() == uint32(connect.CodeUnavailable)) }
+	describe.Done = func(r *wire.Reply) {
+		turnedAway.Store(r.Result.GetError().GetCode() == uint32(connect.CodeUnavailable))
+	}
 	h.Submit(describe)
 	c.until("an operator's read is turned away", turnedAway.Load)
 	free()

@@ -160,6 +160,9 @@ func (t folder) foldMoveInGraph(c *claim, why cause) {
 		g.dropNeeds(c.at, func(offset) bool { return true })
 	case why == causeBaseLost:
 		g.dropNeeds(c.at, g.isLost)
+		if n.priced {
+			g.edit(c.at).lostBase = true
+		}
 	case c.state == committed:
 		// Either it is the replacement, or its own cancellation was refused.
 		t.endVacancy(n.follows)

@@ -66,7 +66,17 @@ func (x *call) mendLosses(c *claim) {
 	for _, lost := range x.lostIn(&held) {
 		x.doWithout(lost)
 	}
-	if base := x.activeAt(x.graph.at(c.at).follows); base != nil && base.state == compensated {
+	n := x.graph.at(c.at)
+	if len(n.needs)+len(n.wants) > 0 && n.how != relAmends {
+		for _, withdrawn := range x.withdrawnWithRefundsIn(&held) {
+			x.doWithout(withdrawn)
+		}
+	}
+	base := x.activeAt(n.follows)
+	if x.graph.at(n.follows).refunded > 0 {
+		base = x.claimAt(n.follows) // It has passed its refunds on, listed or not.
+	}
+	if base != nil && base.state == compensated {
 		x.doWithout(base)
 	}
 }
@@ -74,7 +84,7 @@ func (x *call) mendLosses(c *claim) {
 // dropMootCharge stops listing an unpaid claim once nothing is left to pay for.
 func (x *call) dropMootCharge(c *claim) {
 	if c.looseEnds().has(flagUnpaid) && !x.needsStand(c) && !x.needsAreBeingReplaced(c) {
-		x.doWithout(c)
+		x.setFlags(c, c.flags&^(flagLost|flagUnpaid)) // It stays withdrawn, since its step may yet book and pay anew.
 	}
 }
 

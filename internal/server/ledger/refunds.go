@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/wire"
@@ -14,7 +12,7 @@ import (
 // refundedBefore is the refunded of a claim that amends nothing, and whose needs have just been recorded. base may be nil.
 func (t rulebook) refundedBefore(c, base *claim) int64 {
 	if base == nil {
-		base = t.mostRefundedIn(new(c.heldSlot()), c.step)
+		base = t.mostRefundedIn(new(c.heldSlot()))
 	}
 	if base == nil {
 		return 0
@@ -50,11 +48,11 @@ func (t rulebook) refundedWith(c, base *claim, rule flags) int64 {
 	return total.Shown()
 }
 
-// followsPrice reports whether an amendment's total is the price of its needs. That total may come after they have changed, and
-// then only their price at the grant counts.
+// followsPrice reports whether an amendment's total is the price of its needs. That total may come after they have changed, so
+// their price at the grant counts too, and it alone once one of them has gone.
 func (t rulebook) followsPrice(c, base *claim) bool {
 	n := t.graph.at(c.at)
-	if n.priced && (c.amount == n.price || c.flags.has(flagUnfounded)) {
+	if n.priced && (c.amount == n.price || n.lostBase) {
 		return c.amount == n.price
 	}
 	return c.amount == t.priceAfter(c, base)
@@ -96,7 +94,7 @@ func (t rulebook) refundedFor(r *v1.ClaimRequest, v *claimVerdict) int64 {
 	if effects := t.effectsFilling(&v.slot); effect == nil && len(effects) > 0 {
 		effect = effects[0]
 	} else if effect == nil {
-		effect = t.mostRefundedIn(&v.slot, v.step)
+		effect = t.mostRefundedIn(&v.slot)
 	}
 	if effect == nil {
 		return 0
@@ -130,11 +128,10 @@ func (t rulebook) refundedSince(c *claim) int64 {
 	return t.graph.at(t.heir(c).at).refunded - t.graph.at(c.at).refunded
 }
 
-// mostRefundedIn picks among the effects whose place a step's claim for a slot would take: the unpaid ones, and those that
-// the step has cancelled. It is nil if none had a refund.
-func (t rulebook) mostRefundedIn(s *slot, by *step) (most *claim) {
+// mostRefundedIn picks among the effects whose place a claim for a slot would take. It is nil if none had a refund.
+func (t rulebook) mostRefundedIn(s *slot) (most *claim) {
 	var refunded int64
-	for _, gone := range append(t.lostIn(s), t.refundedAndCancelledIn(s, by)...) {
+	for _, gone := range append(t.lostIn(s), t.withdrawnWithRefundsIn(s)...) {
 		if n := t.graph.at(gone.at); n.refunded > refunded {
 			most, refunded = gone, n.refunded
 		}
@@ -142,19 +139,22 @@ func (t rulebook) mostRefundedIn(s *slot, by *step) (most *claim) {
 	return most
 }
 
-// refundedAndCancelledIn leaves out the charges whose place has been taken. Those that it returns need not be unpaid, since all
-// their bookings may have gone too.
-func (t rulebook) refundedAndCancelledIn(s *slot, by *step) (charges []*claim) {
-	if t.changeLog == nil || len(t.changeLog.byStep[by.order()]) == 0 {
+// withdrawnWithRefundsIn returns the charges that unfinished steps have cancelled, and whose refunds no other has taken over.
+// They need not be unpaid, since all their bookings may have gone too.
+func (t rulebook) withdrawnWithRefundsIn(s *slot) (charges []*claim) {
+	if t.changeLog == nil {
 		return nil
 	}
-	for _, changes := range t.changesAround(s, by.order()) {
+	for _, changes := range t.changesAround(s, 0) {
 		for _, ch := range changes {
-			if ch.order != by.order() || t.graph.at(ch.claim).refunded == 0 {
+			if ch.attempt == 0 || ch.amends || t.graph.at(ch.claim).refunded == 0 {
 				continue
 			}
 			c := t.changedEffect(ch)
-			if c != nil && c.state == compensated && c.overlaps(s) && !slices.ContainsFunc(t.holders(new(c.heldSlot())), (*claim).stands) {
+			if c == nil || c.state != compensated || !c.flags.has(flagWithdrawn) || !c.overlaps(s) {
+				continue
+			}
+			if by := t.findStep(t.cancellerOf(c)); by != nil && !by.done() && by.order() == ch.order {
 				charges = append(charges, c)
 			}
 		}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -66,8 +68,9 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 	if !remembers || c.flags.has(flagUndoFailed) {
 		return nil
 	}
-	if named.flags.has(flagUndoFailed) && (c.state == cancelling || c.state == compensated) {
-		// It is a copy from before the amendment, or this cancellation has failed too. Only a person can tell.
+	heardIt := func(part *claim) bool { return part.at >= named.at && part.flags.has(flagUndoFailed) }
+	if (c.state == cancelling || c.state == compensated) && slices.ContainsFunc(x.partsOf(c), heardIt) {
+		// It is a copy from before an amendment, or this cancellation has failed too. Only a person can tell.
 		f := x.move(c, c.state, causeReport)
 		f.status.flags |= flagUndoFailed | flagUnproven
 		x.record(&f, nil, c)

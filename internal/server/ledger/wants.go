@@ -48,6 +48,7 @@ type noted struct {
 	recounts []recount // Oldest first.
 	priced   bool
 	price    int64 // See wire.Note.
+	lostBase bool  // Since it was priced.
 }
 
 // A recount is a move that changed an amendment's amount, and so its refunded.
@@ -99,6 +100,7 @@ func (n *noted) code(c *codec) {
 	}
 	if n.priced {
 		c.Int(&n.price)
+		c.Bool(&n.lostBase)
 	}
 }
 

@@ -1,6 +1,9 @@
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
 
 // A step that cancels a charge may mean to do without it, or to pay anew. Only the Finish of an attempt that asked for
 // the cancellation shows which. Until then the charge is unpaid, so it stays listed if a retry knows nothing of either.
@@ -9,7 +12,8 @@ import v1 "intentledger/api/intentledger/v1"
 // to wait for. An older client says that only in its claims.
 func (t rulebook) withdrawal(c *claim, r *v1.ResolveRequest) flags {
 	standsAlone := r.StandsAlone || c.flags.has(flagStandsAlone)
-	if n := t.graph.at(c.at); t.notes() && !standsAlone && len(n.needs)+len(n.wants) > 0 && c.provider != shadowProvider {
+	everyLeaderEndsIt := t.env.Level >= wire.ToolsLevel // The Finish of 0.3.0 would leave it unpaid for good.
+	if n := t.graph.at(c.at); everyLeaderEndsIt && !standsAlone && len(n.needs)+len(n.wants) > 0 && c.provider != shadowProvider {
 		return flagWithdrawn
 	}
 	return 0

@@ -31,9 +31,8 @@ func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 					c.Fail(connect.CodeAborted, "partition %d was held again meanwhile; reconcile, and release it again", hold.Partition)
 					return
 				}
-				if reply.HoldKnownMs != nil && *reply.HoldKnownMs < request.AskedMsAgo {
-					c.Fail(connect.CodeAborted, "partition %d was held, or its leader restarted, while the release waited; reconcile, and release it again", hold.Partition)
-					return
+				if known := reply.HoldKnownMs; known != nil && (response.YoungestHoldMs == nil || *known < *response.YoungestHoldMs) {
+					response.YoungestHoldMs = known
 				}
 				response.Partitions, response.Holds = append(response.Partitions, hold.Partition), append(response.Holds, hold)
 			}

@@ -96,7 +96,7 @@ func (x *SeenTime) GetSteps() *ClockSteps {
 type ClockSteps struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NowMs         int64                  `protobuf:"varint,1,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`                  // The last time at which this node may have stamped an entry.
-	BackFromMs    int64                  `protobuf:"varint,2,opt,name=back_from_ms,json=backFromMs,proto3" json:"back_from_ms,omitempty"` // The latest time from which it has gone back.
+	BackFromMs    int64                  `protobuf:"varint,2,opt,name=back_from_ms,json=backFromMs,proto3" json:"back_from_ms,omitempty"` // The latest time from which it, or a peer, has gone back.
 	Skipped       []*TimeGap             `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`                            // In order, and apart.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,6 +214,7 @@ type ClockWord struct {
 	SeenFromMs    int64                  `protobuf:"varint,3,opt,name=seen_from_ms,json=seenFromMs,proto3" json:"seen_from_ms,omitempty"`         // The sender has no gap from then until agreed_ms.
 	Skipped       []*TimeGap             `protobuf:"bytes,4,rep,name=skipped,proto3" json:"skipped,omitempty"`                                    // From the sender's ClockSteps. It is left out for a peer that has told the same digest.
 	SkippedDigest uint64                 `protobuf:"fixed64,5,opt,name=skipped_digest,json=skippedDigest,proto3" json:"skipped_digest,omitempty"` // 0 if there are none, and from nodes before 0.5.0.
+	BackFromMs    int64                  `protobuf:"varint,6,opt,name=back_from_ms,json=backFromMs,proto3" json:"back_from_ms,omitempty"`         // From the sender's ClockSteps. A node that was down may not have seen the time go back.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +284,13 @@ func (x *ClockWord) GetSkippedDigest() uint64 {
 	return 0
 }
 
+func (x *ClockWord) GetBackFromMs() int64 {
+	if x != nil {
+		return x.BackFromMs
+	}
+	return 0
+}
+
 var File_wire_clock_proto protoreflect.FileDescriptor
 
 const file_wire_clock_proto_rawDesc = "" +
@@ -301,14 +309,16 @@ const file_wire_clock_proto_rawDesc = "" +
 	"\askipped\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\askipped\"7\n" +
 	"\aTimeGap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xc5\x01\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xe7\x01\n" +
 	"\tClockWord\x12\x1b\n" +
 	"\tagreed_ms\x18\x01 \x01(\x03R\bagreedMs\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12 \n" +
 	"\fseen_from_ms\x18\x03 \x01(\x03R\n" +
 	"seenFromMs\x124\n" +
 	"\askipped\x18\x04 \x03(\v2\x1a.intentledger.wire.TimeGapR\askipped\x12%\n" +
-	"\x0eskipped_digest\x18\x05 \x01(\x06R\rskippedDigestB#Z!intentledger/internal/server/wireb\x06proto3"
+	"\x0eskipped_digest\x18\x05 \x01(\x06R\rskippedDigest\x12 \n" +
+	"\fback_from_ms\x18\x06 \x01(\x03R\n" +
+	"backFromMsB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_clock_proto_rawDescOnce sync.Once

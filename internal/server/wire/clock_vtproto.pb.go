@@ -98,6 +98,7 @@ func (m *ClockWord) CloneVT() *ClockWord {
 	r.Confirmed = m.Confirmed
 	r.SeenFromMs = m.SeenFromMs
 	r.SkippedDigest = m.SkippedDigest
+	r.BackFromMs = m.BackFromMs
 	if rhs := m.Skipped; rhs != nil {
 		tmpContainer := make([]*TimeGap, len(rhs))
 		for k, v := range rhs {
@@ -252,6 +253,9 @@ func (this *ClockWord) EqualVT(that *ClockWord) bool {
 		}
 	}
 	if this.SkippedDigest != that.SkippedDigest {
+		return false
+	}
+	if this.BackFromMs != that.BackFromMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -457,6 +461,11 @@ func (m *ClockWord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackFromMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SkippedDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SkippedDigest))
@@ -585,6 +594,9 @@ func (m *ClockWord) SizeVT() (n int) {
 	}
 	if m.SkippedDigest != 0 {
 		n += 9
+	}
+	if m.BackFromMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackFromMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1092,6 +1104,25 @@ func (m *ClockWord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SkippedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackFromMs", wireType)
+			}
+			m.BackFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1616,6 +1647,25 @@ func (m *ClockWord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SkippedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackFromMs", wireType)
+			}
+			m.BackFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
