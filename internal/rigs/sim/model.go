@@ -43,6 +43,7 @@ type window struct {
 	read    *wire.Command
 	matches func(*wire.Command) bool // for a write: is this a copy of it?
 	answers []*wire.Reply
+	ends    []uint64 // for a read: where the task's history ended at each answer
 }
 
 type claimLife struct {
@@ -114,7 +115,7 @@ func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked jud
 func (t *modelTask) noteChange() {
 	for _, w := range t.open {
 		if w.read != nil {
-			w.answers = append(w.answers, t.answer(w.read))
+			w.answers, w.ends = append(w.answers, t.answer(w.read)), append(w.ends, t.End())
 		}
 	}
 }
@@ -170,7 +171,7 @@ func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
 		return m.expectRenewal(op.GetRenew())
 	case op.GetGetTask() != nil || op.GetListEffects() != nil || op.GetGetStanding() != nil || review.GetDescribe() != nil || review.GetHistory() != nil:
 		t := m.task(name)
-		windows = []*window{{task: t, read: c, answers: []*wire.Reply{t.answer(c)}}}
+		windows = []*window{{task: t, read: c, answers: []*wire.Reply{t.answer(c)}, ends: []uint64{t.End()}}}
 	case op.GetReport() != nil:
 		logged := c.CloneVT() // The leader finds the task, and fills it in.
 		report := logged.GetOp().GetReport()
@@ -222,6 +223,10 @@ func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
 		result = result.CloneVT()
 		result.GetClaim().NeedsToken = false
 	}
+	if result.GetGetStanding() != nil {
+		result = result.CloneVT()
+		result.GetGetStanding().Version = w.firstNameOf(result.GetGetStanding().Version)
+	}
 	if !slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool {
 		return result.EqualVT(&v1.Result{Response: allowed.Result.GetResponse()}) && got.Review.EqualVT(allowed.Review)
 	}) {
@@ -234,6 +239,17 @@ func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
 	if w.read == nil {
 		m.moment(momentAck, p.machine)
 	}
+}
+
+// firstNameOf returns the model's version for the moment that a node's names. A task that is read back from its summary
+// has forgotten where the notes of time begin that end its history, so it names that moment by a place among them.
+func (w *window) firstNameOf(version uint64) uint64 {
+	for i, end := range w.ends {
+		if first := w.answers[i].Result.GetGetStanding().GetVersion(); first != 0 && first <= version && version <= end {
+			return first
+		}
+	}
+	return version
 }
 
 func (m *model) judgeSettle(p *process, c *wire.Command, windows []*window, got *v1.Result) {
