@@ -269,3 +269,25 @@ func TestASecuredClusterKeepsItsNamespacesAndKeys(t *testing.T) {
 	keyless := newSite(t, localcluster.Options{Nodes: 1, Empty: true})
 	keyless.start("restore", "--from", dir, "--replicas", "1").want(0, "5 API keys were left out")
 }
+
+func TestAKeyThatIsMadeBeforeTheBackupsKeysArriveStopsNoRestore(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1, Secure: true}), t.TempDir()
+	workers := &v1.CreateKeyRequest{Name: "workers", Role: v1.Role_ROLE_AGENT}
+	oldKey := read(t, old.api.Admin.CreateKey, workers).Secret
+	booked := old.mustBook("trip", 10)
+	old.backUp(dir)
+	folder, err := backup.Open(dir)
+	must(t, err)
+	name := folder.Manifest().Name()
+	folder.Close()
+
+	fresh := newSite(t, localcluster.Options{Nodes: 1, Secure: true, Empty: true})
+	_, err = fresh.api.Init(t.Context(), &v1.InitRequest{Partitions: 2, Replicas: 1, Restore: name}) // All that a restore has done in its first moment.
+	must(t, err)
+	newKey := read(t, fresh.api.Admin.CreateKey, workers).Secret
+	fresh.start("restore", "--from", dir, "--replicas", "1").want(0, "Finished restoring", `the backup's key of that name is now "workers.restored-`)
+	for _, key := range []string{oldKey, newKey} {
+		fresh.as(key).wantBookings([]booking{booked})
+	}
+}

@@ -18,7 +18,10 @@ const (
 
 type knownLevel struct {
 	level     uint32
-	since, at time.Duration // The first and the last time of an unbroken run of saying so.
+	since, at time.Duration // When the first and the last word of an unbroken run arrived.
+	// A word may arrive after its sender has gone. So the member is answered with a stamp, which its next word repeats.
+	stamp   time.Duration // When the one that it has yet to repeat was made.
+	aliveAt time.Duration // The latest time after which it is known to have spoken.
 }
 
 // LevelOf is the cluster's level.
@@ -30,12 +33,19 @@ func (m *Machine) noteLevel(q *call.Request) {
 	if known.level != told.Level || now-known.at > levelKnownFor {
 		known.since = now
 	}
-	m.known[told.Member] = knownLevel{told.Level, known.since, now}
+	known.level, known.at = told.Level, now
+	switch {
+	case told.Stamp == nil:
+		known.aliveAt = now
+	case known.stamp == 0 || *told.Stamp == uint64(known.stamp):
+		known.aliveAt, known.stamp = known.stamp, now
+	}
+	m.known[told.Member] = known
 	if m.commonLevel(m.judged) > LevelOf(m.judged) {
 		m.replica.Propose(q) // Judge raises it.
 		return
 	}
-	q.Answer(&wire.Reply{})
+	q.Answer(&wire.Reply{LevelStamp: uint64(known.stamp)})
 }
 
 func (m *Machine) raiseLevel(d *wire.Directory) { d.Level = max(d.Level, m.commonLevel(d)) }
@@ -44,13 +54,14 @@ func (m *Machine) raiseLevel(d *wire.Directory) { d.Level = max(d.Level, m.commo
 // since the last of them began to, or it may have gone down before that, to be rolled back.
 func (m *Machine) commonLevel(d *wire.Directory) uint32 {
 	now := m.host.Now()
-	all := knownLevel{level: math.MaxUint32, at: now}
+	all := knownLevel{level: math.MaxUint32, at: now, aliveAt: now}
 	for _, member := range d.Members {
 		if known := m.known[member.Id]; !member.Removed {
-			all = knownLevel{min(all.level, known.level), max(all.since, known.since), min(all.at, known.at)}
+			all.level, all.since = min(all.level, known.level), max(all.since, known.since)
+			all.at, all.aliveAt = min(all.at, known.at), min(all.aliveAt, known.aliveAt)
 		}
 	}
-	if all.at < all.since || now-all.at > levelKnownFor {
+	if all.aliveAt < all.since || now-all.at > levelKnownFor {
 		return 0
 	}
 	return all.level

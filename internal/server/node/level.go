@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -15,7 +16,10 @@ func (n *control) level() uint32 { return directory.LevelOf(n.dir.Directory) }
 func (n *control) tickLevel() {
 	if n.Level > n.level() && n.now >= n.tellLevelAt && !n.leaving && n.speaksForMember() {
 		n.tellLevelAt = n.now + directory.TellLevelEvery
-		n.TellDirectory(&wire.Command{Kind: &wire.Command_KnownLevel{KnownLevel: &wire.KnownLevel{Member: n.id, Level: n.Level}}})
+		word := &wire.KnownLevel{Member: n.id, Level: n.Level, Stamp: new(n.levelStamp)}
+		n.AskGroup(directory.Group, &wire.Command{Kind: &wire.Command_KnownLevel{KnownLevel: word}}, shard.Patiently, func(reply *wire.Reply) {
+			n.levelStamp = cmp.Or(reply.LevelStamp, n.levelStamp)
+		})
 	}
 }
 

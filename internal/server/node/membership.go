@@ -34,6 +34,7 @@ type membership struct {
 	freshening
 
 	tellLevelAt time.Duration
+	levelStamp  uint64
 	sightAt     time.Duration
 	joining     map[string]bool // the names that this node is asking the directory to admit
 	ending      bool            // with ErrFormerMember

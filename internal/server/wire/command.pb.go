@@ -589,10 +589,11 @@ type Reply struct {
 	HoldKnownMs   *uint64                 `protobuf:"varint,10,opt,name=hold_known_ms,json=holdKnownMs,proto3,oneof" json:"hold_known_ms,omitempty"` // For how long its leader has known that floor. Nodes before 0.5.0 do not say.
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
-	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                         // After a Backup or a Restore.
-	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"`              // A write that changed nothing, as a repeat does.
-	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"` // After a SetProvider: every partition must log this before the client is answered.
-	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`               // After a revocation: the nodes that have not stored it.
+	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                                // After a Backup or a Restore.
+	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"`                     // A write that changed nothing, as a repeat does.
+	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"`        // After a SetProvider: every partition must log this before the client is answered.
+	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`                      // After a revocation: the nodes that have not stored it.
+	LevelStamp    uint64                  `protobuf:"varint,51,opt,name=level_stamp,json=levelStamp,proto3" json:"level_stamp,omitempty"` // After a KnownLevel. A word that repeats it was sent after it was made.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +738,13 @@ func (x *Reply) GetUnreached() []string {
 		return x.Unreached
 	}
 	return nil
+}
+
+func (x *Reply) GetLevelStamp() uint64 {
+	if x != nil {
+		return x.LevelStamp
+	}
+	return 0
 }
 
 // The data of a Raft entry of format 1: all the commands that queued.
@@ -1105,6 +1113,7 @@ type KnownLevel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
 	Level         uint32                 `protobuf:"varint,2,opt,name=level,proto3" json:"level,omitempty"`
+	Stamp         *uint64                `protobuf:"varint,3,opt,name=stamp,proto3,oneof" json:"stamp,omitempty"` // The last level_stamp that it was given, or 0. Nodes before 0.5.0 do not say.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1158,13 @@ func (x *KnownLevel) GetMember() uint64 {
 func (x *KnownLevel) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *KnownLevel) GetStamp() uint64 {
+	if x != nil && x.Stamp != nil {
+		return *x.Stamp
 	}
 	return 0
 }
@@ -1485,7 +1501,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12)\n" +
 	"\x0fstore_directory\x184 \x01(\x04H\x00R\x0estoreDirectory\x12\x14\n" +
 	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
-	"\x04kind\"\xc2\x06\n" +
+	"\x04kind\"\xe3\x06\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1504,7 +1520,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x12\x1c\n" +
 	"\tunchanged\x18\x14 \x01(\bR\tunchanged\x128\n" +
 	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\x12\x1c\n" +
-	"\tunreached\x182 \x03(\tR\tunreachedB\x10\n" +
+	"\tunreached\x182 \x03(\tR\tunreached\x12\x1f\n" +
+	"\vlevel_stamp\x183 \x01(\x04R\n" +
+	"levelStampB\x10\n" +
 	"\x0e_hold_known_ms\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
@@ -1531,11 +1549,13 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x16\n" +
 	"\x06stalls\x18\x03 \x01(\bR\x06stalls\x12(\n" +
 	"\rstalled_group\x18\x04 \x01(\rH\x00R\fstalledGroup\x88\x01\x01B\x10\n" +
-	"\x0e_stalled_group\":\n" +
+	"\x0e_stalled_group\"_\n" +
 	"\n" +
 	"KnownLevel\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
-	"\x05level\x18\x02 \x01(\rR\x05level\"W\n" +
+	"\x05level\x18\x02 \x01(\rR\x05level\x12\x19\n" +
+	"\x05stamp\x18\x03 \x01(\x04H\x00R\x05stamp\x88\x01\x01B\b\n" +
+	"\x06_stamp\"W\n" +
 	"\x06Replan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\atargets\x18\x02 \x03(\v2\x19.intentledger.wire.TargetR\atargets\"8\n" +
@@ -1711,6 +1731,7 @@ func file_wire_command_proto_init() {
 	}
 	file_wire_command_proto_msgTypes[1].OneofWrappers = []any{}
 	file_wire_command_proto_msgTypes[7].OneofWrappers = []any{}
+	file_wire_command_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -379,6 +379,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Load = m.Load.CloneVT()
 	r.Unchanged = m.Unchanged
 	r.ToSpread = m.ToSpread.CloneVT()
+	r.LevelStamp = m.LevelStamp
 	if rhs := m.Result; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Result }); ok {
 			r.Result = vtpb.CloneVT()
@@ -588,6 +589,10 @@ func (m *KnownLevel) CloneVT() *KnownLevel {
 	r := new(KnownLevel)
 	r.Member = m.Member
 	r.Level = m.Level
+	if rhs := m.Stamp; rhs != nil {
+		tmpVal := *rhs
+		r.Stamp = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1608,6 +1613,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 			return false
 		}
 	}
+	if this.LevelStamp != that.LevelStamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1803,6 +1811,9 @@ func (this *KnownLevel) EqualVT(that *KnownLevel) bool {
 		return false
 	}
 	if this.Level != that.Level {
+		return false
+	}
+	if p, q := this.Stamp, that.Stamp; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2896,6 +2907,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LevelStamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LevelStamp))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Unreached) > 0 {
 		for iNdEx := len(m.Unreached) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unreached[iNdEx])
@@ -3530,6 +3548,11 @@ func (m *KnownLevel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stamp != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Stamp))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
@@ -4424,6 +4447,9 @@ func (m *Reply) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LevelStamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LevelStamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4571,6 +4597,9 @@ func (m *KnownLevel) SizeVT() (n int) {
 	}
 	if m.Level != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
+	if m.Stamp != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Stamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6741,6 +6770,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unreached = append(m.Unreached, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelStamp", wireType)
+			}
+			m.LevelStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelStamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7588,6 +7636,26 @@ func (m *KnownLevel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10405,6 +10473,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Unreached = append(m.Unreached, stringValue)
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelStamp", wireType)
+			}
+			m.LevelStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelStamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11252,6 +11339,26 @@ func (m *KnownLevel) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stamp = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

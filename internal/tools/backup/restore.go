@@ -201,16 +201,41 @@ func (r *restorer) loadCatalog(ctx context.Context, catalog *v1.Catalog) error {
 	}
 	var skipped uint32
 	for _, part := range parts {
-		response, err := call(ctx, r.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.RestoreCatalogResponse, error) {
-			return client.Backup.RestoreCatalog(ctx, &v1.RestoreCatalogRequest{Cluster: r.id, Catalog: part})
-		})
+		response, err := r.sendCatalog(ctx, part)
+		if connect.CodeOf(err) == connect.CodeAlreadyExists {
+			err = r.loadKeysApart(ctx, part.Keys)
+		}
 		if err != nil {
 			return fmt.Errorf("restore the providers and keys: %w", err)
 		}
-		skipped += response.KeysSkipped
+		skipped += response.GetKeysSkipped()
 	}
 	if skipped > 0 {
 		r.warn("the backup's %d API keys were left out, because the nodes run without --certs", skipped)
+	}
+	return nil
+}
+
+func (r *restorer) sendCatalog(ctx context.Context, part *v1.Catalog) (*v1.RestoreCatalogResponse, error) {
+	return call(ctx, r.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.RestoreCatalogResponse, error) {
+		return client.Backup.RestoreCatalog(ctx, &v1.RestoreCatalogRequest{Cluster: r.id, Catalog: part})
+	})
+}
+
+// loadKeysApart renames each key whose name was given to another in the new cluster before the restore came to it.
+// Both secrets may be in use, so both keys must work. The new name follows from the key, so a second run gives the same.
+func (r *restorer) loadKeysApart(ctx context.Context, keys []*v1.CatalogKey) error {
+	for _, key := range keys {
+		_, err := r.sendCatalog(ctx, &v1.Catalog{Keys: []*v1.CatalogKey{key}})
+		if connect.CodeOf(err) == connect.CodeAlreadyExists {
+			renamed := key.CloneVT()
+			renamed.Key.Name = fmt.Sprintf("%.45s.restored-%x", key.Key.Name, key.Hash[:4])
+			r.warn("a key named %q was created during the restore, so the backup's key of that name is now %q", key.Key.Name, renamed.Key.Name)
+			_, err = r.sendCatalog(ctx, &v1.Catalog{Keys: []*v1.CatalogKey{renamed}})
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
