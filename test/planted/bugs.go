@@ -114,7 +114,7 @@ var bugs = append([]bug{
 	// Releases.
 	{"a level that rises before every member knows it", []edit{
 		{"directory/level.go", "; !member.Removed {", "; !member.Removed && known.level != 0 && now-known.at <= levelKnownFor {"},
-		{"directory/level.go", "if all.at < all.since ||", "if all.level == math.MaxUint32 ||"},
+		{"directory/level.go", "if all.aliveAt < all.since ||", "if all.level == math.MaxUint32 ||"},
 	}},
 	{"a node that goes on at a level that it does not know", []edit{
 		{"shard/level.go", "return level <= s.Level", "return true"},
