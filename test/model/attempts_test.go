@@ -167,6 +167,9 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 	for _, c := range m.where(func(c *claim) bool { return c.makesRoom && c.canceller.step == s }) {
 		c.makesRoom = false
 	}
+	for _, c := range m.where(func(c *claim) bool { return c.moot && c.canceller != nil && c.canceller.step == s }) {
+		c.moot = false
+	}
 	for _, c := range m.where(func(c *claim) bool { return c.withdrawnBy == a && c.in(compensated) && c.loose[lost] }) {
 		m.saw("a step did without a charge")
 		delete(c.loose, lost)

@@ -45,6 +45,7 @@ func (m *record) anyNeedStands(c *claim) bool {
 func (m *record) dropMootCharges() {
 	for _, c := range m.where(func(c *claim) bool { return c.loose[lost] && c.needs != nil && !m.anyNeedStands(c) }) {
 		delete(c.loose, lost)
+		c.moot = c.withdrawnBy != nil && c.withdrawnBy.step.finishedAt < c.cancelledAt
 	}
 }
 
@@ -63,6 +64,10 @@ func (m *record) listDeath(s *step, died bool) {
 
 // mendLosses takes off the list what a new effect makes up for.
 func (m *record) mendLosses(effect *claim) {
+	names := func(need *v1.Need) bool { return need.Intent != nil && overlap(need.Intent, effect.intent()) }
+	for _, c := range m.where(func(c *claim) bool { return c.moot && c.in(compensated) && slices.ContainsFunc(c.needs, names) }) {
+		c.moot, c.loose[lost] = false, true
+	}
 	for _, c := range m.where(func(c *claim) bool { return c == effect.base || overlap(c.intent(), effect.intent()) }) {
 		delete(c.loose, lost)
 	}

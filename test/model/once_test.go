@@ -233,8 +233,8 @@ func (m *record) checkBase(p *plea) answer {
 		switch {
 		case !f.wasCommitted():
 			return m.refuse("UNRESOLVED", "the base has a follower under way", f)
-		case f.in(compensated) && !b.holds() && f.by.step == s && p.how != amend:
-			p.base = f
+		case stands.in(compensated) && !b.holds() && f.by.step == s && p.how != amend:
+			p.base = stands
 			return m.checkBase(p)
 		case stands.in(committed) && stands.intent().EqualVT(p.Intent) && (f.by.step == s || p.how != amend && m.partMadeBy(p, stands) != nil):
 			return m.meet(p, stands)

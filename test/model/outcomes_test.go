@@ -239,6 +239,7 @@ func (m *record) doWithout(a *attempt, c *claim) {
 		c.withdrawnBy = a
 	case first.step == a.step || first.step.live == nil:
 		delete(c.loose, lost)
+		c.moot = false
 	}
 }
 

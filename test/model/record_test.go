@@ -108,6 +108,7 @@ type claim struct {
 	canceller   *attempt
 	makesRoom   bool     // It was cancelled for a replacement that is still to come.
 	withdrawnBy *attempt // The latest of its canceller's attempts to ask for it to go, if it has needs.
+	moot        bool     // It is not listed only because nothing that it needs stands, and that step may yet book.
 	cancelledAt int
 	loose       map[v1.LooseEnd]bool
 	notes       []string // Of the people whose findings were recorded.

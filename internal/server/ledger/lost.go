@@ -20,7 +20,7 @@ func (t rulebook) lossOf(c *claim, unasked bool) flags {
 	case t.needsStand(c) || t.needsAreBeingReplaced(c):
 		return flagUnpaid
 	}
-	return 0
+	return t.mootIfWithdrawn(c)
 }
 
 // needsStand reports whether a claim's needs name any effect now.
@@ -84,9 +84,11 @@ func (x *call) mendLosses(c *claim) {
 // dropMootCharge stops listing an unpaid claim once nothing is left to pay for.
 func (x *call) dropMootCharge(c *claim) {
 	if c.looseEnds().has(flagUnpaid) && !x.needsStand(c) && !x.needsAreBeingReplaced(c) {
-		x.setFlags(c, c.flags&^(flagLost|flagUnpaid)) // It stays withdrawn, since its step may yet book and pay anew.
+		x.setFlags(c, c.flags&^(flagLost|flagUnpaid)|x.mootIfWithdrawn(c))
 	}
 }
 
 // doWithout stops listing an effect as lost or unpaid.
-func (x *call) doWithout(c *claim) { x.setFlags(c, c.flags&^(flagLost|flagUnpaid|flagWithdrawn)) }
+func (x *call) doWithout(c *claim) {
+	x.setFlags(c, c.flags&^(flagLost|flagUnpaid|flagWithdrawn|flagMoot))
+}

@@ -158,6 +158,7 @@ func (x *call) followMoves() {
 			x.loseIfGone(c)
 			x.cancelIfUnfounded(c)
 			if c.state == committed && was != committed {
+				x.listMootCharges(c)
 				x.mendLosses(c)
 			}
 			if c.state == committed && was != committed && was != cancelling {

@@ -140,10 +140,10 @@ func (t rulebook) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 func (t rulebook) pastOwnFailures(base *claim, s *step) *claim {
 	for t.notes() && !base.state.holds() { // One that its provider would not undo is not past.
 		next := t.successorOf(base)
-		if next == nil || next.stepName != s.name || next.state != compensated {
+		if next == nil || next.stepName != s.name || t.heir(next).state != compensated {
 			break
 		}
-		base = next
+		base = t.heir(next)
 	}
 	return base
 }

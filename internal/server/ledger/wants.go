@@ -21,12 +21,12 @@ type wantsIndex uint8
 const (
 	wantsOfNone     wantsIndex = iota // The claim has gone, and its wants are forgotten.
 	wantsOfFounded                    // An added effect unfounds these.
-	wantsOfTroubled                   // These are unfounded or unpaid, and an effect that goes may end that.
+	wantsOfTroubled                   // These are unfounded, unpaid or moot, and an effect that comes or goes may end that.
 )
 
 func (c *claim) wantsIndex() wantsIndex {
 	switch {
-	case c.flags.has(flagUnfounded | flagUnpaid):
+	case c.flags.has(flagUnfounded | flagUnpaid | flagMoot):
 		return wantsOfTroubled
 	case c.state.holds() && c.state != duplicate:
 		return wantsOfFounded

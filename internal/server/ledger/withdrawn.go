@@ -26,7 +26,7 @@ func (x *call) askToDoWithout(s *step, c *claim) {
 		return
 	}
 	switch own := x.lastChangeOf(c).order == s.order(); {
-	case !c.flags.has(flagUnpaid):
+	case !c.flags.has(flagUnpaid | flagMoot):
 	case own && c.cancelledBy != s.began:
 		f := x.moveBy(s, c, c.state, causeNoted)
 		f.status.cancelledBy = s.began
@@ -42,8 +42,32 @@ func (x *call) doWithoutWithdrawn(s *step) {
 		return
 	}
 	for _, ch := range x.changeLog.byStep[s.order()] {
-		if c := x.activeAt(ch.claim); c != nil && c.flags.has(flagWithdrawn) && c.cancelledBy == s.began {
+		c := x.activeAt(ch.claim)
+		if c == nil && x.graph.at(ch.claim).wantsIn == wantsOfTroubled {
+			c = x.claimAt(ch.claim)
+		}
+		if c != nil && (c.flags.has(flagMoot) || c.flags.has(flagWithdrawn) && c.cancelledBy == s.began) {
 			x.doWithout(c)
+		}
+	}
+}
+
+// mootIfWithdrawn returns the flag, if any, of a cancelled charge none of whose needs stands. Its step may yet book anew.
+func (t rulebook) mootIfWithdrawn(c *claim) flags {
+	if c.flags.has(flagWithdrawn) && len(t.graph.at(c.at).wants) > 0 && t.env.Level >= wire.TermsLevel {
+		return flagMoot
+	}
+	return 0
+}
+
+// listMootCharges lists as unpaid the withdrawn charges that would need an effect which has just been committed.
+func (x *call) listMootCharges(added *claim) {
+	if x.graph == nil {
+		return
+	}
+	for _, at := range take(x.wanting(added, wantsOfTroubled), dependentsPerCommand) {
+		if c := x.claimAt(at); c.flags.has(flagMoot) {
+			x.setFlags(c, c.flags&^flagMoot|flagUnpaid)
 		}
 	}
 }

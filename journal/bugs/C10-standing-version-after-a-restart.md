@@ -1,4 +1,4 @@
-# C9: a standing has another version after a restart
+# C10: a standing has another version after a restart
 
 Status: not a bug.
 
