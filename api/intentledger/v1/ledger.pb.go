@@ -2231,7 +2231,13 @@ type ClaimRequest struct {
 	StartUnread StartUnread `protobuf:"varint,24,opt,name=start_unread,json=startUnread,proto3,enum=intentledger.v1.StartUnread" json:"start_unread,omitempty"`
 	// The name of the tool that asks, if the request alone does not say what the call does. A grant keeps it from cluster
 	// level 3 on. If both calls have one, and they are different, neither is a repeat of the other.
-	Tool          string `protobuf:"bytes,25,opt,name=tool,proto3" json:"tool,omitempty"`
+	Tool string `protobuf:"bytes,25,opt,name=tool,proto3" json:"tool,omitempty"`
+	// Tells apart tools that have one name, or none: a hash of what the caller knows of this one. A grant keeps it from level 4 on.
+	ToolVariant uint32 `protobuf:"varint,26,opt,name=tool_variant,json=toolVariant,proto3" json:"tool_variant,omitempty"`
+	// Those of the caller's other such tools. This call is no repeat of one of theirs. It may be of a variant that it does not know.
+	OtherVariants []uint32 `protobuf:"varint,27,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
+	// JSON in the shape of the request, with true for each string that is a decimal number. Those are compared by value.
+	Decimals      []byte `protobuf:"bytes,28,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2439,6 +2445,27 @@ func (x *ClaimRequest) GetTool() string {
 		return x.Tool
 	}
 	return ""
+}
+
+func (x *ClaimRequest) GetToolVariant() uint32 {
+	if x != nil {
+		return x.ToolVariant
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetOtherVariants() []uint32 {
+	if x != nil {
+		return x.OtherVariants
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetDecimals() []byte {
+	if x != nil {
+		return x.Decimals
+	}
+	return nil
 }
 
 type Priced struct {
@@ -5463,7 +5490,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xa2\a\n" +
+	"\x0fReleaseResponse\"\x88\b\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -5491,7 +5518,10 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fstands_alone\x18\x16 \x01(\bR\vstandsAlone\x12\x1a\n" +
 	"\bspelling\x18\x17 \x01(\aR\bspelling\x12?\n" +
 	"\fstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\vstartUnread\x12\x12\n" +
-	"\x04tool\x18\x19 \x01(\tR\x04tool\"6\n" +
+	"\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n" +
+	"\ftool_variant\x18\x1a \x01(\rR\vtoolVariant\x12%\n" +
+	"\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n" +
+	"\bdecimals\x18\x1c \x01(\fR\bdecimals\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +

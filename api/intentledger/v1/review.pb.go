@@ -1817,6 +1817,11 @@ type ImportRequest struct {
 	Pending        bool     `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`                                     // As in a Commit: the provider has accepted the call, and its result is still to come.
 	// With observed and a token, asks for a verdict. It is the amount that the call would have claimed.
 	ClaimedAmount *int64 `protobuf:"varint,18,opt,name=claimed_amount,json=claimedAmount,proto3,oneof" json:"claimed_amount,omitempty"`
+	// These four are as in a ClaimRequest.
+	Tool          string   `protobuf:"bytes,19,opt,name=tool,proto3" json:"tool,omitempty"`
+	ToolVariant   uint32   `protobuf:"varint,20,opt,name=tool_variant,json=toolVariant,proto3" json:"tool_variant,omitempty"`
+	OtherVariants []uint32 `protobuf:"varint,21,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
+	Decimals      []byte   `protobuf:"bytes,22,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1975,6 +1980,34 @@ func (x *ImportRequest) GetClaimedAmount() int64 {
 		return *x.ClaimedAmount
 	}
 	return 0
+}
+
+func (x *ImportRequest) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetToolVariant() uint32 {
+	if x != nil {
+		return x.ToolVariant
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetOtherVariants() []uint32 {
+	if x != nil {
+		return x.OtherVariants
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetDecimals() []byte {
+	if x != nil {
+		return x.Decimals
+	}
+	return nil
 }
 
 type ImportResponse struct {
@@ -2254,7 +2287,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\fshrunk_at_ms\x18\r \x01(\x03R\n" +
 	"shrunkAtMs\x12\x1d\n" +
 	"\n" +
-	"for_person\x18\x0e \x01(\x04R\tforPerson\"\xde\x04\n" +
+	"for_person\x18\x0e \x01(\x04R\tforPerson\"\xd8\x05\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +
@@ -2274,7 +2307,11 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x0frequest_unknown\x18\x0f \x01(\bR\x0erequestUnknown\x12\x1a\n" +
 	"\bobserved\x18\x10 \x01(\bR\bobserved\x12\x18\n" +
 	"\apending\x18\x11 \x01(\bR\apending\x12*\n" +
-	"\x0eclaimed_amount\x18\x12 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n" +
+	"\x0eclaimed_amount\x18\x12 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01\x12\x12\n" +
+	"\x04tool\x18\x13 \x01(\tR\x04tool\x12!\n" +
+	"\ftool_variant\x18\x14 \x01(\rR\vtoolVariant\x12%\n" +
+	"\x0eother_variants\x18\x15 \x03(\rR\rotherVariants\x12\x1a\n" +
+	"\bdecimals\x18\x16 \x01(\fR\bdecimalsB\x11\n" +
 	"\x0f_claimed_amount\"t\n" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +

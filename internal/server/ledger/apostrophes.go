@@ -9,8 +9,8 @@ import (
 )
 
 // Normalize takes ´ for an apostrophe only inside a name, before a letter from a to z. Elsewhere it leaves
-// the mark, and its results are stored, so they cannot change. A request's subject therefore takes on the spelling
-// that its task already has for it.
+// the mark, and its results are stored, so they cannot change. A request's kind and subject therefore take on the spelling
+// that its task already has for them.
 
 const acuteMark = "\u0301"
 
@@ -33,34 +33,57 @@ func otherSpellings(subject string) (others []string) {
 	return others
 }
 
-// respelled returns a command, or a copy of it whose subjects are spelled as in the task.
+// spellings returns a slot, and then the same with each other spelling of its kind and subject.
+func spellings(s slot) (all []slot) {
+	for _, kind := range append([]string{s.kind}, otherSpellings(s.kind)...) {
+		for _, subject := range append([]string{s.subject}, otherSpellings(s.subject)...) {
+			other := s
+			other.kind, other.subject = kind, subject
+			all = append(all, other)
+		}
+	}
+	return all
+}
+
+func hasOtherSpellings(in *v1.Intent) bool {
+	return otherSpellings(in.GetKind()) != nil || otherSpellings(in.GetSubject()) != nil
+}
+
+// respelled returns a command, or a copy of it whose intents are spelled as in the task.
 func (t rulebook) respelled(cmd *wire.Command) *wire.Command {
 	ambiguous := false
-	eachIntent(cmd.Request(), func(in *v1.Intent) { ambiguous = ambiguous || otherSpellings(in.GetSubject()) != nil })
+	eachIntent(cmd.Request(), func(in *v1.Intent) { ambiguous = ambiguous || hasOtherSpellings(in) })
 	if !ambiguous {
 		return cmd
 	}
 	cmd = cmd.CloneVT()
 	var earlier []slot
 	eachIntent(cmd.Request(), func(in *v1.Intent) {
-		if otherSpellings(in.GetSubject()) != nil {
-			in.Subject = t.spellingInUse(slotOf(in), earlier)
-			earlier = append(earlier, slotOf(in).atAnyTime())
+		if hasOtherSpellings(in) {
+			spelled := t.spellingInUse(slotOf(in).atAnyTime(), earlier)
+			in.Kind, in.Subject, earlier = spelled.kind, spelled.subject, append(earlier, spelled)
 		}
 	})
 	return cmd
 }
 
-// spellingInUse is the slot's own subject, unless only another spelling is known to the task or was in the same request.
-func (t rulebook) spellingInUse(s slot, earlier []slot) string {
-	for _, subject := range append([]string{s.subject}, otherSpellings(s.subject)...) {
-		spelled := slot{kind: s.kind, subject: subject}.atAnyTime()
-		held := slices.ContainsFunc(t.holders(&spelled), func(c *claim) bool { return c.heldSlot().subject == subject })
+// spellingInUse is the slot itself, unless only another spelling is known to the task or was in the same request.
+// A new subject gets the spelling in use for its kind, since some rules look at all effects of a kind.
+func (t rulebook) spellingInUse(s slot, earlier []slot) slot {
+	for _, spelled := range spellings(s) {
+		held := slices.ContainsFunc(t.holders(&spelled), func(c *claim) bool { return c.heldSlot().subject == spelled.subject })
 		if held || slices.Contains(earlier, spelled) || t.changeLog != nil && len(t.changeLog.byTopic[topicOf(&spelled)]) > 0 {
-			return subject
+			return spelled
 		}
 	}
-	return s.subject
+	for _, kind := range append([]string{s.kind}, otherSpellings(s.kind)...) {
+		anySubject := slot{kind: kind}.atAnyTime()
+		if len(t.holders(&anySubject)) > 0 || slices.ContainsFunc(earlier, func(other slot) bool { return other.kind == kind }) {
+			s.kind = kind
+			break
+		}
+	}
+	return s
 }
 
 // eachIntent visits the intents of a request that writes, and nil for some that it leaves out.

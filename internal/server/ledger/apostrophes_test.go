@@ -40,3 +40,32 @@ func TestAnAcuteAccentAndAnApostropheNameOneSlot(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcuteAccentAndAnApostropheNameOneKind(t *testing.T) {
+	t.Parallel()
+	const plain, acute = "guests' dinner", "guests´ dinner"
+	for first, second := range map[string]string{plain: acute, acute: plain} {
+		r := newReplica(t, nil)
+		claim := func(a *v1.Attempt, kind, subject string) *v1.ClaimRequest {
+			return &v1.ClaimRequest{Attempt: a, ClaimId: kind + subject, Provider: "p", Intent: &v1.Intent{Kind: kind, Subject: subject}}
+		}
+		a := r.begin("dine", "a").Attempt
+		token := r.must(claim(a, first, "ann")).GetClaim().Claim.Token
+		r.must(&v1.CommitRequest{Attempt: a, Token: token})
+		r.must(&v1.ReleaseRequest{Attempt: a})
+		r.reopen()
+
+		b := r.begin("dine", "b").Attempt
+		for subject, want := range map[string]string{"anne": "DRIFT", "": "CONFLICT"} {
+			if got := verdict(r.run(claim(b, second, subject))); got != want {
+				t.Errorf("after %s, %s for %q is %s; want %s", first, second, subject, got, want)
+			}
+		}
+		if got := r.must(claim(b, second, "ann")).GetClaim().Claim.Token; got != token {
+			t.Errorf("%s stands, and %s is granted", first, second)
+		}
+		if got := r.must(&v1.GetStandingRequest{Task: key.Name, Overlapping: &v1.Intent{Kind: second}}).GetGetStanding().Effects; len(got) != 1 {
+			t.Errorf("%s stands, and %s lists %v", first, second, got)
+		}
+	}
+}

@@ -278,7 +278,7 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 		x.journal(s, d, true)
 	}
 	trace, _ := parseTraceID(r.TraceId) // Prepare has checked it.
-	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace, tool: x.toolToKeep(r)}
+	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace, toolID: x.toolToKeep(r.Tool, r.ToolVariant)}
 	if x.notes() {
 		granted.spelled, granted.spelling, granted.seq = true, r.Spelling, uint32(min(r.Seq, math.MaxUint32))
 		granted.needsToken = x.env.NeedsToken != nil && x.env.NeedsToken(x.key.Namespace, r.Provider)

@@ -39,6 +39,7 @@ const formatVersion = 2
 //	             with partSpelling: hash of the spelling: word32,
 //	             with partSeq: seq of the request: uint,
 //	             with partTool: hash of the tool's name: word32,
+//	             with partVariant: the tool's variant: word32,
 //	             provider: text, budget: text, amount: int
 //	7 moved      claim: ref, cause: byte, state: byte, flags: uint,           receipt
 //	             amount: int, receipt: ref, commit seq: uint,
@@ -281,8 +282,8 @@ const (
 	partSpelling
 	partNeedsToken
 	partSeq
-	partTool // From level 3 on.
-	allParts = 1<<iota - 1
+	partTool    // From level 3 on.
+	partVariant // From level 4 on. It is the byte's last bit.
 )
 
 func (t *terms) code(c *codec) {
@@ -292,11 +293,8 @@ func (t *terms) code(c *codec) {
 	c.Alias(&t.subject)
 	parts := uint8(partSpan*count(t.spanned) | partTrace*count(t.trace != traceID{}))
 	parts |= uint8(partSpelled*count(t.spelled) | partSpelling*count(t.spelling != 0) | partNeedsToken*count(t.needsToken) | partSeq*count(t.seq != 0))
-	parts |= uint8(partTool * count(t.tool != 0))
+	parts |= uint8(partTool*count(t.tool != 0) | partVariant*count(t.variant != 0))
 	c.Byte(&parts)
-	if parts > allParts {
-		panic(history.Corrupt("a grant has the unknown parts %d", parts))
-	}
 	t.spanned = parts&partSpan != 0
 	if t.spanned {
 		length := t.length()
@@ -318,6 +316,9 @@ func (t *terms) code(c *codec) {
 	}
 	if parts&partTool != 0 {
 		c.Word32(&t.tool)
+	}
+	if parts&partVariant != 0 {
+		c.Word32(&t.variant)
 	}
 	c.Alias(&t.provider)
 	c.Alias(&t.budget)

@@ -126,7 +126,7 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 
 // recordImport takes nil for base if the effect follows none.
 func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *claim, bases []*claim) *claim {
-	terms.fence = x.nextFence()
+	terms.fence, terms.toolID = x.nextFence(), x.toolToKeep(r.Tool, r.ToolVariant)
 	handed := s.linked(linkRelies)
 	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:])}, s, nil)
 	for _, at := range handed { // The step's next attempt still counts on these.

@@ -8,6 +8,7 @@ const (
 	MaxRequestBytes   = 8 << 20 // A whole operation, encoded.
 	MaxRenewAttempts  = 10_000
 	MaxClaimDecisions = 1_000
+	MaxOtherVariants  = 256
 	MaxDryRunClaims   = 256
 	MaxNeeds          = 1_000 // Of a claim, or of a whole group.
 	MaxGroupClaims    = 100

@@ -26,7 +26,8 @@ func (t rulebook) verdictOnObserved(r *v1.ImportRequest, wanted slot, own *claim
 		verdict = "differs"
 		// An observed call is on record with only what it was charged.
 		for _, amount := range []int64{r.GetClaimedAmount(), r.Amount} {
-			if !t.differs(c, &v1.ClaimRequest{Provider: r.Provider, Request: r.Request, Amount: amount}) {
+			call := &v1.ClaimRequest{Provider: r.Provider, Request: r.Request, Amount: amount, Tool: r.Tool, OtherVariants: r.OtherVariants, Decimals: r.Decimals}
+			if !t.differs(c, call) {
 				return "repeat"
 			}
 		}

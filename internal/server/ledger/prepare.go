@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -117,6 +118,15 @@ func (c *checker) claim(r *v1.ClaimRequest) {
 	c.call(r)
 }
 
+// comparedBy checks what a call says of how it is to be compared with others.
+func (c *checker) comparedBy(tool string, otherVariants []uint32, decimals []byte) {
+	c.text("tool", tool, MaxNameBytes)
+	c.count("other_variants", len(otherVariants), MaxOtherVariants)
+	if len(decimals) > maxDecimalsBytes || len(decimals) > 0 && !json.Valid(decimals) {
+		c.fail("decimals", "must be JSON of at most %d bytes", maxDecimalsBytes)
+	}
+}
+
 // call checks the part of a claim that says what is asked for.
 func (c *checker) call(r *v1.ClaimRequest) {
 	kind, subject := r.GetIntent().GetKind(), r.GetIntent().GetSubject()
@@ -128,7 +138,7 @@ func (c *checker) call(r *v1.ClaimRequest) {
 		c.enum("if_differs", int32(r.IfDiffers), v1.IfDiffers_name)
 	}
 	c.name("provider", r.GetProvider())
-	c.text("tool", r.GetTool(), MaxNameBytes)
+	c.comparedBy(r.GetTool(), r.GetOtherVariants(), r.GetDecimals())
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
 	c.amount("amount", r.GetAmount())

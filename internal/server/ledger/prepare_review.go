@@ -63,6 +63,7 @@ func (c *checker) importRequest(r *v1.ImportRequest) {
 	c.name("provider", r.Provider)
 	c.text("token", r.Token, MaxNameBytes)
 	c.payload("request", r.Request)
+	c.comparedBy(r.Tool, r.OtherVariants, r.Decimals)
 	c.payload("receipt", r.Receipt)
 	c.text("budget", r.Budget, MaxNameBytes)
 	c.amount("amount", r.Amount)

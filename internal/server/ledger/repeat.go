@@ -35,13 +35,20 @@ func (t rulebook) partsOf(c *claim) []*claim {
 func (t rulebook) sameRequest(c *claim, r *v1.ClaimRequest) (payload, amount bool) {
 	var granted fact
 	t.readKind(c.at, factGranted, &granted)
-	sameMaker := c.provider == r.Provider && sameTool(granted.terms.tool, r.Tool)
-	return sameMaker && t.env.requests.samePayload(granted.payload, r.Request), t.wasClaimedFor(c, r, &granted)
+	sameMaker := c.provider == r.Provider && granted.terms.sameTool(r)
+	return sameMaker && t.env.requests.samePayload(granted.payload, r.Request, r.Decimals), t.wasClaimedFor(c, r, &granted)
 }
 
-// sameTool is also true if either call has no tool's name.
-func sameTool(kept uint32, name string) bool {
-	return kept == 0 || name == "" || kept == hashTool(name)
+// A toolID is what a grant keeps of the tool that asked for it. A part that is not known is 0.
+type toolID struct {
+	tool    uint32 // From level 3 on. See hashTool.
+	variant uint32 // From level 4 on.
+}
+
+// sameTool is true unless something shows that a request comes from another.
+func (id toolID) sameTool(r *v1.ClaimRequest) bool {
+	sameName := id.tool == 0 || r.Tool == "" || id.tool == hashTool(r.Tool)
+	return sameName && (id.variant == 0 || !slices.Contains(r.OtherVariants, id.variant))
 }
 
 // hashTool is 0 only for no name. It is stored, and so never changes. Case and separators do not count, since
@@ -60,20 +67,23 @@ func hashTool(name string) uint32 {
 }
 
 // toolToKeep is the tool that a grant stores.
-func (t rulebook) toolToKeep(r *v1.ClaimRequest) uint32 {
-	if t.env.Level < wire.ToolsLevel {
-		return 0
+func (t rulebook) toolToKeep(name string, variant uint32) (id toolID) {
+	if t.env.Level >= wire.ToolsLevel {
+		id.tool = hashTool(name)
 	}
-	return hashTool(r.Tool)
+	if t.env.Level >= wire.TermsLevel {
+		id.variant = variant
+	}
+	return id
 }
 
 // differsOnlyInTool reports whether a claim that differs from an effect would have been a repeat, had it named no tool.
 func (t rulebook) differsOnlyInTool(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
-	if r.Tool == "" {
+	if r.Tool == "" && len(r.OtherVariants) == 0 {
 		return false
 	}
 	unnamed := r.CloneVT()
-	unnamed.Tool = ""
+	unnamed.Tool, unnamed.OtherVariants = "", nil
 	return t.matchingPart(effect, unnamed, v) != nil
 }
 

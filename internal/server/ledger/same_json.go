@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"hash/maphash"
+	"regexp"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -13,14 +14,20 @@ import (
 // maxComparedBytes bounds the requests that are parsed to be compared.
 const maxComparedBytes = 64 << 10
 
+// maxDecimalsBytes allows for a request whose every value is shorter than the null or true that stands for it.
+const maxDecimalsBytes = 3 * maxComparedBytes
+
+var decimalNumber = regexp.MustCompile(`^-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?$`)
+
 // samePayload reports whether two requests are the same bytes, or spell the same JSON object or array. Languages
 // differ in the order of keys, in what they escape and in how they write a number, and a model may write 300 or 300.0.
-func (known *jsonValues) samePayload(a, b []byte) bool {
+// decimals is as in a ClaimRequest.
+func (known *jsonValues) samePayload(a, b, decimals []byte) bool {
 	if bytes.Equal(a, b) {
 		return true
 	}
-	first := known.of(a)
-	return first.ok && first == known.of(b)
+	first := known.of(a, decimals)
+	return first.ok && first == known.of(b, decimals)
 }
 
 // A jsonValue is not ok for a text whose reading would lose something. A bare number may be a code, such as 12E45.
@@ -30,25 +37,29 @@ type jsonValue struct {
 }
 
 // jsonValues keeps the latest values by their texts' hashes, since one command may compare a request hundreds of times.
-type jsonValues map[[2]uint64]jsonValue
+type jsonValues map[[3]uint64]jsonValue
 
 const valuesKept = 512
 
 // The seeds change no answer. Nobody knows them, so nobody can choose two texts with one key.
 var valuesSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func (known *jsonValues) of(text []byte) jsonValue {
-	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' {
+func (known *jsonValues) of(text, decimals []byte) jsonValue {
+	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' && (text[0] != '"' || len(decimals) == 0) {
 		return jsonValue{}
 	}
-	key := [2]uint64{maphash.Bytes(valuesSeeds[0], text), maphash.Bytes(valuesSeeds[1], text)}
+	key := [3]uint64{maphash.Bytes(valuesSeeds[0], text), maphash.Bytes(valuesSeeds[1], text), maphash.Bytes(valuesSeeds[0], decimals)}
 	value, found := (*known)[key]
 	if found {
 		return value
 	}
 	if json.Valid(text) {
 		p := plainForm{rest: text, out: make([]byte, 0, 2*len(text))}
-		p.value()
+		var shape any
+		if len(decimals) > 0 {
+			_ = json.Unmarshal(decimals, &shape) // What is not read marks nothing.
+		}
+		p.value(shape)
 		value = jsonValue{sha256.Sum256(p.out), !p.lossy}
 	}
 	if *known == nil || len(*known) >= valuesKept {
@@ -79,17 +90,28 @@ func (p *plainForm) next() byte {
 
 func (p *plainForm) copyByte() { p.out, p.rest = append(p.out, p.rest[0]), p.rest[1:] }
 
-func (p *plainForm) value() {
+// value takes the part of the request's decimals that is at the same place.
+func (p *plainForm) value(decimals any) {
 	switch first := p.next(); first {
 	case '{':
-		p.object()
+		members, _ := decimals.(map[string]any)
+		p.object(members)
 	case '[':
+		items, _ := decimals.([]any)
 		for p.copyByte(); p.next() != ']'; {
-			p.value()
+			var item any
+			if len(items) > 0 {
+				item, items = items[0], items[1:]
+			}
+			p.value(item)
 		}
 		p.copyByte()
 	case '"':
-		p.text()
+		from := len(p.out)
+		if text := p.text(); decimals == true && decimalNumber.Match(text) {
+			p.out = append(p.out[:from], 'd')
+			p.number(text)
+		}
 	default:
 		end := bytes.IndexAny(p.rest, ",]} \t\r\n")
 		if first >= 'a' {
@@ -101,14 +123,14 @@ func (p *plainForm) value() {
 	}
 }
 
-func (p *plainForm) object() {
+func (p *plainForm) object(decimals map[string]any) {
 	p.copyByte()
 	outer, from := len(p.members), len(p.out)
 	for p.next() != '}' {
 		m := plainMember{from: len(p.out)}
-		p.text()
+		name := p.text()
 		m.valueAt = len(p.out)
-		p.value()
+		p.value(decimals[string(name)])
 		m.to = len(p.out)
 		p.members = append(p.members, m)
 	}
@@ -125,7 +147,7 @@ func (p *plainForm) object() {
 	p.copyByte()
 }
 
-func (p *plainForm) text() {
+func (p *plainForm) text() []byte {
 	end, escaped := 1, false
 	for ; p.rest[end] != '"'; end++ {
 		if p.rest[end] == '\\' {
@@ -141,6 +163,7 @@ func (p *plainForm) text() {
 	p.lossy = p.lossy || bytes.ContainsRune(text, utf8.RuneError) // That also finds bad bytes, and half a character.
 	p.out = strconv.AppendInt(append(p.out, '"'), int64(len(text)), 10)
 	p.out, p.rest = append(append(p.out, '"'), text...), p.rest[end+1:]
+	return text
 }
 
 // number writes digits, with no zero at either end, and the power of ten that they are multiplied by.

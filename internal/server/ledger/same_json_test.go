@@ -8,7 +8,37 @@ import (
 	"testing"
 )
 
-var samePayload = new(jsonValues).samePayload
+var knownValues jsonValues
+
+func samePayload(a, b []byte) bool { return knownValues.samePayload(a, b, nil) }
+
+func TestOnlyTheStringsThatAreSaidToBeDecimalsAreComparedByValue(t *testing.T) {
+	const request, decimals = `{"code":"7","rows":["7",{"price":"300"}]}`, `{"rows":[null,{"price":true}]}`
+	var known jsonValues
+	for _, c := range []struct {
+		from, to, decimals string
+		same               bool
+	}{
+		{`"300"`, `"300.00"`, decimals, true},
+		{`"300"`, `"3E+2"`, decimals, true},
+		{`"300"`, `"300.00"`, "", false},
+		{`"300"`, `"300.00"`, `{"rows":true}`, false},
+		{`"300"`, `"300.01"`, decimals, false},
+		{`"300"`, `"-300"`, decimals, false},
+		{`"300"`, `"300 EUR"`, decimals, false},
+		{`"300"`, `300`, decimals, false},
+		{`:"7"`, `:"007"`, decimals, false},
+		{`["7"`, `["7.0"`, decimals, false},
+	} {
+		stored := strings.Replace(request, c.from, c.to, 1)
+		if got := known.samePayload([]byte(stored), []byte(request), []byte(c.decimals)); got != c.same {
+			t.Errorf("%s with the decimals %q: same is %v", stored, c.decimals, got)
+		}
+	}
+	if !known.samePayload([]byte(`"0.50"`), []byte(`"0.5"`), []byte("true")) {
+		t.Error("a request that is one decimal differs from itself")
+	}
+}
 
 func TestRequestsAreTheSameInAnySpellingAndOnlyThen(t *testing.T) {
 	for _, pair := range [][2]string{

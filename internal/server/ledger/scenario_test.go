@@ -22,7 +22,7 @@ import (
 //	begin STEP ID [takeover rank= wait reopen=]
 //	decide STEP/EPOCH KEY VALUE [revise]
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
-//	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= tool= request= budget= amount= decide=KEY:VALUE wait]
+//	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= tool= variant= others=N,... request= budget= amount= decide=KEY:VALUE wait]
 //	      [unread=IF_NEEDED|ALWAYS strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
 //	      [needs=ID,@KIND[/SPAN],... on-loss replaces=ID swaps=ID amends=ID seq=]
 //	group STEP/EPOCH ID KIND [as claim] + ID KIND [as claim] + ...
@@ -284,6 +284,10 @@ func claimRequest(w words) *v1.ClaimRequest {
 		Budget: w.text("budget"), Amount: integer(w.text("amount")), WaitMs: w.waitMs(),
 		Strict: w.has("strict"), CancelOnLoss: w.has("on-loss"),
 		StartUnread: v1.StartUnread(v1.StartUnread_value["START_UNREAD_"+w.text("unread")]),
+	}
+	r.ToolVariant = uint32(w.uint("variant"))
+	for _, other := range w.list("others") {
+		r.OtherVariants = append(r.OtherVariants, uint32(integer(other)))
 	}
 	if w.has("dry") {
 		r.Dry = &v1.DryRun{}

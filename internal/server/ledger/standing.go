@@ -17,8 +17,8 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
 	var wanted []*slot
 	if r.Overlapping != nil {
-		for _, subject := range append(otherSpellings(r.Overlapping.Subject), r.Overlapping.Subject) {
-			wanted = append(wanted, new(slotOf(&v1.Intent{Kind: r.Overlapping.Kind, Subject: subject, Span: r.Overlapping.Span})))
+		for _, spelled := range spellings(slotOf(r.Overlapping)) {
+			wanted = append(wanted, &spelled)
 		}
 	}
 	for _, at := range t.effectsAfter(seq, standingPerPage) {

@@ -94,7 +94,7 @@ type terms struct {
 	spelled, needsToken bool
 	spelling            uint32
 	seq                 uint32 // Of its request.
-	tool                uint32 // From level 3 on. See hashTool.
+	toolID
 }
 
 // A status is the part of a claim that changes.

@@ -235,8 +235,8 @@ func (u *turn) losesNeededToken(r *v1.ClaimRequest) bool {
 }
 
 func (u *turn) sameClaim(a, b *v1.ClaimRequest) bool {
-	sameMaker := a.Provider == b.Provider && sameTool(u.toolToKeep(a), b.Tool)
-	return a.Intent.EqualVT(b.Intent) && sameMaker && a.Amount == b.Amount && u.env.requests.samePayload(a.Request, b.Request) && !amends(b)
+	sameMaker := a.Provider == b.Provider && u.toolToKeep(a.Tool, a.ToolVariant).sameTool(b)
+	return a.Intent.EqualVT(b.Intent) && sameMaker && a.Amount == b.Amount && u.env.requests.samePayload(a.Request, b.Request, b.Decimals) && !amends(b)
 }
 
 // changes reports whether the calls so far would book or cancel something that a need names.

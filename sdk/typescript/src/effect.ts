@@ -1,6 +1,7 @@
 import type { Amended, Claim, Intent } from "./claim.js";
 import type { Basis, EffectRef, Need } from "./needs.js";
 import type { Accepted } from "./pending.js";
+import type { Variant } from "./variants.js";
 import type { AnyProvider } from "./provider.js";
 
 /** What to do if the slot already holds an effect with another provider, request or amount, or one that is unfounded. */
@@ -40,6 +41,8 @@ export interface Effect<Receipt> {
   request?: unknown;
   /** @internal The name of the tool that asks, if the request is only its arguments. Another tool's equal call differs. */
   tool?: string;
+  /** @internal Tells such a tool from others, whatever their names. */
+  variant?: Variant;
   budget?: string;
   /** In minor units. A function works it out from the needs. It may run more than once, and must do nothing else. */
   amount?: number | ((basis: Basis) => number);

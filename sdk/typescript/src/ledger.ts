@@ -19,6 +19,7 @@ import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
 import { effectOf, foresight, type Tool, valueFor } from "./tool.js";
+import { variantOf } from "./variants.js";
 import { traced } from "./tracing.js";
 
 /** What `begin` returns for a step that is already done. */
@@ -89,8 +90,10 @@ export class Ledger {
    * result takes the tool's arguments, and returns the receipt of the effect in its slot.
    */
   protect<Args, Receipt>(tool: Tool<Args, Receipt>): (args: Args, options?: CallOptions) => Promise<Receipt> {
+    const provider = typeof tool.provider === "object" ? tool.provider.name : tool.provider;
+    const variant = tool.request ? undefined : variantOf(tool.call, typeof provider === "string" ? provider : undefined);
     const protectedTool = async (args: Args, options?: CallOptions): Promise<Receipt> => {
-      const effect = effectOf(tool, args, currentToolCall.getStore()?.nameOf?.(protectedTool), options?.signal);
+      const effect = effectOf(tool, args, currentToolCall.getStore()?.nameOf?.(protectedTool), variant?.(), options?.signal);
       const current = this.#current.getStore();
       const step = valueFor(tool.step, args);
       // An event listener runs in the async context of whoever emitted the event, which may be another task's run.
@@ -107,7 +110,7 @@ export class Ledger {
       return this.#during(life, attempt, async () => (await attempt.perform(effect)).receipt);
     };
     if (typeof tool.provider === "object") this.#toServe.add(tool.provider);
-    foresight.set(protectedTool, (args, _context, calledAs) => effectOf(tool, args as Args, calledAs));
+    foresight.set(protectedTool, (args, _context, calledAs) => effectOf(tool, args as Args, calledAs, variant?.()));
     return protectedTool;
   }
 

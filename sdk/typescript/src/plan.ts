@@ -8,7 +8,7 @@ import { IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, oneOf, text } from "./inputs.js";
 import { type Basis, basisOf, type Shown, tokenOf, wireNeeds } from "./needs.js";
 
-export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool"> & {
+export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool" | "toolVariant" | "otherVariants"> & {
   follows?: { token: string; how: Succession };
 };
 
@@ -29,6 +29,7 @@ export function planOf(codec: Codec, effect: Terms): Plan {
     provider: text("provider", typeof provider === "object" ? provider.name : provider),
     budget: text("budget", budget ?? ""),
     tool: effect.tool,
+    ...effect.variant,
     needs: wireNeeds(needs ?? []),
     cancelOnLoss: oneOf("onLoss", onLoss ?? "list", ["list", "cancel"]) === "cancel",
     ifDiffers: IfDiffers[policy.toUpperCase() as Uppercase<typeof policy>],

@@ -6,6 +6,7 @@ import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
 import { advised } from "./outcomes.js";
 import type { Step } from "./step.js";
+import type { Variant } from "./variants.js";
 
 /** A fixed value, or one that follows from the tool's arguments. */
 type From<Args, T> = T | ((args: Args) => T);
@@ -38,13 +39,14 @@ export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
   return typeof from === "function" ? (from as (args: Args) => T)(args) : from;
 }
 
-export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, name: string | undefined, signal?: AbortSignal): Effect<Receipt> {
+export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, name: string | undefined, variant: Variant | undefined, signal?: AbortSignal): Effect<Receipt> {
   const { request, amount } = tool;
   return {
     intent: valueFor(tool.intent, args),
     provider: valueFor(tool.provider, args),
     request: (basis: Basis) => (request ? request(args, basis) : args),
     tool: request ? undefined : name,
+    variant,
     budget: valueFor(tool.budget, args),
     amount: typeof amount === "function" ? (basis) => amount(args, basis) : amount,
     ifDiffers: tool.ifDiffers,

@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inspect } from "node:util";
-import { advising, Declined, type Grant, nights, type Tool } from "intentledger";
+import { advising, Declined, type Grant, Ledger, nights, type Tool } from "intentledger";
+import { eventually } from "./cluster.js";
 import { fixture, type Hotel } from "./hotel.js";
 
-const { ledger, trip } = await fixture();
+const { cluster, ledger, trip } = await fixture();
 
 interface Stay {
   checkIn: string;
@@ -104,4 +105,22 @@ test("a tool's provider is served before the tool is first called", async () => 
   booking(hotel);
   const retry = await ledger.begin({ ...step, patienceMs: 20_000 });
   assert.deepEqual(retry.done || (await retry.inherited()).map(({ receipt }) => receipt), ["room-1"]);
+});
+
+test("two tools with equal arguments and no names do not pass for each other, also to an observer", async () => {
+  const { hotel, task } = await trip();
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  const toolsOf = (client: Ledger) => {
+    const slot = { intent: { kind: "lodging" }, provider: hotel };
+    const single = client.protect({ ...slot, call: (_: Stay, grant) => hotel.book(grant) });
+    return { single, suite: client.protect({ ...slot, call: async (_: Stay, grant) => `${await hotel.book(grant)}, a suite` }) };
+  };
+  const room = await ledger.run({ task, step: "first" }, () => toolsOf(ledger).single(may));
+  await assert.rejects(ledger.run({ task, step: "second" }, () => toolsOf(ledger).suite(may)), { code: "differs", message: /another tool/ });
+  assert.equal(await ledger.run({ task, step: "third" }, () => toolsOf(ledger).single(may)), room);
+
+  const { single, suite } = toolsOf(observer);
+  for (const [step, tool] of [single, single, suite].entries()) await observer.run({ task: `${task}-observed`, step: String(step) }, () => tool(may));
+  await eventually(() => Object.values(observer.observed).reduce((sum, calls) => sum + calls, 0) === 3);
+  assert.deepEqual(observer.observed, { granted: 1, repeat: 1, differs: 1 });
 });

@@ -11,6 +11,8 @@ from ._input import checked_intent, payload, whole
 from ._model import Claim, IfDiffers, Intent, Needs, Performed, intent_message
 from ._provider import Provider, needs_token
 from ._tracing import trace_id
+from ._values import decimals_in
+from ._variants import Variant
 from .errors import Invalid
 
 Ref = str | Claim | Performed
@@ -27,6 +29,7 @@ class EffectOptions(TypedDict, total=False):
     """Journaled before the call. It must be enough for the check to look the call up or to repeat it."""
     tool: str
     """Names the caller, if the request alone does not say what the call does. Another tool's call then differs."""
+    _variant: Variant
     budget: str
     amount: int | Callable[[Needs], int] | None
     """In minor units. It and `request` may be functions of the list of effects that the call needs."""
@@ -83,6 +86,8 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         cancel_on_loss=on_loss == "cancel",
         follows=_follows(options.get("replaces"), options.get("amends"), if_differs),
     )
+    if (variant := options.get("_variant")) is not None:
+        request.tool_variant, request.other_variants = variant.number, variant.others()
     terms, finish = (options.get("request"), options.get("amount")), options.get("finish", False)
     if not any(map(callable, terms)):
         return Effect(intent, _with_terms(request, *terms), finish, needs_token(provider))
@@ -96,6 +101,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
 
 def _with_terms(claim: pb.ClaimRequest, request: Any, amount: Any) -> pb.ClaimRequest:
     claim.request = payload("request", request, is_request=True)
+    claim.decimals = decimals_in(request, claim.request)
     claim.amount, claim.amount_is_zero = whole("amount", 0 if amount is None else amount), amount == 0
     return claim
 

@@ -18,6 +18,7 @@ from ._options import EffectOptions, Need, OnLoss, Ref
 from ._provider import Provider
 from ._tool_call import tool_call, tool_call_of
 from ._values import Pending
+from ._variants import Variant
 from .errors import Declined, Invalid, NotPerformed, Stale
 
 P = ParamSpec("P")
@@ -103,9 +104,11 @@ def protect(
         options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
         options_of["amount"] = _from_arguments_and_needs("amount", amount, signature)
         options_of["request"] = _from_arguments_and_needs("request", request, signature)
-        if request is None:
+        variant = Variant(tool) if request is None else None
+        if variant is not None:
             options_of["request"] = default_request(tool, signature)
-            options_of["tool"] = lambda _: getattr(tool, "__name__", "")
+            options_of["tool"] = lambda _: variant.name
+            options_of["_variant"] = lambda _: variant
 
         def plan(arguments: Mapping[str, Any]) -> tuple[Intent, EffectOptions]:
             try:
@@ -153,6 +156,7 @@ def protect(
         wrapper.__signature__ = signature
         wrapper.__annotations__ = {k: v for k, v in tool.__annotations__.items() if k != parameters[0].name}
         wrapper._intentledger_plan, wrapper._intentledger_guarded = plan, before is not None
+        wrapper._intentledger_variant = variant
         return cast(Callable[P, R], wrapper)
 
     return decorate

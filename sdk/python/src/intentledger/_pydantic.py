@@ -8,6 +8,7 @@ So the model is walked beside its JSON, which is mended there. Pydantic is impor
 import dataclasses
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from decimal import Decimal
 from typing import Any
 
 _MASK = "**********"
@@ -40,6 +41,8 @@ class Dumper:
         if hasattr(value, "get_secret_value"):
             return dumped
         if isinstance(value, bytes) and not self.is_request and dumped == value.decode(errors="replace"):
+            return value
+        if isinstance(value, Decimal) and dumped == str(value):
             return value
         if isinstance(dumped, dict):
             return self._mend_object(value, dumped)

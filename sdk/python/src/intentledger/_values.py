@@ -7,6 +7,7 @@ import decimal
 import enum
 import json
 import math
+import re
 import uuid
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -14,6 +15,8 @@ from typing import Any, Generic, TypeVar
 from ._pydantic import Dumper
 
 MAX_PAYLOAD = 1 << 20
+_MAX_COMPARED = 64 << 10  # The ledger compares larger requests as bytes.
+_QUOTED_NUMBER = re.compile(rb'"-?[0-9][-+.0-9E]*"')
 _BYTES = "intentledger.bytes"  # The one key of an object that stands for bytes.
 
 T = TypeVar("T")
@@ -63,6 +66,27 @@ def encode(value: Any, *, is_request: bool = False) -> bytes:
     if len(data) > MAX_PAYLOAD:
         raise ValueError(f"it is {len(data)} bytes, and the limit is {MAX_PAYLOAD}")
     return data
+
+
+def decimals_in(request: Any, stored: bytes) -> bytes:
+    """Shows the ledger which strings of a stored request were Decimals, so that "300.0" is no other call than "300"."""
+    if len(stored) > _MAX_COMPARED or not _QUOTED_NUMBER.search(stored):
+        return b""
+    return encode(_decimals(request))
+
+
+def _decimals(value: Any) -> Any:
+    if isinstance(value, decimal.Decimal):
+        return True
+    if value is None or isinstance(value, str | int | float):
+        return None
+    if isinstance(value, dict):
+        marks = {key if isinstance(key, str) else json.dumps(key): _decimals(part) for key, part in value.items()}
+        return {key: mark for key, mark in marks.items() if mark} or None
+    if isinstance(value, list | tuple):
+        items = list(map(_decimals, value))
+        return items if any(items) else None
+    return _decimals(_plain(True, value))
 
 
 def decode(data: bytes) -> Any:

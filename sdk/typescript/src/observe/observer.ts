@@ -56,8 +56,8 @@ export class Observer {
   record(asked: ClaimRequest, made: Claim): void {
     const { task, step, intent, provider, token, request, receipt, budget, amountUnknown, pending } = made;
     const amount = amountUnknown ? 0n : made.amount;
-    const { needs, cancelOnLoss, amount: claimedAmount } = asked;
-    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, observed: true });
+    const { needs, cancelOnLoss, amount: claimedAmount, tool, toolVariant, otherVariants } = asked;
+    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, toolVariant, otherVariants, observed: true });
     const job = async () => {
       await this.#checkLevel(task);
       const verdict = await this.bridge.import(effect);

@@ -14,6 +14,7 @@ from .._adapter import turns
 from .._base import BaseAttempt
 from .._core.attempt import AttemptState
 from .._core.turn import Member, Phase, Turn
+from .._variants import offered
 from ._memory import TOKENS, messages_of
 
 Tools = Mapping[str, BaseTool]
@@ -26,6 +27,7 @@ _turns: WeakKeyDictionary[AttemptState, dict[object, Turn]] = WeakKeyDictionary(
 def join(attempt: BaseAttempt, call: ToolCall, node: ToolNode, state: Any) -> Member:
     """Marks a call as started, and returns its part in its turn."""
     tools = node.tools_by_name
+    offered({name: function_of(tool) for name, tool in tools.items()})
     has_middleware = (node._wrap_tool_call or node._awrap_tool_call) is not None  # It may ask for an approval.
     message, calls = _turn_in(state, call, tools)
     parent = turns.enclosing_call(attempt)

@@ -26,6 +26,7 @@ from .._adapter import calls, turns
 from .._core.turn import Member
 from .._signals import is_signal
 from .._tool_call import tool_call
+from .._variants import offered
 from ..errors import LedgerError
 from ._turns import Protection, agent_run, protection
 
@@ -37,6 +38,7 @@ def agent_tools(tools: Sequence[Tool | Callable[..., Any]]) -> list[Tool]:
     """
     wrapped = [_wrapped(function_tool(tool) if callable(tool) else tool) for tool in tools]
     functions = [tool for tool in wrapped if isinstance(tool, FunctionTool)]
+    offered({tool.name: cast(_Invoker, tool.on_invoke_tool).function for tool in functions})
     if any(tool.needs_approval for tool in functions):
         for tool in functions:
             _pause_with_its_turn(tool)

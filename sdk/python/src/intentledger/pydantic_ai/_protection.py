@@ -32,6 +32,7 @@ from .._adapter.run import Conversation, odd_reason
 from .._base import BaseAttempt
 from .._core.turn import Member, Phase
 from .._current import current_attempt
+from .._variants import offered
 
 _TOOL_RETURN = "pydantic_ai.ToolReturn"  # The one key of a receipt that stands for one.
 
@@ -238,7 +239,9 @@ def _may_ask(tool: Any) -> bool:
 
 
 def _tools_of(ctx: RunContext[Any]) -> dict[str, Any]:
-    return (ctx.tool_manager.tools if ctx.tool_manager else None) or {}
+    tools = (ctx.tool_manager.tools if ctx.tool_manager else None) or {}
+    offered({name: _function_of(tool) for name, tool in tools.items()})
+    return tools
 
 
 def _function_of(tool: Any) -> object:
