@@ -11,11 +11,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/client/checks"
 	"intentledger/client/ledgertest"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
@@ -62,6 +64,24 @@ func expect(t *testing.T, p *ledgertest.FakeProvider, err, wantErr error, want .
 	if got := p.Standing(); !errors.Is(err, wantErr) || !slices.Equal(got, want) {
 		t.Errorf("booked %q with error %v, want %q with %v", got, err, want, wantErr)
 	}
+}
+
+// After a real kill its claim is voided as unread, although the provider has acted.
+func TestAToolThatNeverReadsItsTokenBooksTwice(t *testing.T) {
+	eachFault(t, func(t *testing.T, local *ledgertest.Ledger, fault ledgertest.Fault) {
+		var calls atomic.Int32
+		search := func(context.Context, *client.Claim) ([]byte, bool, error) { return []byte("a room"), true, nil }
+		local.Serve(client.Provider{Name: "hotels", Check: checks.Fencing(search)})
+		err := ledgertest.Retry(local, fault, func(ctx context.Context, c *client.Client, _ string) error {
+			return book(ctx, c, "trip", client.Effect{
+				Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels",
+				Call: func(context.Context, *client.Grant) ([]byte, error) { calls.Add(1); return []byte("a room"), nil },
+			})
+		}, "", "")
+		if calls.Load() != 2 || err != nil {
+			t.Errorf("%d calls, and the retry's error is %v", calls.Load(), err)
+		}
+	})
 }
 
 func TestAGoodNameBooksOnce(t *testing.T) {

@@ -113,7 +113,9 @@ func (r *run) onBegin(s client.Step, a *client.Attempt) {
 // onPoint holds up every call that gets to any point while the run is halted.
 func (r *run) onPoint(p client.Point, g *client.Grant) {
 	if p == r.fault.At && r.countPass() == r.fault.Call {
-		_, _ = g.ReadToken() // The worst case: nothing that the SDK does can hold this call back any more.
+		if p == BeforeCall {
+			_, _ = g.ReadToken() // The worst case: nothing that the SDK does can hold this call back any more.
+		}
 		r.halt()
 	}
 	select {

@@ -1,9 +1,9 @@
 # E24: observe-only mode counts another tool's equal call as a repeat
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it while trying to break the fix of [P5](P5-another-tool-is-handed-the-first-ones-effect.md), which caused it. Protection now says `differs` there. Only the count is wrong.
+A tester (a model) found it while trying to break the fix of [P5](P5-another-tool-is-handed-the-first-ones-effect.md), which caused it. Protection said `differs` there, and the observer `repeat`.
 
-An observer's import carries no tool's name. No fix was tried: it needs that field in `ImportRequest`, and in each SDK's observer.
+An import carried no tool's name. It now has all that a claim is compared by, and its grant keeps the tool. Go's calls always give their own request, and so name none.
 
-Test: `test/known/run.py E24`.
+Tests: `test_an_observer_judges_tools_and_decimals_as_protection_does`, and its twin in `tools.test.ts`.

@@ -1,12 +1,20 @@
 # P23: tools with one name pass for each other
 
-Status: open.
+Status: fixed.
 
-It is what the fix of [P5](P5-another-tool-is-handed-the-first-ones-effect.md) leaves, as its author (a model) saw. Two tools with equal arguments, slot, provider and amount
-still count as one call if they have one name, as a factory's closures do, or none, or if the effect is from before level 3.
+It is what the fix of [P5](P5-another-tool-is-handed-the-first-ones-effect.md) left, as its author (a model) saw. Two tools with equal arguments, slot, provider and amount
+counted as one call if they had one name, as a factory's closures do, or none, as in TypeScript outside the adapter.
 
-**Cause.** The name is all that tells tools apart. No stored effect from before level 3 has one, so that part cannot be mended.
+**Cause.** The name was all that told tools apart.
 
-**Not tried.** A closure's plain values could be hashed into the name. But one that holds a setting or a run's id would then make every retry differ.
+**Fix.** From level 4 on a grant also keeps a `tool_variant`, and a claim lists those of the other tools that its process has made. It differs only from an effect of one of those.
+So an effect that an older SDK stored, or a tool that a deployment has edited, refuses no retry. Python's variant covers where the function is defined, the string literals, enums and functions that it holds,
+and the name under which an agent offers it beside a namesake. TypeScript's is the source of `call`.
 
-Test: `test/known/run.py P23`.
+**Rejected.** Hashing all that a closure holds, or refusing while two closures exist at once. A server makes its tools anew for each run, around that run's id, and its retries would be refused.
+
+**Cost.** Four bytes a claim. A retry in the same process is Differs if its tool holds another literal, or in TypeScript has another `call`, until it is given a `request`.
+
+**What is left** is [P36](P36-tools-that-differ-only-in-data.md).
+
+**Tests.** `tools.txt`, `test_variants.py`, and "two tools with equal arguments and no names do not pass for each other, also to an observer".

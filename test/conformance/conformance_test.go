@@ -163,6 +163,10 @@ func (s *scenario) do(l line) (problem string) {
 		defer s.world.mu.Unlock()
 		s.world.check, s.world.cancel = l.args.text("check"), l.args.text("cancel")
 		s.world.keyLife = time.Duration(l.args.number("key_life_ms")) * time.Millisecond
+		for _, send := range s.world.heldCancels {
+			send()
+		}
+		s.world.heldCancels = nil
 	case "settings":
 		return eventually(func() string { return s.settings(s.complete(l.args).text("provider")).mismatch(l.want) })
 	case "listed":

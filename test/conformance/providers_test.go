@@ -22,7 +22,8 @@ type providers struct {
 	lastToken     map[string]string // By provider.
 	barred        map[string]bool
 	bookings      []*booking
-	lastCall      fields        // The question of the latest call.
+	lastCall      fields // The question of the latest call.
+	heldCancels   []func()
 	keyLife       time.Duration // After this, a repeat acts again. 0: never.
 }
 
@@ -68,10 +69,13 @@ func (w *providers) asked(p *process, r *request, q fields) {
 		if answer["outcome"] == "cancelled" {
 			w.cancelChain(q.text("amended"))
 		}
-		if w.check == "slow" {
-			time.AfterFunc(slowCheck, func() { p.answer(q, answer) })
-		} else {
-			p.answer(q, answer)
+		switch send := func() { p.answer(q, answer) }; {
+		case q.text("ask") == "cancel" && w.cancel == "hang":
+			w.heldCancels = append(w.heldCancels, send)
+		case w.check == "slow":
+			time.AfterFunc(slowCheck, send)
+		default:
+			send()
 		}
 	}
 }
@@ -192,7 +196,7 @@ func (w *providers) facts() fields {
 		}
 	}
 	return fields{
-		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"],
+		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"], "cancels": w.counts["cancel"],
 		"repeats": w.counts["repeat"], "waits": w.counts["wait"], "interrupted": w.counts["interrupted"], "standing": standing,
 		"saw_needs": w.lastCall["needs"], "saw_amended": w.lastCall["amended"],
 	}

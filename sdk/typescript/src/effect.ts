@@ -41,7 +41,7 @@ export interface Effect<Receipt> {
   request?: unknown;
   /** @internal The name of the tool that asks, if the request is only its arguments. Another tool's equal call differs. */
   tool?: string;
-  /** @internal Tells such a tool from others, whatever their names. */
+  /** @internal Tells such a tool from others, if it has no name. */
   variant?: Variant;
   budget?: string;
   /** In minor units. A function works it out from the needs. It may run more than once, and must do nothing else. */

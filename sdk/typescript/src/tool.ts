@@ -46,7 +46,7 @@ export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, n
     provider: valueFor(tool.provider, args),
     request: (basis: Basis) => (request ? request(args, basis) : args),
     tool: request ? undefined : name,
-    variant,
+    variant: name === undefined ? variant : undefined,
     budget: valueFor(tool.budget, args),
     amount: typeof amount === "function" ? (basis) => amount(args, basis) : amount,
     ifDiffers: tool.ifDiffers,

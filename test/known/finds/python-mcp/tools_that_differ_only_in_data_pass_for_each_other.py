@@ -1,9 +1,10 @@
-"""Python SDK: two tools that one factory makes have one name, so a call of one passes for a repeat of the other's.
+"""Python SDK: a factory makes two tools from data that is read at run time, and one passes for the other.
 
 An attempt books economy and fails, and its retry chooses business. They give no amount and no `request`.
 
 Right: the retry is refused, or business stands. In the control each tool has a name of its own."""
 
+import json
 import sys
 from pathlib import Path
 
@@ -13,6 +14,7 @@ import rig
 rig.with_sdk()
 import intentledger as il
 
+CABINS = json.loads('["economy", "business"]')
 seats = []
 
 
@@ -31,9 +33,9 @@ def scenario():
         ledger = il.Ledger()
         ledger.set_provider(il.Provider("airline"))
         with ledger.begin("trip", "book"):
-            tool_for("economy")("TP 101")
+            tool_for(CABINS[0])("TP 101")
         try:
-            ledger.run("trip", "book", lambda _: tool_for("business")("TP 101"))
+            ledger.run("trip", "book", lambda _: tool_for(CABINS[1])("TP 101"))
         except il.Differs:
             return None
     return seats != ["business"] and f"business was told done, and the airline has {seats}"
