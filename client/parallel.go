@@ -86,13 +86,15 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 	}
 	endFirst := a.takePlace(position{rank: accounting}, nil) // Until its rank is known, it holds up all others.
 	at := a.positionOf(f, o.effects)
-	if ofGuard, ok := f.ctx.Value(inGuard{a}).(position); ok && ofGuard.rank != grantable && at.rank != accounting {
+	ofGuard, shared := f.ctx.Value(inGuard{a}).(position)
+	if shared = shared && ofGuard.rank != grantable && at.rank != accounting; shared {
 		at = ofGuard
 	}
 	guarded := make(chan struct{})
 	passed := sync.OnceFunc(func() { close(guarded) })
 	defer passed()
-	defer a.takePlace(at, guarded)()
+	end := a.takePlace(at, guarded)
+	defer end()
 	endFirst()
 	if err := approve(context.WithValue(f.ctx, inGuard{a}, at), o.before); err != nil {
 		return err
@@ -100,6 +102,13 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 	passed()
 	if err := a.awaitPlacesBefore(f.ctx, at); err != nil {
 		return err
+	}
+	// A call that those before it have made grantable must no longer go before any change.
+	if at.rank == refusable && !shared && a.positionOf(f, o.effects).rank == grantable {
+		end()
+		if err := a.awaitPlacesBefore(f.ctx, position{rank: grantable}); err != nil {
+			return err
+		}
 	}
 	return claim()
 }

@@ -7,7 +7,7 @@ if the declared base allowed extra fields, had only a computed field, or added a
 
 **Cause.** Extra fields that were dumped hid the subclass's that were not. And a base with no fields counted only if the dump was empty.
 
-**Fix.** The two are tested apart, and any model class may be the declared one. A secret is also refused as a dictionary's key and as a computed field.
+**Fix.** The two are tested apart, and a base with no fields counts if it is the declared one. A secret is also refused as a dictionary's key and as a computed field.
 
 **Cost.** Such a call that was stored without its fields differs from its retry.
 

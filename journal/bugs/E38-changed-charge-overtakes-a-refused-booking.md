@@ -12,4 +12,4 @@ change is under way in. One plain order cannot do: a second room must wait for t
 **Cost.** While an inherited effect is owed, a call that may replace or swap waits 50 ms, even if it turns out to be a repeat. In Go a repeated batch sends one dry claim for each item.
 Nothing says which of two changes is the other's reason, so they still go side by side, unless one has `needs`.
 
-**Tests.** The last three scenarios of `at_odds.txt`.
+**Tests.** In `at_odds.txt`, "a charge that replaces an inherited one does not overtake the hotel beside it" and the two after it.

@@ -168,8 +168,22 @@ class Tagged(pydantic.BaseModel):
 @pytest.mark.parametrize("base", [Open, Computed, Tagged])
 def test_a_subclass_is_stored_whole_whatever_its_base_adds(base):
     card = pydantic.create_model("Card", __base__=base, number=(str, ...))(number="42", note="a gift")
-    order = pydantic.create_model("Order", method=(base, ...))
-    assert decode(request(order(method=card))) == {"method": card.model_dump()}
+    order = pydantic.create_model("Order", method=(base, ...), others=(dict[str, list[base | None]], ...))
+    stored = decode(request(order(method=card, others={"a": [card]})))
+    assert stored == {"method": card.model_dump(), "others": {"a": [card.model_dump()]}}
+
+
+def test_a_serializers_short_form_stands_though_the_model_has_a_base_with_no_fields():
+    class Strict(pydantic.BaseModel, extra="forbid"):
+        pass
+
+    class Card(Strict):
+        number: str
+
+    class Order(Strict):
+        card: Annotated[Card, pydantic.PlainSerializer(lambda card: {"last4": card.number[-4:]})]
+
+    assert decode(request(Order(card=Card(number="424242")))) == {"card": {"last4": "4242"}}
 
 
 def test_a_mask_is_refused_as_a_key_and_as_a_computed_field():

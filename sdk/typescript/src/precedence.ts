@@ -61,9 +61,16 @@ export class Precedence {
   }
 
   /** Runs the work once the calls that must go first are over. */
-  inOrder<T>(position: Promise<Position>, signal: Signal, work: () => Promise<T>): Promise<T> {
-    const own = this.#withinGuard(position);
-    return this.#hold(own, false, () => this.#wait(own, signal).then(work), ignore);
+  async inOrder<T>(locate: () => Promise<Position>, signal: Signal, work: () => Promise<T>): Promise<T> {
+    const own = this.#withinGuard(locate());
+    const first = async () => {
+      await this.#wait(own, signal);
+      // A call that those before it have made grantable must no longer go before any change.
+      const isNowNew = (await own).rank === Rank.Refused && (await this.#withinGuard(locate())).rank === Rank.New;
+      return isNowNew ? undefined : { result: await work() };
+    };
+    const done = await this.#hold(own, false, first, ignore);
+    return done ? done.result : this.#wait(Promise.resolve({ rank: Rank.New, kinds: [] }), signal).then(work);
   }
 
   async #withinGuard(position: Promise<Position>): Promise<Position> {

@@ -9,7 +9,8 @@ import dataclasses
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from decimal import Decimal
-from typing import Any
+from itertools import repeat
+from typing import Any, get_args
 
 _MASK = "**********"
 
@@ -37,33 +38,40 @@ class Dumper:
                 )
         return dumped
 
-    def _mend(self, value: Any, dumped: Any) -> Any:
+    def _mend(self, value: Any, dumped: Any, declared: Any = None) -> Any:
+        """`declared` is the annotation of the field that holds the value, however deep in its containers."""
         if hasattr(value, "get_secret_value"):
             return dumped
         if isinstance(value, bytes) and not self.is_request and dumped == value.decode(errors="replace"):
             return value
         if isinstance(value, Decimal) and dumped == str(value):
             return value
-        if isinstance(dumped, dict):
-            return self._mend_object(value, dumped)
-        if isinstance(value, list | tuple | deque | set | frozenset) and isinstance(dumped, list):
-            items = list(map(self._mend, value, dumped)) if len(value) == len(dumped) else dumped
-            return sorted(items, key=self._place) if isinstance(value, set | frozenset) else items
-        return self._mend(value.root, dumped) if _is_root(value) else dumped
-
-    def _mend_object(self, value: Any, dumped: dict[Any, Any]) -> Any:
         if _is_root(value):
-            return self._mend(value.root, dumped)
+            return self._mend(value.root, dumped, _annotation(value, "root"))
+        if isinstance(dumped, dict):
+            return self._mend_object(value, dumped, declared)
+        if isinstance(value, list | tuple | deque | set | frozenset) and isinstance(dumped, list):
+            items = list(map(self._mend, value, dumped, repeat(declared))) if len(value) == len(dumped) else dumped
+            return sorted(items, key=self._place) if isinstance(value, set | frozenset) else items
+        return dumped
+
+    def _mend_object(self, value: Any, dumped: dict[Any, Any], declared: Any) -> Any:
         if isinstance(value, Mapping):
             if len(value) != len(dumped):
                 return dumped
             keys = dumped if value.keys() != dumped.keys() else value
-            return {key: self._mend(part, dumped[key]) for key, part in zip(keys, value.values(), strict=True)}
-        if _is_cut_to_a_base(value, dumped):
+            return {
+                key: self._mend(part, dumped[key], declared) for key, part in zip(keys, value.values(), strict=True)
+            }
+        if _is_cut_to_a_base(value, dumped, declared):
             dumped = _own_json(value) | dumped
         fields = getattr(type(value), "model_fields", {})
         names = {field.serialization_alias: name for name, field in fields.items() if name not in dumped}
-        return {key: self._mend(getattr(value, str(names.get(key, key)), None), part) for key, part in dumped.items()}
+        held = {key: str(names.get(key, key)) for key in dumped}
+        return {
+            key: self._mend(getattr(value, name, None), dumped[key], _annotation(value, name))
+            for key, name in held.items()
+        }
 
     def _place(self, item: Any) -> tuple[float, str]:
         return item if isinstance(item, int | float) else 0, self.spell(item)
@@ -93,15 +101,23 @@ def _field_names(kind: type) -> set[str]:
     return set(getattr(kind, "model_fields", None) or getattr(kind, "__dataclass_fields__", ()))
 
 
-def _is_cut_to_a_base(value: Any, dumped: Mapping[str, Any]) -> bool:
+def _annotation(holder: Any, name: str) -> Any:
+    if field := getattr(type(holder), "model_fields", {}).get(name):
+        return field.annotation
+    return getattr(getattr(holder, "__dataclass_fields__", {}).get(name), "type", None)
+
+
+def _names(annotation: Any, kind: type) -> bool:
+    return (annotation is kind and kind is not object) or any(_names(part, kind) for part in get_args(annotation))
+
+
+def _is_cut_to_a_base(value: Any, dumped: Mapping[str, Any], declared: Any) -> bool:
     """Pydantic dumps a field by its declared type, whatever its value's class adds."""
     own, extra = _field_names(type(value)), set(getattr(value, "model_extra", None) or ())
     for base in type(value).__mro__[1:]:
         inherited = _field_names(base)
-        # Every class has bases such as `object`. Those show only in a dump that is empty.
-        may_be_declared = (
-            inherited or not dumped or ("__pydantic_validator__" in vars(base) and base.__name__ != "BaseModel")
-        )
+        # With no fields to go by, the dump may as well be a serializer's short form.
+        may_be_declared = inherited or not dumped or _names(declared, base)
         if may_be_declared and any(added and dumped.keys().isdisjoint(added) for added in (own - inherited, extra)):
             return True
     return False

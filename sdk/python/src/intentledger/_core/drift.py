@@ -46,6 +46,8 @@ class Place:
     rank: Rank
     kinds: frozenset[str] = frozenset()
     in_guard: bool = False
+    shared: bool = False
+    """Its rank is that of the guard which makes the call."""
 
 
 guard_place: ContextVar[Place | None] = ContextVar("intentledger.guard_place", default=None)
@@ -90,7 +92,7 @@ class DriftGuard:
             and guard.rank is not Rank.OTHER_KIND
             and rank is not Rank.ACCOUNTS
         ):
-            return Place(guard.rank, guard.kinds)
+            return Place(guard.rank, guard.kinds, shared=True)
         return Place(rank, frozenset(effect.intent.kind.casefold() for effect in effects))
 
     def _ahead_of(self, own: Place) -> list[Place]:
@@ -106,6 +108,12 @@ class DriftGuard:
             return other.rank.value < own.rank.value
 
         return list(filter(goes_first, places))
+
+    def _ahead_anew(self, own: Place, effects: Sequence[Effect]) -> list[Place]:
+        """A call that those before it have made grantable must no longer go before any change."""
+        if own.rank is Rank.SAME_KIND and not own.shared:
+            own.rank = self._place_of(effects, None).rank
+        return self._ahead_of(own)
 
     def accounting(self) -> AbstractContextManager[Place]:
         """Goes around a keep or a cancel, which parallel calls then wait for."""
@@ -125,16 +133,16 @@ class DriftGuard:
     def claiming(self, scope: Scope, guard: Place | None, *effects: Effect) -> AbstractAsyncContextManager[None]:
         """Goes around a claim. `guard` is the place of its own guard, or of the guard that makes the call."""
         if guard is not None and not guard.in_guard and guard in self._places:
-            return self._in_order(scope, guard)
-        return self._in_order(scope, self._place_of(effects, guard)) if self.owed else nullcontext()
+            return self._in_order(scope, guard, effects)
+        return self._in_order(scope, self._place_of(effects, guard), effects) if self.owed else nullcontext()
 
     @asynccontextmanager
-    async def _in_order(self, scope: Scope, place: Place) -> AsyncIterator[None]:
+    async def _in_order(self, scope: Scope, place: Place, effects: Sequence[Effect]) -> AsyncIterator[None]:
         with self._held(place):
             if place.rank is not Rank.ACCOUNTS:
                 await scope.wait(asyncio.sleep(_GATHER))
             limit = time.monotonic() + self._patience  # A guard may itself be waiting for this call.
-            while ahead := self._ahead_of(place):
+            while ahead := self._ahead_of(place) or self._ahead_anew(place, effects):
                 if time.monotonic() > limit and any(other.in_guard for other in ahead):
                     why = "a parallel call that concerns an inherited effect must go first, and its guard has outlasted"
                     raise Drift(f"{why} the step's patience", advice=_GUARD_AHEAD)
