@@ -1,11 +1,12 @@
 package upgrade
 
 import (
-	"bytes"
 	"flag"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -30,11 +31,7 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	}
 	a, b, c := nodes[0], nodes[1], nodes[2]
 
-	var report bytes.Buffer
-	wayfarer := exec.CommandContext(t.Context(), filepath.Join(*secondRelease, "wayfarer"),
-		"run", "testdata/released.json", "--addr", strings.Join(cluster.Addrs(), ","))
-	wayfarer.Env, wayfarer.Stdout, wayfarer.Stderr = []string{}, &report, &report
-	must(t, wayfarer.Start())
+	endLoad := keepLoaded(t, cluster.Addrs())
 	a.awaitWork()
 	wantVersions(t, old.level, nodes)
 
@@ -61,13 +58,36 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	b.start(this)
 	b.awaitFullPart()
 
-	err := wayfarer.Wait()
-	t.Logf("%.12000s", &report)
-	if err != nil {
-		t.Fatalf("the audit failed: %v", err)
-	}
+	endLoad()
 	for _, n := range nodes {
 		n.wantRunning()
+	}
+}
+
+// keepLoaded runs the second release's wayfarer, whose load lasts a fixed time. On a slow machine the roll
+// takes longer, so it is run again until end is called. Each run goes to its end, and its audit must be clean.
+func keepLoaded(t *testing.T, addrs []string) (end func()) {
+	var (
+		runs  sync.WaitGroup
+		ended atomic.Bool
+	)
+	runs.Go(func() {
+		for !ended.Load() {
+			wayfarer := exec.CommandContext(t.Context(), filepath.Join(*secondRelease, "wayfarer"),
+				"run", "testdata/released.json", "--addr", strings.Join(addrs, ","))
+			wayfarer.Env = []string{}
+			report, err := wayfarer.CombinedOutput()
+			t.Logf("%.12000s", report)
+			if err != nil {
+				t.Errorf("the audit failed: %v", err)
+				return
+			}
+		}
+	})
+	t.Cleanup(runs.Wait)
+	return func() {
+		ended.Store(true)
+		runs.Wait()
 	}
 }
 
