@@ -139,3 +139,28 @@ test("a claim's request is shown, however many others its task has open", async 
   await page.getByText("loading…").waitFor({ state: "detached" });
   assert.match(await page.locator("dialog .facts").innerText(), /room for traveller 19/);
 });
+
+test("a list's kept stops no cancellation, even if no row has been recorded", async (t) => {
+  await Promise.all(["beside-3", "beside-4"].map((task) => api.park(task, "overtaken")));
+  const { token } = await api.park("overtaken", "overtaken");
+  await api.call("Ledger/Report", { token, outcome: "REPORT_CONFIRMED" });
+  await api.call("Review/CloseTask", { task: "overtaken", cancel: true, note: "the traveller is ill" });
+  const page = await open(t, "#/queue?provider=overtaken");
+  await checkList(page, `token,outcome\n${token},kept`);
+  assert.match(await page.locator("dialog").last().innerText(), /It is CANCELLING\. If you mean “It cannot be undone”/);
+});
+
+test("a call under way counts with the amount that it has marked", async (t) => {
+  await api.call("Ledger/SetProvider", { name: "taxis" });
+  const attempt = await api.begin("marked", "ride");
+  await api.call("Ledger/Mark", { attempt, token: await api.claim(attempt, "taxis", { amount: 300 }), amount: 420 });
+  const page = await open(t, taskHash("marked"));
+  assert.equal(await page.locator(".sums tbody td").last().innerText(), "420");
+});
+
+test("an amount may begin with zeros", async (t) => {
+  await api.call("Review/Import", { task: "zeros", provider: "taxis", intent: { kind: "ride" }, receipt: bytes("T-1"), amount: 300, note: "from the statement" });
+  const page = await open(t, taskHash("zeros"));
+  await beginCorrection(page, "0012");
+  assert.match(await confirmCorrection(page), /is corrected\. On record: amount 12,/);
+});

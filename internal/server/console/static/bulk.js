@@ -3,7 +3,7 @@
 import { aFewAtOnce } from "./api.js";
 import { choiceBox, choicesFor } from "./choices.js";
 import { actions, field, form, h, line, link, name, nodes, notice, openDialog, table } from "./dom.js";
-import { hasTwoReadings, isBrokenJson, readingChoice, storedReceipt } from "./receipt.js";
+import { hasTwoReadings, isBrokenJson, readingChoice, storedAmount, storedReceipt } from "./receipt.js";
 import { sendFinding } from "./record.js";
 import { count, counted, effect, stateOf, stateWords } from "./words.js";
 
@@ -24,7 +24,8 @@ function plan(entry, chosen) {
   if (!outcome && !chosen) return { entry, why: "No outcome is chosen." };
   const choice = choicesFor(claim).find((c) => (outcome ? c.outcome === outcome : c === chosen));
   if (!choice) return { entry, why: `It is ${stateWords(claim)}, which this outcome does not fit.` };
-  if (outcome && (repeats || choice.accepts || choice.needsAmount && claim.pending)) {
+  const stopsCancellation = outcome === "KEPT" && stateOf(claim) === "CANCELLING"; // The row may have been written of a FOUND effect.
+  if (outcome && (repeats || stopsCancellation || choice.accepts || choice.needsAmount && claim.pending)) {
     return { entry, why: `${repeats ? `${repeats} ` : ""}It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
   }
   if (choice.needsAmount && entry.amount === "") return { entry, why: "It needs its amount, from a list." };
@@ -93,7 +94,7 @@ export function openBulkDialog(entries, remarks, context, onSent) {
 
   /** @param {Planned} p @returns {Finding} */
   function findingOf({ entry, claim, choice }) {
-    const extra = choice.amount && { receipt: storedReceipt(entry.receipt, reading.value), amount: entry.amount || undefined };
+    const extra = choice.amount && { receipt: storedReceipt(entry.receipt, reading.value), amount: storedAmount(entry.amount) };
     const words = [note.value.trim(), entry.note].filter(Boolean).join("; ");
     return { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, version: claim.version, note: words, ...extra };
   }

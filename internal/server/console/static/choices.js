@@ -73,7 +73,7 @@ const choices = [
     risk: "If you are wrong, what that step was to do next is never done.",
   },
   {
-    outcome: "EXISTS", from: ["may stand"],
+    outcome: "EXISTS", from: ["may stand"], accepts: true,
     title: "It stands after all",
     means: "Its slot may have been booked again, so the ledger has it cancelled.",
     risk: "If you are wrong, a cancellation goes out for an effect that does not exist.",

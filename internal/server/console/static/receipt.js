@@ -31,6 +31,9 @@ export const readingChoice = () => h("select", { required: true },
 /** A receipt as it is to be stored, in base64. @param {string} text @param {string} reading The value of a `readingChoice`. */
 export const storedReceipt = (text, reading) => base64(hasTwoReadings(text) && reading === "text" ? JSON.stringify(text) : text);
 
+/** JSON has no number that begins with a zero. @param {string} digits */
+export const storedAmount = (digits) => (digits === "" ? undefined : String(BigInt(digits)));
+
 /** @param {boolean} needed Whether a retry would otherwise get no result. */
 export function receiptFields(needed) {
   const input = h("input", { spellcheck: false, required: needed, title: "Plain text, or JSON if the tool returns an object", oninput: update });

@@ -3,7 +3,7 @@
 import { choiceBox, choicesFor, correction } from "./choices.js";
 import { readClaim } from "./claims.js";
 import { actions, field, form, h, line, link, muted, name, nodes, notice, openDialog } from "./dom.js";
-import { receiptFields } from "./receipt.js";
+import { receiptFields, storedAmount } from "./receipt.js";
 import { sendFinding } from "./record.js";
 import { count, effect, payload, stateBadge, stateMeaning, taskName, timelineOf, token } from "./words.js";
 
@@ -61,7 +61,7 @@ function openSettleDialog(claim, context, corrects) {
   async function submit() {
     if (!chosen) return;
     const choice = chosen;
-    const extra = choice.amount && { receipt: receipt.value(), amount: amount.value || undefined };
+    const extra = choice.amount && { receipt: receipt.value(), amount: storedAmount(amount.value) };
     /** @type {Finding} */
     const finding = { task: claim.task, token: claim.token, outcome: `OUTCOME_${choice.outcome}`, manual: true, version: claim.version, note: note.value.trim(), corrects, ...extra };
     if (correcting && !finding.receipt && !finding.amount) return problem.replaceChildren(notice("bad", "Give the right receipt, or the right amount."));

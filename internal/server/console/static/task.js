@@ -32,6 +32,8 @@ export async function taskPage(context) {
     readBooks(call, task, summary),
     history(call, task, step, params),
   ]);
+  // An amount that a call has marked is no event.
+  for (const claim of open) if (books.claims.get(claim.token)?.state === claim.state) books.claims.set(claim.token, claim);
   const withReceipts = [...books.standing.map(({ claim }) => claim), ...open].filter((claim) => !claim.payloadsLeftOut);
   const onRecord = new Map(withReceipts.map((claim) => [claim.token, claim]));
   const here = { name: task, step, claim: focus };
