@@ -141,14 +141,23 @@ func TestAFollowerThatIsShortOfMemoryStopsNewTasksAndNothingElse(t *testing.T) {
 
 func TestClaimsKeepToTheRoomThatIsLeftWhileMemoryIsFull(t *testing.T) {
 	t.Parallel()
+	claimsKeepToTheRoomOf(t, func(leader, _ *machine) *machine { return leader })
+}
+
+func TestClaimsKeepToTheRoomThatAFollowerHasLeft(t *testing.T) {
+	t.Parallel()
+	claimsKeepToTheRoomOf(t, func(_, follower *machine) *machine { return follower })
+}
+
+func claimsKeepToTheRoomOf(t *testing.T, full func(leader, follower *machine) *machine) {
 	take(t, 1, set(3, 3, 1), func(s scene) {
 		const tasks = 24
 		var agents []*agent
 		for range tasks {
 			agents = append(agents, s.begin(s.tripIn(1), "hotel", 10*time.Minute))
 		}
-		leader, _, _ := s.trio()
-		leader.growthPerS = 4000 // Three claims or so.
+		leader, follower, _ := s.trio()
+		full(leader, follower).growthPerS = 4000 // Three claims or so.
 		s.sleep(time.Second)
 		granted, finishAt := 0, s.now+2*time.Second
 		for _, g := range agents {

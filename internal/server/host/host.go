@@ -184,16 +184,7 @@ func (h *Host) self() *v1.Member {
 
 func (h *Host) receive(from string, e *wire.Envelope) {
 	run := h.current.Load()
-	recipients, size := run.node.Recipients(e), e.SizeVT()
-	for i, each := range run.runners {
-		urgent := recipients&(1<<i) != 0
-		if urgent || i == node.Control {
-			each.add(event{envelope: e, from: from, size: size})
-		}
-		if urgent {
-			each.wake()
-		}
-	}
+	deliver(run.runners, run.node.Recipients(e), from, e, h.config.MemoryShort != nil && h.config.MemoryShort())
 }
 
 func (h *Host) arriving(from string) {

@@ -1,10 +1,12 @@
 package host
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
@@ -16,6 +18,11 @@ const maxEnvelopes, maxEnvelopeBytes = 8192, 32 << 20
 
 // An envelope of up to this size is not lost for the bytes of others. It may be a sign of life.
 const smallEnvelopeBytes = 4 << 10
+
+// Renewals that wait behind this many forwards are lost too. Their senders give them up after a quarter of a
+// second and take new ones, so no budget bounds them, and each takes many times its encoded size.
+// While memory is short, fewer may wait, and operations that add work are lost with them.
+const maxForwards, maxForwardsIfShort = 4096, 1024
 
 // runner is the goroutine of one loop. It implements loop.Env.
 type runner struct {
@@ -29,7 +36,8 @@ type runner struct {
 	mu        sync.Mutex
 	inbox     []event
 	envelopes int // in the inbox,
-	bytes     int // and their size
+	bytes     int // their size,
+	forwards  int // and the forwards in them
 	ended     bool
 	woken     atomic.Bool // The inbox has something that must not wait for a tick.
 
@@ -55,9 +63,47 @@ func (r *runner) add(e event) bool {
 	if e.envelope != nil {
 		r.envelopes++
 		r.bytes += e.size
+		r.forwards += len(e.envelope.Forwards)
 	}
 	r.inbox = append(r.inbox, e)
 	return true
+}
+
+func (r *runner) hasForwards(count int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.forwards >= count
+}
+
+// deliver gives an envelope to the control loop, and to the loops whose bits are set in recipients, which it wakes.
+func deliver(runners []*runner, recipients uint64, from string, e *wire.Envelope, memoryShort bool) {
+	limit, dispensable := maxForwards, isPerishable
+	if memoryShort {
+		limit, dispensable = maxForwardsIfShort, isPerishableOrAddsWork
+	}
+	size := e.SizeVT() // What is dropped still lies in the envelope's frame.
+	for i, each := range runners {
+		if recipients&(1<<i) != 0 && len(e.Forwards) > 0 && each.hasForwards(limit) {
+			e.Forwards = slices.DeleteFunc(e.Forwards, dispensable)
+		}
+	}
+	for i, each := range runners {
+		urgent := recipients&(1<<i) != 0
+		if urgent || i == node.Control {
+			each.add(event{envelope: e, from: from, size: size})
+		}
+		if urgent {
+			each.wake()
+		}
+	}
+}
+
+// isPerishable is true of a renewal, and of the news that a call is given up, of which each late renewal brings one.
+func isPerishable(f *wire.Forward) bool { return f.Abandons || f.Command.GetOp().GetRenew() != nil }
+
+func isPerishableOrAddsWork(f *wire.Forward) bool {
+	op := f.Command.GetOp()
+	return isPerishable(f) || op != nil && ledger.OperationOf(op.Message()).Priority != ledger.Urgent
 }
 
 func (r *runner) wake() {
@@ -131,7 +177,7 @@ func (r *runner) take(spare []event) []event {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	taken := r.inbox
-	r.inbox, r.envelopes, r.bytes = spare, 0, 0
+	r.inbox, r.envelopes, r.bytes, r.forwards = spare, 0, 0, 0
 	return taken
 }
 

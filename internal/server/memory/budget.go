@@ -44,9 +44,10 @@ func Divide(limit int64, cores int) Budget {
 	margin := limit / 16
 	heap := limit - outsideBytes - margin
 	if cacheOutsideHeap {
-		heap -= cache
+		// The C allocator keeps up to three quarters as much again around the cache, and the margin covers only half.
+		heap, cache = heap-cache, cache*3/4
 	}
-	// Garbage alone must not fill the heap's budget: the C allocator's slack around the cache can exceed the margin.
+	// Garbage alone must not fill the heap's budget.
 	roomy := min(counted*roomyHeapPerCore, heap*3/4)
 	return Budget{
 		Limit: limit, StoreCache: cache, Heap: heap,

@@ -23,10 +23,16 @@ const (
 
 	// Memory is short once this much of the heap's budget is live, in percent. The rest is for the
 	// work that has begun, and for garbage: with none, the node would collect without pause.
-	shortAbove, shortUntil = 65, 60
+	shortAbove = 65
+	// A small node is short sooner, so as to leave this much. With less, the calls that wait would use up the
+	// room that they wait for.
+	leastRoom = 88 * mib
+	// It stays short until so many percent fewer are live.
+	recoveredBy = 5
 	// The work that has begun may then grow towards fullAt, at the rate that would get there in fillWithin.
-	// It never stops altogether, or no attempt could finish and free its memory.
-	fullAt, fillWithin = 85, 4 * time.Second
+	// It never stops altogether, or no attempt could finish and free its memory. What lies beyond fullAt is
+	// for the calls that pile up when a peer is lost, which may take an eighth of the node's limit.
+	fullAt, fillWithin = 77, 4 * time.Second
 	leastGrowthPerS    = 32 << 10
 
 	// mostHugeBytes covers the heap of a node with 300,000 live tasks.
@@ -92,14 +98,14 @@ func (g *Governor) follow(ctx context.Context) {
 }
 
 func (g *Governor) judge(inUse uint64) {
-	percent := 100 * int64(inUse) / g.budget.Heap
+	shortAt := min(g.budget.Heap*shortAbove/100, g.budget.Heap-leastRoom)
 	room := g.budget.Heap*fullAt/100 - int64(inUse)
 	g.growth.Store(max(room/int64(fillWithin/time.Second), leastGrowthPerS))
 	switch {
-	case !g.Short() && percent >= shortAbove:
+	case !g.Short() && int64(inUse) >= shortAt:
 		g.short.Store(true)
 		g.log.Warn("short of memory: shedding new tasks", "live_mib", inUse/mib, "limit_mib", g.budget.Limit/mib)
-	case g.Short() && percent < shortUntil:
+	case g.Short() && int64(inUse) < shortAt-g.budget.Heap*recoveredBy/100:
 		g.short.Store(false)
 		g.log.Info("no longer short of memory", "live_mib", inUse/mib)
 	}

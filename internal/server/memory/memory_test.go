@@ -29,7 +29,7 @@ func TestABudgetFitsItsLimitAndLeavesMostToTheHeap(t *testing.T) {
 			b := Divide(limit, cores)
 			total := b.Heap + outsideBytes
 			if cacheOutsideHeap {
-				total += b.StoreCache
+				total += b.StoreCache * 4 / 3 // With the allocator's slack.
 			}
 			if total != limit-limit/16 || b.Heap < limit/2 || b.IdleTasks > b.Heap/8 {
 				t.Errorf("%d cores: %+v", cores, b)
@@ -54,6 +54,23 @@ func TestGarbageIsAllowedForFewCollectionsButAtMostDoublesALargeHeap(t *testing.
 	} {
 		if got := gcPercent(float64(c.liveMiB*mib), float64(c.wantedMiB*mib), 640*mib); got != c.percent {
 			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestAFullNodeLeavesRoomForItsCallsAndForWorkThatHasBegun(t *testing.T) {
+	for _, limit := range []int64{LeastLimit, 512 * mib, 4 << 30} {
+		g := &Governor{budget: Divide(limit, 2), log: slog.New(slog.DiscardHandler)}
+		calls := limit / 8 // The front door's budget.
+		var live int64
+		for ; !g.Short(); live += mib {
+			g.judge(uint64(live))
+		}
+		if room := int64(g.GrowthPerS()) * int64(fillWithin/time.Second); limit == LeastLimit && room < calls {
+			t.Errorf("%d MiB: it is short with %d MiB left to grow by, which waiting calls can use up", limit/mib, room/mib)
+		}
+		if g.judge(uint64(g.budget.Heap - calls)); g.GrowthPerS() > leastGrowthPerS {
+			t.Errorf("%d MiB: tasks may grow into the room for calls", limit/mib)
 		}
 	}
 }

@@ -23,11 +23,15 @@ type balancing struct {
 }
 
 func (n *control) health() peers.Health {
-	return peers.Health{
+	health := peers.Health{
 		Load: n.load, WriteTime: n.writeTime,
 		MemoryShort: n.config.MemoryShort != nil && n.config.MemoryShort(),
 		Strained:    n.anyReport(func(r shard.Report) bool { return r.Strained }),
 	}
+	if n.config.GrowthPerS != nil {
+		health.GrowthPerS = n.config.GrowthPerS()
+	}
+	return health
 }
 
 // tickWriteTimes lets the node and its neighbours find out in time that all their disks are slow at once.

@@ -105,9 +105,6 @@ func (n *control) publishCondition() {
 		Resting:     n.rest.Resting(n.now),
 		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
 	}
-	if n.config.GrowthPerS != nil {
-		condition.GrowthPerS = n.config.GrowthPerS()
-	}
 	n.condition.Store(&condition)
 }
 

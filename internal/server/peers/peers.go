@@ -37,6 +37,7 @@ type Health struct {
 	Leaving     bool // It is stopping, and will lead nothing.
 	Strained    bool // It has been overloaded of late.
 	MemoryShort bool
+	GrowthPerS  int           // Bytes that its live tasks may gain, or 0 for any number.
 	Load        int           // Requests a second at its leaders.
 	WriteTime   time.Duration // The mean of its log's writes in the last second, or 0 if it had none.
 }

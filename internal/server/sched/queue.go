@@ -42,6 +42,8 @@ type Queue struct {
 	window
 	// MemoryShort has every new task shed.
 	MemoryShort bool
+	// GrowsFreely exempts it from LimitGrowth.
+	GrowsFreely bool
 	// Warm, which may be nil, is shown up to WarmAtOnce calls that will probably be pulled soon.
 	Warm    func([]*call.Request)
 	warming [WarmAtOnce]*call.Request
@@ -106,7 +108,7 @@ func (q *Queue) Push(r *call.Request) (queued bool) {
 func (q *Queue) laneOf(n *namespace, r *call.Request) lane {
 	s := q.scheduler
 	switch {
-	case s.growthPerS > 0 && (r.Class == call.Growth || r.Class == call.NextStep):
+	case s.growthPerS > 0 && !q.GrowsFreely && (r.Class == call.Growth || r.Class == call.NextStep):
 		return growth
 	case r.Size > largeBytes && r.Class != call.Exempt:
 		return large

@@ -1,21 +1,24 @@
 package shard
 
 import (
-	"slices"
 	"time"
+
+	"intentledger/internal/server/replica"
 )
 
 // This file tells the scheduler what the node knows, and the node what the scheduler has found.
 
 func (s *Shard) tickScheduler() {
-	growthPerS := s.Node.Condition().GrowthPerS
+	growthPerS := 0
+	for _, r := range s.replicas {
+		short, groupsGrowth := s.memoryFor(r)
+		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
+		growthPerS = slower(growthPerS, groupsGrowth)
+	}
 	if growthPerS > 0 {
 		growthPerS = max(growthPerS/s.partitionShards(), 1)
 	}
 	s.scheduler.LimitGrowth(growthPerS)
-	for _, r := range s.replicas {
-		r.Writes().MemoryShort = r.Serving() && s.memoryShort(r.Group())
-	}
 	s.scheduler.Tick()
 
 	overloaded := s.scheduler.Overloaded()
@@ -28,15 +31,30 @@ func (s *Shard) tickScheduler() {
 	s.wasOverloaded = overloaded
 }
 
-// memoryShort asks every node that holds a group, since followers keep its live tasks in memory too.
-func (s *Shard) memoryShort(group uint32) bool {
-	return s.Node.Condition().MemoryShort || slices.ContainsFunc(s.dir.Placements[group].Target, func(id uint64) bool {
+// memoryFor asks every node that holds a group which is led here, since followers keep its live tasks in memory too.
+func (s *Shard) memoryFor(r *replica.Replica) (short bool, growthPerS int) {
+	own := s.Node.Condition()
+	short, growthPerS = own.MemoryShort, own.GrowthPerS
+	if !r.Serving() {
+		return short, growthPerS
+	}
+	for _, id := range s.dir.Placements[r.Group()].Target {
 		if id == s.id {
-			return false
+			continue
 		}
-		peer := s.link(id).Status()
-		return peer.MemoryShort && !peer.Silent
-	})
+		if peer := s.link(id).Status(); !peer.Silent {
+			short, growthPerS = short || peer.MemoryShort, slower(growthPerS, peer.GrowthPerS)
+		}
+	}
+	return short, growthPerS
+}
+
+// slower takes two rates of growth, in which 0 is no limit.
+func slower(a, b int) int {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
 }
 
 // Overloaded outlasts the shedding, since clients then still have a backlog of answers to read.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	own := s.Node.Condition()
 	e.Run, e.WallMs, e.Leaving = s.Run, s.wallMs, s.leaving
 	e.Load, e.WriteUs, e.Strained, e.MemoryShort = uint32(own.Load), uint32(own.WriteTime.Microseconds()), own.Strained, own.MemoryShort
+	e.GrowthPerS = uint32(min(uint64(own.GrowthPerS), math.MaxUint32))
 	if own.Resting {
 		e.Load = peers.RestingLoad // So nobody offers it a leadership.
 	}
@@ -107,7 +109,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 // HealthOf reads what SendTo has added.
 func HealthOf(e *wire.Envelope) peers.Health {
 	return peers.Health{
-		Leaving: e.Leaving, Strained: e.Strained, MemoryShort: e.MemoryShort,
+		Leaving: e.Leaving, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS),
 		Load: int(e.Load), WriteTime: time.Duration(e.WriteUs) * time.Microsecond,
 	}
 }

@@ -54,7 +54,6 @@ type Condition struct {
 	peers.Health
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
-	GrowthPerS  int // Bytes that live tasks may gain, or 0 for any number.
 }
 
 // AdmitForward finds room on the node for an operation that another has forwarded. Unless it refuses,

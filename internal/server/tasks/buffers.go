@@ -83,17 +83,17 @@ func (b *buffers) saved() {
 }
 
 // shrink gives up the last pages of each class of which over a quarter has been unused ever since the last call,
-// or is unused now if it is urgent. It moves their tasks into earlier pages, and tells moved of each. No buffer may be lent.
+// or a sixteenth is unused now if it is urgent. It moves their tasks into earlier pages, and tells moved of each. No buffer may be lent.
 func (b *buffers) shrink(urgent bool, moved func(owner slotID, to buffer)) {
 	budget := mostMovedBytes
 	for class := range b.classes {
 		c := &b.classes[class]
-		needed := c.mostUsed
+		needed, sparePart := c.mostUsed, 4
 		if urgent {
-			needed = c.used()
+			needed, sparePart = c.used(), 16
 		}
-		if len(c.owners)-needed > len(c.owners)/4+buffersPerPage {
-			b.cut(uint8(class), c.keptBuffers(needed+needed/8, bufferSizes[class], &budget), moved)
+		if len(c.owners)-needed > len(c.owners)/sparePart+buffersPerPage {
+			b.cut(uint8(class), c.keptBuffers(needed+needed/(2*sparePart), bufferSizes[class], &budget), moved)
 		}
 		c.mostUsed = c.used()
 	}

@@ -44,6 +44,22 @@ func TestAFewLiveTasksDoNotHoldThePagesOfASurge(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsShortOfMemoryKeepsFewUnusedPages(t *testing.T) {
+	const count, size = 3200, 1 << 10
+	var b buffers
+	var taken []buffer
+	for i := range count {
+		taken = append(taken, b.take(size, slotID(i+1)))
+	}
+	for i := 0; i < count; i += 5 { // As when a node takes over some of the partitions that it followed.
+		b.free(taken[i])
+	}
+	b.shrink(true, func(slotID, buffer) {})
+	if used := count * 4 / 5 * size; b.pageBytes() > used+used/16 {
+		t.Errorf("%d bytes of pages hold %d", b.pageBytes(), used)
+	}
+}
+
 func TestNoBufferMovesUnderASave(t *testing.T) {
 	const count = 20 * buffersPerPage
 	p, last := newPair(t), numbered("trip", count-1)

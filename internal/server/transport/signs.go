@@ -41,7 +41,7 @@ func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
 func headerOf(e *wire.Envelope) *wire.Envelope {
 	return &wire.Envelope{
 		Cluster: e.Cluster, From: e.From, To: e.To, Run: e.Run, DirectoryVersion: e.DirectoryVersion, WallMs: e.WallMs,
-		Load: e.Load, Leaving: e.Leaving, WriteUs: e.WriteUs, Strained: e.Strained, MemoryShort: e.MemoryShort,
+		Load: e.Load, Leaving: e.Leaving, WriteUs: e.WriteUs, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: e.GrowthPerS,
 	}
 }
 

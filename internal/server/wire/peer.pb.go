@@ -49,6 +49,7 @@ type Envelope struct {
 	Clock            *ClockWord             `protobuf:"bytes,50,opt,name=clock,proto3" json:"clock,omitempty"`                                 // With a ping or a pong. A node of level 1 sends none, and ignores it.
 	Busy             bool                   `protobuf:"varint,24,opt,name=busy,proto3" json:"busy,omitempty"`                                  // One of the sender's shards is in a long pass, so its groups may be slow to answer.
 	MemoryShort      bool                   `protobuf:"varint,30,opt,name=memory_short,json=memoryShort,proto3" json:"memory_short,omitempty"` // The sender is near its limit of memory, so its groups should open no tasks.
+	GrowthPerS       uint32                 `protobuf:"varint,32,opt,name=growth_per_s,json=growthPerS,proto3" json:"growth_per_s,omitempty"`  // The bytes a second that their live tasks may then gain. 0, as from earlier releases: any number.
 	Successions      []*Succession          `protobuf:"bytes,31,rep,name=successions,proto3" json:"successions,omitempty"`
 	// The sender is in the middle of a long transfer from the recipient, and more of it has just come. Only a hint.
 	Receiving     bool `protobuf:"varint,40,opt,name=receiving,proto3" json:"receiving,omitempty"`
@@ -231,6 +232,13 @@ func (x *Envelope) GetMemoryShort() bool {
 		return x.MemoryShort
 	}
 	return false
+}
+
+func (x *Envelope) GetGrowthPerS() uint32 {
+	if x != nil {
+		return x.GrowthPerS
+	}
+	return 0
 }
 
 func (x *Envelope) GetSuccessions() []*Succession {
@@ -1882,7 +1890,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xc6\x06\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xe8\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1905,7 +1913,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x122\n" +
 	"\x05clock\x182 \x01(\v2\x1c.intentledger.wire.ClockWordR\x05clock\x12\x12\n" +
 	"\x04busy\x18\x18 \x01(\bR\x04busy\x12!\n" +
-	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\x12?\n" +
+	"\fmemory_short\x18\x1e \x01(\bR\vmemoryShort\x12 \n" +
+	"\fgrowth_per_s\x18  \x01(\rR\n" +
+	"growthPerS\x12?\n" +
 	"\vsuccessions\x18\x1f \x03(\v2\x1d.intentledger.wire.SuccessionR\vsuccessions\x12\x1c\n" +
 	"\treceiving\x18( \x01(\bR\treceiving\">\n" +
 	"\n" +

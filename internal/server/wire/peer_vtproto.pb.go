@@ -45,6 +45,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Clock = m.Clock.CloneVT()
 	r.Busy = m.Busy
 	r.MemoryShort = m.MemoryShort
+	r.GrowthPerS = m.GrowthPerS
 	r.Receiving = m.Receiving
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
@@ -789,6 +790,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 				return false
 			}
 		}
+	}
+	if this.GrowthPerS != that.GrowthPerS {
+		return false
 	}
 	if this.Receiving != that.Receiving {
 		return false
@@ -1825,6 +1829,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.GrowthPerS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrowthPerS))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Successions) > 0 {
 		for iNdEx := len(m.Successions) - 1; iNdEx >= 0; iNdEx-- {
@@ -3719,6 +3730,9 @@ func (m *Envelope) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.GrowthPerS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrowthPerS))
+	}
 	if m.Receiving {
 		n += 3
 	}
@@ -4950,6 +4964,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthPerS", wireType)
+			}
+			m.GrowthPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowthPerS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)
@@ -9315,6 +9348,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthPerS", wireType)
+			}
+			m.GrowthPerS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowthPerS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)

@@ -45,7 +45,7 @@ func (c *Cluster) WaitWhole(ctx context.Context) error {
 	for {
 		status, err := c.status(ctx)
 		if err == nil {
-			if err = whole(status); err == nil {
+			if err = Whole(status); err == nil {
 				return nil
 			}
 		}
@@ -60,7 +60,8 @@ func (c *Cluster) WaitWhole(ctx context.Context) error {
 	}
 }
 
-func whole(status *v1.StatusResponse) error {
+// Whole returns an error unless every partition serves, and no replica waits for anything.
+func Whole(status *v1.StatusResponse) error {
 	if !status.Serving || !status.GetDirectory().GetServing() {
 		return errors.New("not every partition serves")
 	}
