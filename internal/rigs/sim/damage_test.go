@@ -134,6 +134,27 @@ func TestNoReplicaHasAllOfOneBigTask(t *testing.T) {
 	})
 }
 
+func TestALargeDamagedTaskIsNotPutTogetherInMemoryWhileAPeerIsWhole(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		for _, m := range s.machines {
+			m.tuning.Replica.PageBytes = 200
+		}
+		s.restart(s.machines...)
+		s.settle()
+		b := s.fill(1, 1, 100)
+		damaged := s.machines[s.IntN(3)]
+		s.spoil(damaged, b.trips[0], s.chunks(damaged, b.trips[0])[0])
+		s.restart(damaged)
+		damaged.scrub()
+		for range 20 { // Its log goes on meanwhile.
+			b.tokens[0] = append(b.tokens[0], s.book(b.trips[0]))
+		}
+		s.mendsItself(b)
+		replaced, mended := s.counted("log: replaced the damaged state"), s.counted("log: mended the state")
+		s.expect(replaced == 1 && mended == 0, "the state was replaced %d times and mended %d times", replaced, mended)
+	})
+}
+
 func TestRecordsThatBelongToNoTaskAreMended(t *testing.T) {
 	play(t, set(3, 3, 1).withTinyLog(), func(s scene) {
 		abandoned := s.tripIn(1)

@@ -65,6 +65,17 @@ func (r *Replica) answerSalvage(to uint64, request *wire.SalvageRequest) {
 	})
 }
 
+// wantsSnapshot reports whether a snapshot is to replace the state even if the log has all that it shows.
+func (r *Replica) wantsSnapshot() bool { return r.mending != nil && r.mending.WantsSnapshot() }
+
+// offerToDamaged answers a follower that wantsSnapshot. Raft knows nothing of it, and goes on sending entries.
+func (r *Replica) offerToDamaged(to, atLeast uint64) {
+	r.SaveThrough(atLeast)
+	if offered, err := r.offerShowing(max(atLeast, r.config.Index)); err == nil {
+		r.sendRaft(&pb.Message{Type: pb.MsgSnap.Enum(), To: &to, Term: &r.term, Snapshot: offered})
+	}
+}
+
 // reopen replaces the replica with one that starts from what the disk holds now.
 func (r *Replica) reopen(news string) {
 	r.logger.Info(news)
@@ -80,6 +91,7 @@ func (o mendingOwner) Now() time.Duration          { return o.r.host.Now() }
 func (o mendingOwner) Rand() *rand.Rand            { return o.r.host.Rand() }
 func (o mendingOwner) Peers() []uint64             { return o.r.peers() }
 func (o mendingOwner) MeetLevel(level uint32) bool { return o.r.meetLevel(level) }
+func (o mendingOwner) Pulling() bool               { return o.r.Pulling() }
 func (o mendingOwner) Reopen(news string)          { o.r.reopen(news) }
 
 func (o mendingOwner) AskForRecords(peer uint64, request *wire.SalvageRequest) {

@@ -31,6 +31,9 @@ func (r *Replica) sendRaft(m *pb.Message) {
 		out.ReachesAll = r.unreachedVoter() == 0
 	case pb.MsgHeartbeatResp:
 		out.Idle = r.isIdle()
+		if r.wantsSnapshot() && !r.Pulling() {
+			out.WantsSnapshot = r.saved
+		}
 	case pb.MsgTimeoutNow:
 		out.Handoff, r.orderedIn = r.makeHandoff(), r.term
 	case pb.MsgSnap:
@@ -94,6 +97,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		r.heardFollower(from, in)
 		if r.leads() && in.Term == r.term {
 			r.followers.NoteIdle(from, in.Idle)
+			if in.WantsSnapshot > 0 {
+				r.offerToDamaged(from, in.WantsSnapshot)
+			}
 		}
 	case pb.MsgPreVote, pb.MsgVote:
 		candidate := storage.Point{Index: in.Index, Term: in.LogTerm}

@@ -60,11 +60,13 @@ func (r *Replica) EndOffers() { r.sender.Close() }
 
 // offer returns a snapshot in which every member of the group appears, or Raft would
 // refuse it. A damaged leader has none to give, and hands over instead.
-func (r *Replica) offer() (*pb.Snapshot, error) {
-	if r.saved < r.config.Index || r.Damaged() {
+func (r *Replica) offer() (*pb.Snapshot, error) { return r.offerShowing(r.config.Index) }
+
+func (r *Replica) offerShowing(index uint64) (*pb.Snapshot, error) {
+	if r.saved < index || r.Damaged() {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return snapshotAt(r.sender.Offer(r.config.Index)), nil
+	return snapshotAt(r.sender.Offer(index)), nil
 }
 
 func (r *Replica) tickSnapshots() {
@@ -94,9 +96,9 @@ func (r *Replica) considerOffer(offer snapshot.Offer) {
 	if r.closed || !r.meetLevel(members.Decode(offer.At.Config).Level) {
 		return
 	}
-	term, err := r.log.Term(offer.At.Index)
-	logged := err == nil && term == offer.At.Term
-	if logged || offer.At.Index < r.applied.Index {
+	if r.mendsWith(offer) {
+		r.mending.Offered()
+	} else if r.hasLogged(offer) || offer.At.Index < r.applied.Index {
 		r.stepOffer(offer) // Raft only acknowledges it.
 		return
 	}
@@ -104,6 +106,16 @@ func (r *Replica) considerOffer(offer snapshot.Offer) {
 	if started {
 		r.logger.Info("receiving a snapshot", "index", offer.At.Index, "from", offer.From)
 	}
+}
+
+func (r *Replica) hasLogged(offer snapshot.Offer) bool {
+	term, err := r.log.Term(offer.At.Index)
+	return err == nil && term == offer.At.Term
+}
+
+// mendsWith reports whether a snapshot that Raft has no use for is to replace a damaged state. The log then stays as it is.
+func (r *Replica) mendsWith(offer snapshot.Offer) bool {
+	return r.wantsSnapshot() && offer.At.Index >= r.saved && r.hasLogged(offer)
 }
 
 func (r *Replica) stepOffer(offer snapshot.Offer) {
@@ -115,6 +127,14 @@ func (r *Replica) receivePage(from uint64, page *wire.Page) {
 	r.receiver.ReceivePage(from, page, func(offer snapshot.Offer) {
 		r.applyAll()
 		if r.closed {
+			return
+		}
+		if r.mendsWith(offer) {
+			r.receiver.Install(func(storage.Mark) {
+				if !r.closed {
+					r.reopen("replaced the damaged state")
+				}
+			})
 			return
 		}
 		r.stepOffer(offer)

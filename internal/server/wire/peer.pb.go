@@ -988,23 +988,26 @@ func (x *Start) GetNumber() uint64 {
 
 // A raftpb.Message, without what the envelope already says.
 type RaftMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm       uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject        bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint    uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context       []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`                           // They follow index, one by one.
-	Match         uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`                             // In a heartbeat: how much the leader counts on the follower to hold.
-	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`                          // In a pre-vote and its answer: the sender's.
-	Handoff       *Handoff               `protobuf:"bytes,12,opt,name=handoff,proto3" json:"handoff,omitempty"`                          // In the order to campaign that hands leadership over.
-	Damaged       bool                   `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`                         // The sender's state has holes, so it could not serve.
-	Lags          bool                   `protobuf:"varint,40,opt,name=lags,proto3" json:"lags,omitempty"`                               // In a heartbeat: the follower lacks entries that were committed a while ago.
-	Idle          bool                   `protobuf:"varint,41,opt,name=idle,proto3" json:"idle,omitempty"`                               // In the answer to a heartbeat: the follower has stored all that it was sent, and could lead.
-	ReachesAll    bool                   `protobuf:"varint,50,opt,name=reaches_all,json=reachesAll,proto3" json:"reaches_all,omitempty"` // In a heartbeat: every voter answers the leader's pings.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm    uint64                 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Commit     uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool                   `protobuf:"varint,6,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64                 `protobuf:"varint,7,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte                 `protobuf:"bytes,8,opt,name=context,proto3" json:"context,omitempty"`
+	Entries    []*RaftEntry           `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`   // They follow index, one by one.
+	Match      uint64                 `protobuf:"varint,10,opt,name=match,proto3" json:"match,omitempty"`     // In a heartbeat: how much the leader counts on the follower to hold.
+	Applied    *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`  // In a pre-vote and its answer: the sender's.
+	Handoff    *Handoff               `protobuf:"bytes,12,opt,name=handoff,proto3" json:"handoff,omitempty"`  // In the order to campaign that hands leadership over.
+	Damaged    bool                   `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"` // The sender's state has holes, so it could not serve.
+	Lags       bool                   `protobuf:"varint,40,opt,name=lags,proto3" json:"lags,omitempty"`       // In a heartbeat: the follower lacks entries that were committed a while ago.
+	Idle       bool                   `protobuf:"varint,41,opt,name=idle,proto3" json:"idle,omitempty"`       // In the answer to a heartbeat: the follower has stored all that it was sent, and could lead.
+	// In the answer to a heartbeat: the follower's state has holes, and it wants a snapshot that shows this index, whatever its log has.
+	// A leader of an earlier release offers none.
+	WantsSnapshot uint64 `protobuf:"varint,42,opt,name=wants_snapshot,json=wantsSnapshot,proto3" json:"wants_snapshot,omitempty"`
+	ReachesAll    bool   `protobuf:"varint,50,opt,name=reaches_all,json=reachesAll,proto3" json:"reaches_all,omitempty"` // In a heartbeat: every voter answers the leader's pings.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1145,13 @@ func (x *RaftMessage) GetIdle() bool {
 		return x.Idle
 	}
 	return false
+}
+
+func (x *RaftMessage) GetWantsSnapshot() uint64 {
+	if x != nil {
+		return x.WantsSnapshot
+	}
+	return 0
 }
 
 func (x *RaftMessage) GetReachesAll() bool {
@@ -1980,7 +1990,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04kind\"7\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x06R\x06number\"\xef\x03\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\"\x96\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1998,7 +2008,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\ahandoff\x18\f \x01(\v2\x1a.intentledger.wire.HandoffR\ahandoff\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12\x12\n" +
 	"\x04lags\x18( \x01(\bR\x04lags\x12\x12\n" +
-	"\x04idle\x18) \x01(\bR\x04idle\x12\x1f\n" +
+	"\x04idle\x18) \x01(\bR\x04idle\x12%\n" +
+	"\x0ewants_snapshot\x18* \x01(\x04R\rwantsSnapshot\x12\x1f\n" +
 	"\vreaches_all\x182 \x01(\bR\n" +
 	"reachesAll\"G\n" +
 	"\tRaftEntry\x12\x12\n" +

@@ -373,6 +373,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Damaged = m.Damaged
 	r.Lags = m.Lags
 	r.Idle = m.Idle
+	r.WantsSnapshot = m.WantsSnapshot
 	r.ReachesAll = m.ReachesAll
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1394,6 +1395,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.Idle != that.Idle {
+		return false
+	}
+	if this.WantsSnapshot != that.WantsSnapshot {
 		return false
 	}
 	if this.ReachesAll != that.ReachesAll {
@@ -2830,6 +2834,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.WantsSnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantsSnapshot))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Idle {
 		i--
 		if m.Idle {
@@ -4143,6 +4154,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.Idle {
 		n += 3
+	}
+	if m.WantsSnapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WantsSnapshot))
 	}
 	if m.ReachesAll {
 		n += 3
@@ -7094,6 +7108,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsSnapshot", wireType)
+			}
+			m.WantsSnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WantsSnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReachesAll", wireType)
@@ -11491,6 +11524,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsSnapshot", wireType)
+			}
+			m.WantsSnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WantsSnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReachesAll", wireType)

@@ -36,6 +36,9 @@ const (
 	passesBeforeLog = 4
 	// A lost file of values leaves a hole for each, so one request asks for many.
 	maxRangesAtOnce = 512
+	// A task is put together in memory, which takes several times its size. So at one of more than this many pages
+	// the replica would rather have a snapshot. It goes on only once none has been on its way for snapshotWait.
+	largeTaskPages, snapshotWait = 32, 5 * time.Second
 )
 
 // Replica is the mending's owner.
@@ -57,6 +60,8 @@ type Replica interface {
 	MarkAhead(storage.Mark) storage.Mark
 	// EntriesAfterMark also returns the index up to which they are committed.
 	EntriesAfterMark() (entries []*pb.Entry, committed uint64)
+	// Pulling reports whether a snapshot is being received.
+	Pulling() bool
 	// Reopen ends the mending.
 	Reopen(news string)
 }
@@ -90,6 +95,10 @@ type Mending struct {
 	taken    []storage.KeyRange // what it began with
 	sources  []uint64           // the stores that it has yet to read, this replica's own first
 	lacking  []storage.KeyRange
+	gathered int // bytes of the pages that it has been given
+
+	paused      []storage.KeyRange // what to ask sources[0] for, if no snapshot comes
+	pausedUntil time.Duration      // 0 if it has never paused
 
 	request *wire.SalvageRequest // the one that is out, to sources[0]
 	askedAt time.Duration
@@ -112,12 +121,40 @@ func (m *Mending) Renews() bool { return m.renewal != nil }
 // Tick begins a pass, or gives up on a peer, if that is due.
 func (m *Mending) Tick() {
 	switch now := m.replica.Now(); {
+	case m.WantsSnapshot():
+		m.awaitSnapshot(now)
 	case m.assembly == nil && now >= m.resumeAt:
 		m.beginAssembly()
 	case m.request != nil && now-m.askedAt > m.backOff(salvageTimeout):
 		m.request, m.silent = nil, append(m.silent, m.sources[0])
 		m.nextSource()
 	}
+}
+
+// WantsSnapshot reports whether the mending has paused at a large task. Any state that shows the replica's mark would do.
+func (m *Mending) WantsSnapshot() bool { return m.paused != nil }
+
+// Offered says that a snapshot is to be had, though the node may have no room for it yet.
+func (m *Mending) Offered() { m.pausedUntil = m.replica.Now() + snapshotWait }
+
+func (m *Mending) awaitSnapshot(now time.Duration) {
+	switch {
+	case m.replica.Pulling():
+		m.Offered()
+	case now >= m.pausedUntil:
+		keys := m.paused
+		m.paused = nil
+		m.askSource(keys)
+	}
+}
+
+// goOn asks a source for more of one task.
+func (m *Mending) goOn(keys []storage.KeyRange) {
+	if m.gathered > largeTaskPages*m.config.PageBytes && m.pausedUntil == 0 && !m.Renews() {
+		m.paused, m.pausedUntil = keys, m.replica.Now()+snapshotWait
+		return
+	}
+	m.askSource(keys)
 }
 
 func (m *Mending) backOff(d time.Duration) time.Duration { return d << min(m.failedPasses, 4) }
@@ -166,6 +203,7 @@ func (m *Mending) addPage(request *wire.SalvageRequest, page *wire.Salvage) {
 	}
 	m.replica.NoteShown(max(page.Index, config.AheadUntil))
 	m.drewOn(page)
+	m.gathered += page.SizeVT()
 	var next, lacking []storage.KeyRange
 	assembly := m.assembly
 	m.replica.Work(m, func() error {
@@ -176,7 +214,7 @@ func (m *Mending) addPage(request *wire.SalvageRequest, page *wire.Salvage) {
 		return nil
 	}, func() {
 		if len(next) > 0 {
-			m.askSource(next)
+			m.goOn(next)
 			return
 		}
 		m.lacking = lacking
@@ -215,7 +253,7 @@ func (m *Mending) nextSource() {
 func (m *Mending) endAssembly() {
 	m.todo = slices.Concat(storage.Subtract(m.taken, m.assembly.Keys()), m.todo)
 	m.unmended = append(m.unmended, m.lacking...)
-	m.assembly, m.taken = nil, nil
+	m.assembly, m.taken, m.gathered = nil, nil, 0
 	switch {
 	case len(m.todo) > 0:
 		m.beginAssembly()
@@ -247,6 +285,8 @@ func (m *Mending) WaitsFor() string {
 	switch {
 	case m.renewal != nil:
 		return "its peers' states, in place of entries that its log has lost"
+	case m.WantsSnapshot():
+		return "a snapshot, since one of its damaged tasks is large"
 	case m.failedPasses < quietPasses:
 		return "its damaged records to be fetched from its peers"
 	}

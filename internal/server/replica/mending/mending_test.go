@@ -78,6 +78,7 @@ func (o *owner) MeetLevel(uint32) bool                    { return true }
 func (o *owner) NoteShown(index uint64)                   { o.shown = max(o.shown, index) }
 func (o *owner) MarkAhead(mark storage.Mark) storage.Mark { return mark }
 func (o *owner) EntriesAfterMark() ([]*pb.Entry, uint64)  { return o.log, o.committed }
+func (o *owner) Pulling() bool                            { return false }
 func (o *owner) Reopen(news string)                       { o.reopened = news }
 
 func (o *owner) Work(_ *Mending, work func() error, done func()) {
