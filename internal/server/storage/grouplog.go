@@ -19,6 +19,7 @@ type GroupLog struct {
 	cached   []*raftpb.Entry // The last entries, among them all that are not yet written.
 	released uint64
 	copies
+	carrying
 
 	term, vote, commit uint64
 	standing           []byte

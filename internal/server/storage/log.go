@@ -296,7 +296,7 @@ func (l *Log) needs() bool {
 }
 
 // Compact drops the segments past the retention whose entries are all at or below their group's
-// durable index. Their files go in a later Write.
+// durable index, or have been carried to a later one. Their files go in a later Write.
 func (l *Log) Compact(durable func(group uint32) uint64) {
 	l.apart.Lock()
 	defer l.apart.Unlock()
@@ -306,7 +306,7 @@ func (l *Log) Compact(durable func(group uint32) uint64) {
 		oldest, ids := l.segments[0], l.usedGroups()
 		for _, id := range ids {
 			g := l.groups[id]
-			if n := g.countThrough(oldest.number); n > 0 && g.base.Index+uint64(n) > durable(id) {
+			if n := g.countThrough(oldest.number); n > 0 && g.base.Index+uint64(n) > durable(id) && !l.carry(g) {
 				return
 			}
 		}

@@ -53,6 +53,10 @@ func (g *GroupLog) has(p Point) bool { return p.Index > g.base.Index && g.spans(
 func (g *GroupLog) MayBeTorn(p Point) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.mayBeTorn(p)
+}
+
+func (g *GroupLog) mayBeTorn(p Point) bool {
 	if !g.isMissing(p) {
 		return false
 	}
@@ -97,11 +101,13 @@ func (g *GroupLog) Locate(index uint64) (file string, offset, size int64, ok boo
 func (g *GroupLog) Supply(e *raftpb.Entry) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p := Point{e.GetIndex(), e.GetTerm()}
-	if !g.isMissing(p) {
-		return
+	if g.isMissing(Point{e.GetIndex(), e.GetTerm()}) {
+		g.stageCopy(e)
 	}
-	l := g.touch(true)
+}
+
+func (g *GroupLog) stageCopy(e *raftpb.Entry) {
+	l, p := g.touch(true), Point{e.GetIndex(), e.GetTerm()}
 	l.stage(recordSupply, uint64(g.id), p.Index-1, 0, 1)
 	g.noteCopy(p, l.stageEntry(g.id, e))
 	if g.unwritten == nil {

@@ -114,6 +114,9 @@ type driver struct {
 	term            uint64
 	termAtStart     uint64
 	supplied        int
+
+	// With hasStuckGroup, the state of group 0 never takes an entry, and segments expire at random.
+	hasStuckGroup bool
 }
 
 // termAfter returns the term of a new entry that follows one of the given term.
@@ -252,12 +255,19 @@ func (d *driver) change(real *storage.GroupLog, g *groupModel) {
 		g.MemoryStorage, g.durable = resumeAt(to), to.Index
 	case roll < 80:
 		real.Release(rng.Uint64N(2*last + 1))
+	case d.hasStuckGroup && g == d.now[0]:
 	default:
 		g.durable = last - rng.Uint64N(last-g.durable+1)/2
 	}
 }
 
 func (d *driver) compact() {
+	if d.hasStuckGroup {
+		d.log.Group(0).SetStuck(true)
+		if d.rng.IntN(4) == 0 {
+			d.log.Expire(d.log.EndSegment())
+		}
+	}
 	d.log.Compact(func(id uint32) uint64 { return d.now[id].durable })
 	for id, g := range d.now {
 		first, _ := d.log.Group(id).FirstIndex()
@@ -300,6 +310,24 @@ func TestLogAgreesWithMemoryStorageAcrossCrashes(t *testing.T) {
 	}
 }
 
+func TestCarriedEntriesOutlastCrashes(t *testing.T) {
+	t.Parallel()
+	for seed := range 150 {
+		d, m := memDriver(t, seed)
+		d.uniquePositions, d.hasStuckGroup = true, true
+		for range 12 {
+			m.Fail(d.rng.IntN(80))
+			if _, err := d.start(); err == nil {
+				_ = d.run(100, true)
+			}
+			d.end(m, d.rng.IntN(2))
+		}
+		if d.supplied > 0 {
+			t.Fatalf("seed %d: %d entries were missing after mere crashes", seed, d.supplied)
+		}
+	}
+}
+
 // quiesce writes all that is staged, and then what a quiet node adds.
 func (d *driver) quiesce() {
 	if d.out != nil {
@@ -314,10 +342,19 @@ func (d *driver) quiesce() {
 // Damage adds up here: a damaged segment stays until it is compacted, and supplied copies rot too.
 func TestLogAgreesWithMemoryStorageAcrossDamageAndRepair(t *testing.T) {
 	t.Parallel()
+	damageAndRepair(t, false)
+}
+
+func TestCarriedEntriesOutlastDamageAndRepair(t *testing.T) {
+	t.Parallel()
+	damageAndRepair(t, true)
+}
+
+func damageAndRepair(t *testing.T, hasStuckGroup bool) {
 	supplied := 0
 	for seed := range 150 {
 		d, m := memDriver(t, seed)
-		d.uniquePositions = true
+		d.uniquePositions, d.hasStuckGroup = true, hasStuckGroup
 		for range 12 {
 			_, err := d.start()
 			must(t, errors.Join(err, d.run(40, true)))

@@ -101,7 +101,7 @@ func (r *recovery) replayForGroup(g *GroupLog, rec *record, locate func(storedEn
 	case recordReset:
 		g.index = index{base: rec.point}
 	case recordShape:
-		return g.reshape(index{base: rec.point, terms: rec.terms}, rec.number)
+		return g.reshape(index{base: rec.point, terms: rec.terms}, rec.number, r.oldest < uint64(r.segments[0].number))
 	case recordSupply:
 		g.noteCopies(rec.entries, locate)
 	case recordEntries:
@@ -180,8 +180,8 @@ func (g *GroupLog) addVacant(term uint64) {
 }
 
 // reshape gives the log a summary's positions: the base and terms of want, up to last. It reports
-// whether they made sense.
-func (g *GroupLog) reshape(want index, last uint64) bool {
+// whether they made sense. droppedSince says that segments were dropped after the summary was written.
+func (g *GroupLog) reshape(want index, last uint64, droppedSince bool) bool {
 	previous := want.base.Index
 	for _, p := range want.terms {
 		if p.Index <= previous {
@@ -195,8 +195,8 @@ func (g *GroupLog) reshape(want index, last uint64) bool {
 	switch {
 	case g.spans(want.base):
 		g.cutFirst(int(want.base.Index - g.base.Index))
-	case g.base.Index > want.base.Index && g.base.Index <= last && want.point(g.base.Index) == g.base:
-		// The segments with the entries in between were dropped after the summary was written.
+	case droppedSince && g.base.Index > want.base.Index && g.base.Index <= last && want.point(g.base.Index) == g.base:
+		// The entries in between went with those. Otherwise they were carried, and damage has taken the record of that.
 	default:
 		g.index = index{base: want.base}
 	}
