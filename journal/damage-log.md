@@ -63,4 +63,4 @@ I planted seven bugs in recovery and compaction, and the tests caught all.
 ## Not done
 
 A group that cannot apply an entry pins the segment that holds it, and all later ones. That was so before, but a partition with no good copy
-now stays that way until an operator acts. Writing its entries forward as copies would free the log.
+now stays that way until an operator acts. Writing its entries forward as copies would free the log. ([Done later](bugs/J11-stuck-partition-pins-the-log.md).)

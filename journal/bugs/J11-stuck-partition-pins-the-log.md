@@ -1,12 +1,18 @@
 # J11: A partition that cannot apply its log holds up erasure, and the log grows
 
-Status: open.
+Status: fixed.
 
-The project's own journal or manual admitted this, and a model that read them listed it. A node's partitions share one log. One that has [lost every copy of a
-record](J18-one-lost-record-stops-its-partition.md) applies nothing, and pins its segment and all later ones. Erased payloads of other partitions stay there past
-`--erase-within`, and in time the disk would fill.
+The project's own journal or manual admitted this, and a model that read them listed it. A node's partitions share one log. One that had [lost every copy of a
+record](J18-one-lost-record-stops-its-partition.md) applied nothing, and pinned its segment and all later ones. On real nodes, another partition's erased request was still there at three times `--erase-within`.
 
-No fix was tried. [damage-log.md](../damage-log.md#not-done) suggests copying that group's entries forward.
+A damaged replica's entries are now carried to the end of the log, when an erasure needs their segment or the log is four times its retention. They are written as a repair's copies, 4 MiB at a time, and one frame
+with a reset and a summary then gives them their places. No entry is given up, and all those records are of format 2.
 
-[stuck_partition_holds_up_erasure.py](../../test/known/finds/admitted/stuck_partition_holds_up_erasure.py) shows it on real nodes. It passes if one node keeps its copy.
-The full disk was not staged.
+The log's model test found that my first version could lose entries. If damage took that one frame, later summaries were taken for older than the last compaction, and the carried entries vanished unnoticed. A summary names
+the oldest segment, so recovery now looks. A node that is rolled back to an earlier release does not, which matters only if that frame and its outline are lost too.
+
+It costs a copy of the partition's entries at each erasure. Its own erased payloads stay in them until it is mended, which owes another erasure, and meanwhile `erasure_owed_seconds` does not show them.
+A partition that only lacks a majority is not carried.
+
+Tests: `TestAStuckGroupHoldsUpNoErasure`, `TestAStuckGroupDoesNotMakeTheLogGrow`, `TestCarriedEntriesOutlastCrashes` and `TestCarriedEntriesOutlastDamageAndRepair` in `internal/server/storage`, and
+`TestAPartitionWithNoGoodCopyPinsNoLog` in `internal/rigs/sim`.

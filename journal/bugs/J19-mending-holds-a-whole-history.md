@@ -2,6 +2,15 @@
 
 Status: open.
 
-The project's own journal or manual admitted this, and a model that read them listed it. A very large task could so take a node past `--memory`. No run has shown that.
+The project's own journal or manual admitted this, and a model that read them listed it. With one bad record in a task of 150 MB, a node of 256 MiB took 827 MiB. It held its own pieces, a peer's,
+their join, the folded task and the store's batch.
 
-No fix was tried, and it has not been staged: it needs a damaged task of hundreds of megabytes. No test in `test/known` shows it.
+That case is fixed, and now takes 222 MiB. A mending that has gathered 16 MiB of one task pauses, and says in its answers to heartbeats that it wants a snapshot. It installs that in place of its state, keeps its log, and
+opens again. Nothing is given up before the whole snapshot has come. It costs a copy of the whole partition. The test is `TestALargeDamagedTaskIsNotPutTogetherInMemoryWhileAPeerIsWhole`.
+
+If no snapshot is on its way for 5 s, the task is put together in memory as before. That is so if every replica of the partition is damaged, if the leader is of an earlier release, or if the replica has lost entries of its log too.
+With a different record of that task lost on each node, they took 826 to 966 MiB.
+
+A cure would fold and write the task a piece at a time. The fold reads back what it has written, which the hole forbids. And widening the hole to the whole task would hide this replica's good pieces from peers that need them. I did not build it.
+
+[mending_a_large_task_passes_the_memory.py](../../test/known/finds/admitted/mending_a_large_task_passes_the_memory.py) shows it on real nodes. It passes with one damaged node.

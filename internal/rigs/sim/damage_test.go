@@ -226,6 +226,36 @@ func TestWhatHasNoGoodCopyStaysUnavailable(t *testing.T) {
 	})
 }
 
+func TestAPartitionWithNoGoodCopyPinsNoLog(t *testing.T) {
+	play(t, set(3, 3, 2), func(s scene) {
+		b := s.fill(1, 2, 2)
+		_, keeper, _ := s.trio()
+		keeper.records(1) // flushes its state
+		keeper.takeBackup()
+		for _, m := range s.machines {
+			s.spoil(m, b.trips[0], s.chunks(m, b.trips[0])[0])
+		}
+		s.restart(s.machines...)
+		each(s.machines, (*machine).scrub)
+		s.sleep(3 * time.Second)
+		log, retention := keeper.process.store.Log, s.shape.logOptions.Retention
+		for log.Size() < 3*retention {
+			s.bookSeveral(s.tripIn(2), 10)
+		}
+		for shrunk := false; !shrunk; shrunk = log.Size() < 3*retention {
+			s.bookSeveral(s.tripIn(2), 10)
+			s.expect(log.Size() < 6*retention, "the log has grown to %d bytes", log.Size())
+		}
+
+		// One old copy of the record is still enough.
+		s.restart(s.machines...)
+		keeper.cutPower()
+		keeper.restore()
+		keeper.start()
+		s.mendsItself(b)
+	})
+}
+
 // loseNewestEntry damages the last entry of partition 1 on a machine, and kills its process before
 // its state can show that entry.
 func (s scene) loseNewestEntry(m *machine) {

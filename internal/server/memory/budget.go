@@ -62,7 +62,7 @@ func Available() int64 { return leastOf(memlimit.FromSystem, memlimit.FromCgroup
 // Default is the limit of a node that was given none.
 func Default() int64 { return defaultWithin(Available(), leastOf(memlimit.FromCgroup)) }
 
-// defaultWithin leaves a fifth of a container free. A full node can pass its limit by a tenth, and a
+// defaultWithin leaves a fifth of a container free. Go's limit is soft, and a
 // container that passes its own is killed.
 func defaultWithin(available, container int64) int64 {
 	return min(available, max(container-container/5, LeastLimit))
