@@ -9,6 +9,9 @@ it could not tell this from followers whose disks hang, where an election helps 
 
 A follower now says in its answer to a heartbeat that it has nothing left to store. A leader that finds most voters so, lacking its entries, and no transfer getting on, steps
 down after 4 s. It costs those 4 s, where 0.2.0 took half a second, and again whenever the node takes its place back, which it does ever more rarely. Followers of an
-earlier release never say so, and their leader stays as before. Large answers that are lost between a leader and a node that forwards to it are not covered.
+earlier release never say so, and their leader stays as before.
+
+If only one link loses large packets, the leader keeps its majority and stays. That was staged on real nodes, with a read of 100 KB through the node at that link's end. Each JSON call there failed as `unavailable` after 2 s.
+The Go SDK, given only that node's address, had its answer from another after 4 s, and the next ones at once. So nothing was changed.
 
 Test: `TestALeaderWhoseEntriesAreLostMakesWayAndStaysAway` in `internal/rigs/sim`.
