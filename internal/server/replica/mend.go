@@ -71,7 +71,7 @@ func (r *Replica) wantsSnapshot() bool { return r.mending != nil && r.mending.Wa
 // offerToDamaged answers a follower that wantsSnapshot. Raft knows nothing of it, and goes on sending entries.
 func (r *Replica) offerToDamaged(to, atLeast uint64) {
 	r.SaveThrough(atLeast)
-	if offered, err := r.offerShowing(max(atLeast, r.config.Index)); err == nil {
+	if offered, err := r.offerShowing(atLeast); err == nil {
 		r.sendRaft(&pb.Message{Type: pb.MsgSnap.Enum(), To: &to, Term: &r.term, Snapshot: offered})
 	}
 }

@@ -60,13 +60,13 @@ func (r *Replica) EndOffers() { r.sender.Close() }
 
 // offer returns a snapshot in which every member of the group appears, or Raft would
 // refuse it. A damaged leader has none to give, and hands over instead.
-func (r *Replica) offer() (*pb.Snapshot, error) { return r.offerShowing(r.config.Index) }
+func (r *Replica) offer() (*pb.Snapshot, error) { return r.offerShowing(0) }
 
 func (r *Replica) offerShowing(index uint64) (*pb.Snapshot, error) {
-	if r.saved < index || r.Damaged() {
+	if r.saved < r.config.Index || r.Damaged() || r.saved < index {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return snapshotAt(r.sender.Offer(index)), nil
+	return snapshotAt(r.sender.Offer(max(r.config.Index, index))), nil
 }
 
 func (r *Replica) tickSnapshots() {
