@@ -238,7 +238,7 @@ func TestAPartitionWithNoGoodCopyPinsNoLog(t *testing.T) {
 		s.restart(s.machines...)
 		each(s.machines, (*machine).scrub)
 		s.sleep(3 * time.Second)
-		log, retention := keeper.process.store.Log, s.shape.logOptions.Retention
+		log, retention := keeper.process.store.Log, s.logOptions.Retention
 		for log.Size() < 3*retention {
 			s.bookSeveral(s.tripIn(2), 10)
 		}

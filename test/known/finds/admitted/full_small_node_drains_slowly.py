@@ -1,4 +1,4 @@
-"""Attempts fill three nodes of 256 MiB, built without cgo as the releases are. Each then claims 4 KB, commits and finishes.
+"""Attempts fill three nodes of 256 MiB, built without cgo as releases are. Each then claims 4 KB and finishes.
 
 Right: all have finished within 15 s. Wrong: they take longer. This is the case `full` of bench/stalls."""
 
