@@ -6,7 +6,7 @@ A tester (a model) found it in 0.4.0. Under Temporal, an approval of 300 was ref
 
 **Cause.** A step had one record of its question. The refusal moved that to the present view, so that the workflow could ask again, and every other workflow and run inherited it.
 
-**Fix.** The record keeps each workflow's question, and the view of each refused approval by its activity's number. Another run's activity with that number acts on the old view until it pauses.
+**Fix.** The record keeps each workflow's question, and the view of each refused approval by its activity's number. Another run's activity with that number acts on the old view until one pauses.
 Holding all other runs to it would have refused for ever a workflow that is started afresh and books before it asks.
 
 **Cost.** A workflow whose refused activity was its first, and which makes an affected call before it asks, must catch `Stale` and go on in the same run.

@@ -3,6 +3,7 @@ import dataclasses
 import json
 import threading
 import urllib.request
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from datetime import timedelta
@@ -359,6 +360,76 @@ def test_an_approval_that_was_out_of_date_stays_so_if_its_refusal_is_lost(ledger
     with pytest.raises(Pause):
         run(False, "4", **names)
     assert run(True, "5", **names) == "charged" and bank.total() == 300
+
+
+def test_an_approval_does_not_cover_what_another_workflow_has_done_since(ledger, task, hotel, bank):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    def swap(grant):
+        return hotel.book(grant, "Station")
+
+    @as_step(ledger, task=task, step="pay")
+    def other():
+        swap()
+        raise TimeoutError
+
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(False, "1")
+    activities = environment()
+    activities.info = dataclasses.replace(activities.info, workflow_id="other", workflow_run_id="other")
+    with pytest.raises(TimeoutError):
+        activities.run(other)
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(True, "2")
+
+
+def test_a_fresh_approval_may_come_in_a_run_that_was_continued_as_new(ledger, task, hotel, bank):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(False, "1", workflow_run_id="a")
+    book("Station")
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(True, "1", workflow_run_id="b")
+    with pytest.raises(Pause):
+        run(False, "2", workflow_run_id="b")
+    assert run(True, "1", workflow_run_id="c") == "charged"
+
+
+def test_an_activitys_arguments_reach_it_untouched(ledger, task):
+    class Party(pydantic.BaseModel):
+        guests: Iterable[str]
+
+    @dataclasses.dataclass
+    class Activities:
+        peer: object = None
+
+        @as_step(ledger, task=task, step="book")
+        def book(self, party):
+            return list(party.guests)
+
+    activities = Activities()
+    activities.peer = activities
+    assert environment().run(activities.book, Party(guests=["ann"])) == ["ann"]
+
+
+def test_an_approval_is_known_again_in_an_argument_that_is_no_json(ledger, task, hotel, bank):
+    @dataclasses.dataclass
+    class Answer:
+        approvers: set[str]
+
+        def __bool__(self):
+            return bool(self.approvers)
+
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(Answer(set()), "1")
+    book("Station")
+    for job in "23":
+        with pytest.raises(ApplicationError, match="out of date"):
+            run(Answer({"ann"}), job)
 
 
 def test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date(ledger, task, hotel, bank):

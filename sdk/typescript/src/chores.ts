@@ -118,9 +118,14 @@ export class ChoreWorker {
     // One provider request at a time, since that is what the provider's limits take a batch to be.
     const together = this.#provider.checkBatch ? chores.filter(({ kind }) => kind === ChoreKind.CHECK) : [];
     const alone = chores.filter((chore) => !together.includes(chore)).map((chore) => [chore]);
-    for (const part of together.length > 0 ? [together, ...alone] : alone) await this.#settle(await this.#find(part, polledAt));
+    let answered = true;
+    for (const part of together.length > 0 ? [together, ...alone] : alone) {
+      const findings = await this.#find(part, polledAt);
+      answered &&= findings.some(({ outcome }) => outcome !== Outcome.UNKNOWN);
+      await this.#settle(findings);
+    }
     this.#batches.delete(batch);
-    endBatch();
+    endBatch(answered);
   }
 
   async #fetch(waitMs: number): Promise<Chore[]> {

@@ -6,14 +6,15 @@ import { now, type Signal, sleep } from "./signals.js";
 /** How long workers serve before the first rest. It doubles with each rest that the process outlives. */
 const FIRST_SHIFT_MS = 5_000;
 const LONGEST_SHIFT_MS = 160_000;
-/** A check that hangs must not stop all others. */
-const LONGEST_REST_MS = 10_000;
+/** A check that hangs must not stop all others. So a rest is longer than this only if chores that get an answer are. */
+const REST_MS = 10_000;
 const LOOK_MS = 50;
 
 let callers = 0;
 let batches = 0;
 let shift = { began: 0, ms: FIRST_SHIFT_MS };
 let idleSince = -Infinity;
+let slowestMs = 0;
 let resting: Promise<void> | undefined;
 
 /** For a caller that waits for the SDK, and so shows that the program has not finished. */
@@ -28,9 +29,11 @@ export async function attending<T>(work: Promise<T>): Promise<T> {
 }
 
 /** Counts a batch of chores as in progress, until the result is called. */
-export function beginBatch(): () => void {
+export function beginBatch(): (answered: boolean) => void {
+  const began = now();
   if (batches++ === 0 && now() - idleSince > LOOK_MS) shift.began = now();
-  return () => {
+  return (answered) => {
+    if (answered) slowestMs = Math.max(slowestMs, now() - began);
     if (--batches === 0) idleSince = now();
   };
 }
@@ -43,10 +46,11 @@ export async function restIfDue(stop: Signal): Promise<void> {
 
 async function rest(): Promise<void> {
   const current = shift;
-  const until = now() + LONGEST_REST_MS;
+  const began = now();
   const outlived = () => batches === 0 && now() - idleSince > LOOK_MS;
   do await sleep(LOOK_MS, undefined, true);
-  while (!outlived() && callers === 0 && shift === current && now() < until);
+  while (!outlived() && callers === 0 && shift === current && now() - began < Math.max(REST_MS, 1.5 * slowestMs));
   if (shift === current) shift = { began: now(), ms: Math.min(2 * shift.ms, LONGEST_SHIFT_MS) };
+  slowestMs /= 2;
   resting = undefined;
 }

@@ -12,8 +12,11 @@ that finds earlier attempts but no record takes it that they paused, on the olde
 
 import hashlib
 from collections.abc import Mapping
-from contextlib import suppress
+from datetime import date, timedelta
+from decimal import Decimal
+from enum import Enum
 from typing import Any
+from uuid import UUID
 
 from .._core import step as steps
 from .._core.attempt import KEY_PREFIX, AttemptState
@@ -55,19 +58,20 @@ class Approval:
             await steps.decide(a, scope, _FIRST_KEY, encode({"asked": self.view}), False)
         if not self.view:
             return
-        # What earlier tries did under the same approval is no change by someone else.
+        # What this job's earlier tries did under the same approval is no change by someone else.
         tried = decode(a.earlier_decisions[_TRIED_KEY].value) if _TRIED_KEY in a.earlier_decisions else {}
-        a.seen, a.keeps_view = (await a.refresh(scope, tried.get(self.view, self.view))).view, True
-        await steps.decide(a, scope, _TRIED_KEY, encode({self.view: a.seen}), True)
+        key = f"{self._this.job} {self.view}"
+        a.seen, a.keeps_view = (await a.refresh(scope, tried.get(key, self.view))).view, True
+        await steps.decide(a, scope, _TRIED_KEY, encode({key: a.seen}), True)
 
     async def ask(self, a: AttemptState, scope: Scope, is_void: bool) -> None:
         """Journals a pause, or that the job's approval is out of date."""
         asked = a.begun.view if a.stale is not None or self._held_back else a.seen
         pause = {"job": self._this.job, "asked": asked, "answered": self.view}
         pause["paused_with"] = self._paused_with if is_void else self._arguments
-        if not is_void and self._held_back:
-            self._void.pop(self._place, None)
-        elif is_void and self.view != VIEW_OF_FIRST_BEGIN:  # That job may be of a workflow that never asks.
+        if not is_void:
+            self._void.clear()
+        elif self.view != VIEW_OF_FIRST_BEGIN:  # That job may be of a workflow that never asks.
             self._void[self._place] = self.view
             if self._arguments != self._paused_with:  # Otherwise they do not show whether it has an approval.
                 pause["refused_with"] = self._arguments
@@ -76,11 +80,20 @@ class Approval:
 
 
 def _digest(arguments: Mapping[str, Any]) -> str:
-    digest = hashlib.sha256()
-    for value in arguments.values():
-        with suppress(TypeError, ValueError):  # Such as a method's `self`.
-            digest.update(encode([value]))
-    return digest.hexdigest()[:16]
+    sent = [value for name, value in arguments.items() if name not in ("self", "cls")]
+    return hashlib.sha256(_spelled(sent).encode()).hexdigest()[:16]
+
+
+def _spelled(value: Any) -> str:
+    """It only looks. To serialize a value could use up an iterator in it."""
+    if value is None or isinstance(value, str | bytes | int | float | Decimal | date | timedelta | UUID | Enum):
+        return ascii(value)
+    if isinstance(value, list | tuple):
+        return f"[{','.join(map(_spelled, value))}]"
+    if isinstance(value, set | frozenset | dict):
+        return f"{{{','.join(sorted(map(_spelled, value.items() if isinstance(value, dict) else value)))}}}"
+    names = getattr(type(value), "model_fields", None) or getattr(type(value), "__dataclass_fields__", ())
+    return _spelled([getattr(value, name, None) for name in names])
 
 
 def _run_and_place(job: str) -> tuple[str, str]:
