@@ -151,10 +151,7 @@ func (t rulebook) withdrawnWithRefundsIn(s *slot) (charges []*claim) {
 				continue
 			}
 			c := t.changedEffect(ch)
-			if c == nil || c.state != compensated || !c.flags.has(flagWithdrawn) || !c.overlaps(s) {
-				continue
-			}
-			if by := t.findStep(t.cancellerOf(c)); by != nil && !by.done() && by.order() == ch.order {
+			if c != nil && c.state == compensated && c.flags.has(flagWithdrawn|flagMoot) && c.overlaps(s) && t.cancellerMayPayAnew(c) {
 				charges = append(charges, c)
 			}
 		}

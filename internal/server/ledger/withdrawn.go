@@ -13,7 +13,9 @@ import (
 func (t rulebook) withdrawal(c *claim, r *v1.ResolveRequest) flags {
 	standsAlone := r.StandsAlone || c.flags.has(flagStandsAlone)
 	everyLeaderEndsIt := t.env.Level >= wire.ToolsLevel // The Finish of 0.3.0 would leave it unpaid for good.
-	if n := t.graph.at(c.at); everyLeaderEndsIt && !standsAlone && len(n.needs)+len(n.wants) > 0 && c.provider != shadowProvider {
+	n := t.graph.at(c.at)
+	hadNeeds := len(n.needs)+len(n.wants) > 0 || c.flags.has(flagUnfounded)
+	if everyLeaderEndsIt && !standsAlone && hadNeeds && c.provider != shadowProvider {
 		return flagWithdrawn
 	}
 	return 0
@@ -54,10 +56,21 @@ func (x *call) doWithoutWithdrawn(s *step) {
 
 // mootIfWithdrawn returns the flag, if any, of a cancelled charge none of whose needs stands. Its step may yet book anew.
 func (t rulebook) mootIfWithdrawn(c *claim) flags {
-	if c.flags.has(flagWithdrawn) && len(t.graph.at(c.at).wants) > 0 && t.env.Level >= wire.TermsLevel {
+	wentWithItsBase := c.flags.has(flagCancelOnLoss) && c.flags.has(flagUnpaid) && !c.flags.has(flagStandsAlone)
+	if (c.flags.has(flagWithdrawn) || wentWithItsBase) && t.env.Level >= wire.TermsLevel && t.cancellerMayPayAnew(c) {
 		return flagMoot
 	}
 	return 0
+}
+
+// cancellerMayPayAnew reports whether a step has cancelled a claim, and has not finished since.
+func (t rulebook) cancellerMayPayAnew(c *claim) bool {
+	ch := t.lastChangeOf(c)
+	if ch == nil || c.cancelledBy == 0 {
+		return false
+	}
+	by := t.findStep(t.cancellerOf(c))
+	return by != nil && !by.done() && by.order() == ch.order
 }
 
 // listMootCharges lists as unpaid the withdrawn charges that would need an effect which has just been committed.
