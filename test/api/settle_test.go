@@ -54,6 +54,26 @@ func TestTheLargestSettleOfLargeClaimsIsAnswered(t *testing.T) {
 	}
 }
 
+func TestASettleLeavesOutTheReceiptsOfAmendedPartsToo(t *testing.T) {
+	api := must(apiclient.New(clustertest.Start(t, 1).Nodes[0].Addr, apiclient.Credentials{}))
+	defer api.Close()
+	must(api.Ledger.SetProvider(t.Context(), &v1.SetProviderRequest{Name: "hotels"}))
+	a := untilAnswered(t, api, api.Ledger.Begin, &v1.BeginRequest{Task: "trip", Step: "hotel", AttemptId: "a", LeaseMs: 600_000}).Attempt
+	var latest *v1.Follows
+	for _, id := range []string{"room", "breakfast"} {
+		claim := &v1.ClaimRequest{Attempt: a, ClaimId: id, Provider: "hotels", Intent: &v1.Intent{Kind: "lodging"}, Request: []byte(id), Follows: latest}
+		latest = &v1.Follows{Token: untilAnswered(t, api, api.Ledger.Claim, claim).Claim.Token, How: v1.Succession_SUCCESSION_AMEND}
+		untilAnswered(t, api, api.Ledger.Commit, &v1.CommitRequest{Attempt: a, Token: latest.Token, Receipt: make([]byte, 1<<20)})
+	}
+	request := &v1.SettleRequest{}
+	for range 30 {
+		request.Findings = append(request.Findings, &v1.Finding{Task: "trip", Token: latest.Token, ChoreId: "c", Outcome: v1.Outcome_OUTCOME_UNKNOWN})
+	}
+	if settled := untilAnswered(t, api, api.Ledger.Settle, request); len(settled.Claims) != 30 || settled.SizeVT() > 16<<20 {
+		t.Errorf("the answer has %d claims in %d bytes", len(settled.Claims), settled.SizeVT())
+	}
+}
+
 // untilAnswered sends a request again after a change of leader, as an SDK does, but only a few times. A node
 // that hears no majority says so at once, so without the wait one short stall would use up every try.
 func untilAnswered[Request, Response any](t *testing.T, api *apiclient.Client, method func(context.Context, Request) (Response, error), r Request) Response {

@@ -213,3 +213,15 @@ func TestANewLeaderKnowsSinceWhenAnEffectIsUnfounded(t *testing.T) {
 		t.Errorf("at %d a new leader hears %+v", s.nowMs, heard)
 	}
 }
+
+// A list of waiting claims shows each by its token. Those reads must not count against the next page's limit.
+func TestAPageOfStandingEffectsIsNotCutShortByEarlierReads(t *testing.T) {
+	t.Parallel()
+	r, _, dependents := withDependents(t, false)
+	for _, token := range dependents {
+		r.Claim(token)
+	}
+	if page := r.must(&v1.GetStandingRequest{Task: key.Name}).GetGetStanding(); len(page.Effects) == 0 {
+		t.Errorf("nothing stands, and the next page is %d", page.NextSeq)
+	}
+}

@@ -1,6 +1,7 @@
 """The kit with which authors test their own names."""
 
 import asyncio
+import itertools
 import os
 import re
 import socket
@@ -12,6 +13,7 @@ import pytest
 from conftest import ROOT
 
 import intentledger as il
+from intentledger._core.leases import Lease
 from intentledger.testing import LocalLedger
 
 FAULTS = ["crash_and_retry", "freeze_and_retry"]
@@ -100,6 +102,17 @@ def test_the_run_halts_exactly_at_its_point(local, hotels, task, fault, at, made
             return len(hotels.standing()), [claim.state for claim in attempt.earlier].count("committed")
 
     assert getattr(local, fault)(agent, ["a", "b", "c"], [], at=at, call=2) == (made, committed)
+
+
+def test_a_first_run_whose_grant_finds_its_lease_unconfirmed_waits_for_the_renewal(local, hotels, task, monkeypatch):
+    looks, holds = itertools.count(), Lease.holds
+
+    def agent(ledger, hotel):
+        with ledger.begin(task, "hotel") as attempt:
+            monkeypatch.setattr(Lease, "holds", lambda lease: next(looks) > 2 and holds(lease))
+            return attempt.perform(LODGING, lambda g: hotels.act(g.token, hotel), provider=hotels.provider).receipt
+
+    assert local.crash_and_retry(agent, "Harbour", "Station") == "Harbour"
 
 
 def test_a_frozen_run_makes_its_call_after_the_retry(local, hotels, task):

@@ -122,6 +122,26 @@ def test_an_agent_tells_a_factorys_tools_apart_by_the_names_that_its_model_sees(
     assert told("book_single") == "1 at Harbour"
 
 
+def test_one_function_that_is_offered_twice_is_one_tool(ledger, task, hotel):
+    def reserve(grant: il.Grant, name: str) -> str:
+        """Book a room."""
+        return hotel.book(grant, name)
+
+    tools = [il.protect(provider=hotel.provider, intent=ROOM, if_differs=how)(reserve) for how in ("refuse", "swap")]
+    tools[0].__name__, tools[1].__name__ = names = "book_room", "change_room"
+    assert [graph_calling(ledger, task, tools, name) for name in names] == ["Harbour", "Harbour"]
+
+
+def test_a_lambda_that_a_deployment_has_moved_is_the_same_tool(ledger, task, hotel):
+    def deployed(lines):
+        source = "\n" * lines + "(lambda grant: grant.fence,\nlambda grant: grant.token)"
+        return [il.protect(provider=hotel.provider, intent=ROOM)(tool) for tool in eval(source)][1]
+
+    with ledger.begin(task, "book"):
+        token = deployed(0)()
+    assert ledger.run(task, "book", lambda _: deployed(1)()) == token
+
+
 class Stay(pydantic.BaseModel):
     prices: list[Decimal]
     code: str = "7"

@@ -225,3 +225,14 @@ test("a request with private fields is refused before the claim", async () => {
     await attempt.perform({ ...stay, request: [new Stay(), new Date(0)] });
   });
 });
+
+test("a step's requirements cost no read, which a busy task could keep from ending", async (t) => {
+  const { step, stay } = await trip();
+  const { bridge } = (ledger as unknown as { parts: { bridge: { send(method: string): unknown } } }).parts;
+  const send = t.mock.method(bridge, "send");
+  const requiring = { ...step, requires: [stay.intent] };
+  await assert.rejects(ledger.run(requiring, () => "nothing"), { code: "unmet" });
+  await ledger.run(requiring, async (attempt) => (await attempt.perform(stay)).receipt);
+  const sent = send.mock.calls.map((call) => call.arguments[0]);
+  assert.deepEqual([sent.includes("finish"), sent.filter((method) => /^(get|list)/.test(method))], [true, []]);
+});

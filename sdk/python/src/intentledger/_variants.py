@@ -27,6 +27,7 @@ _made: defaultdict[str, dict[int, _Traits]] = defaultdict(dict)
 class Variant:
     def __init__(self, tool: Callable[..., Any]) -> None:
         self.name: str = getattr(tool, "__name__", "")
+        self.tool = tool
         self._take(_traits_of(tool))
 
     def _take(self, traits: _Traits) -> None:
@@ -50,13 +51,15 @@ class Variant:
 
 def offered(functions: Mapping[str, object]) -> None:
     """Takes note of an agent's tools, by the names that its model sees."""
-    namesakes: defaultdict[str, dict[Variant, str]] = defaultdict(dict)
+    namesakes: defaultdict[str, list[tuple[Variant, str]]] = defaultdict(list)
     for name, function in functions.items():
         if (variant := getattr(function, "_intentledger_variant", None)) is not None:
-            namesakes[variant.name].setdefault(variant, name)
-    for variants in namesakes.values():
-        for variant, name in variants.items() if len(variants) > 1 else ():
-            variant.offered_as(name)
+            namesakes[variant.name].append((variant, name))
+    for group in namesakes.values():
+        for variant, _ in group:
+            names = [name for other, name in group if other.tool == variant.tool]  # It may be protected twice.
+            if len(names) < len(group):
+                variant.offered_as(min(names))
 
 
 def _traits_of(tool: Callable[..., Any]) -> _Traits:
@@ -76,7 +79,11 @@ def _traits_of(tool: Callable[..., Any]) -> _Traits:
 
 def _name_of(function: Any) -> str:
     name = getattr(function, "__qualname__", "")
-    return f"{name}:{function.__code__.co_firstlineno}" if name.endswith("<lambda>") else name
+    if not name.endswith("<lambda>"):
+        return name
+    code = function.__code__  # Its line would not do: after an edit, that may be its neighbour's.
+    constants = [one for one in code.co_consts if isinstance(one, str | int | float)]
+    return f"{name} {code.co_code.hex()} {code.co_names} {code.co_freevars} {constants}"
 
 
 def _held_by(tool: Any, function: Any) -> Iterator[tuple[str, Any]]:
