@@ -43,7 +43,7 @@ func TestOnACluster(t *testing.T) {
 		aNewChargeLeavesARefundWithTheCustomer, adviceQuotesOnlyADeclinesWords, aModelMakesGoodItsBadArguments, aPersonAcceptsALoss,
 		aReplacementThatIsCutOffSaysWhatIsBeingCancelled, anOversizedReceiptWithNoTokenIsNotVoided,
 		aChargeDoesNotOvertakeTheGuardOfTheHotelBesideIt, aGuardsOwnCallDoesNotWaitForIt,
-		aDepositInAChargesGuardDoesNotOvertakeTheHotel, aHugeBatchIsInvalid)
+		aDepositInAChargesGuardDoesNotOvertakeTheHotel, norDoesOneInTheGuardOfARepeatedCharge, aHugeBatchIsInvalid)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

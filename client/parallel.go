@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -21,6 +22,7 @@ type rank int
 
 const (
 	accounting rank = iota // A keep, a cancel, or a claim that meets an effect, and so is granted nothing.
+	lent                   // The guard of such a claim makes it, and it may be granted.
 	changing               // It may account for an effect, and also be granted.
 	refusable              // The ledger refuses it for now, perhaps over an inherited effect.
 	grantable              // The ledger grants it unless another was refused first.
@@ -31,8 +33,10 @@ const gatherTime = 50 * time.Millisecond
 
 // position is what decides a call's place in that order.
 type position struct {
-	rank  rank
-	kinds []string
+	rank    rank
+	kinds   []string
+	ranking bool         // Its rank is not known yet.
+	lends   *atomic.Bool // Whether its guard has made a call, which cannot wait for it. It is nil with no guard's place.
 }
 
 func (p position) sharesKind(other position) bool {
@@ -43,6 +47,8 @@ func (p position) sharesKind(other position) bool {
 // make grantable. But it goes after those that no change could, since their refusal must hold it back.
 func (p position) waitsFor(other position, all []*place) bool {
 	switch {
+	case p.rank == lent && other.rank == accounting:
+		return other.lends == nil || !other.lends.Load()
 	case p.rank == refusable && other.rank == changing:
 		return p.sharesKind(other)
 	case p.rank == changing && other.rank == refusable:
@@ -82,14 +88,22 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 		if err := approve(f.ctx, o.before); err != nil {
 			return err
 		}
+		// A change that is still waiting must not be overtaken once the last inherited effect is accounted for.
+		if f.ctx.Value(inGuard{a}) == nil && a.changeWaits() {
+			if err := a.awaitPlacesBefore(f.ctx, position{rank: grantable}); err != nil {
+				return err
+			}
+		}
 		return claim()
 	}
-	endFirst := a.takePlace(position{rank: accounting}, nil) // Until its rank is known, it holds up all others.
+	endFirst := a.takePlace(position{rank: accounting, ranking: true}, nil) // Until its rank is known, it holds up all others.
 	at := a.positionOf(f, o.effects)
 	ofGuard, shared := f.ctx.Value(inGuard{a}).(position)
 	if shared = shared && ofGuard.rank != grantable && at.rank != accounting; shared {
-		at = ofGuard
+		ofGuard.lends.Store(true)
+		at = position{rank: max(ofGuard.rank, lent), kinds: ofGuard.kinds}
 	}
+	at.lends = new(atomic.Bool)
 	guarded := make(chan struct{})
 	passed := sync.OnceFunc(func() { close(guarded) })
 	defer passed()
@@ -147,6 +161,12 @@ func isClosed(event <-chan struct{}) bool {
 	default:
 		return false
 	}
+}
+
+func (a *Attempt) changeWaits() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(a.tokens.places, func(p *place) bool { return p.rank == changing || p.ranking })
 }
 
 func (a *Attempt) placeBefore(at position) *place {

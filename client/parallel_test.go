@@ -57,10 +57,19 @@ func aHugeBatchIsInvalid(t *trip) {
 }
 
 // The hotel's guard holds its place until the deposit has its answer, so the deposit either overtakes it or is refused.
-func aDepositInAChargesGuardDoesNotOvertakeTheHotel(t *trip) {
+func aDepositInAChargesGuardDoesNotOvertakeTheHotel(t *trip) { depositInAGuard(t, false) }
+
+func norDoesOneInTheGuardOfARepeatedCharge(t *trip) { depositInAGuard(t, true) }
+
+func depositInAGuard(t *trip, chargedBefore bool) {
 	t.crash(t.step("hotel"), t.a.stay(3, 6), true)
-	_, err := t.begin(t.step("hotel")).Inherited(t.ctx)
+	earlier := t.begin(t.step("hotel"))
+	_, err := earlier.Inherited(t.ctx)
 	must(t, err)
+	if chargedBefore {
+		t.perform(earlier, t.charge())
+	}
+	calls := t.b.called()
 	step := t.step("hotel")
 	step.Patience = time.Second
 	a := t.begin(step)
@@ -78,5 +87,5 @@ func aDepositInAChargesGuardDoesNotOvertakeTheHotel(t *trip) {
 	_, err = a.Perform(t.ctx, hotel)
 	wantErr(t, err, client.ErrDiffers)
 	wantErr(t, chargeErr, client.ErrDrift)
-	equal(t, "calls", t.b.called(), 0)
+	equal(t, "calls", t.b.called(), calls)
 }

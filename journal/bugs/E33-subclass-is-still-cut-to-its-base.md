@@ -9,6 +9,6 @@ if the declared base allowed extra fields, had only a computed field, or added a
 
 **Fix.** The two are tested apart, and a base with no fields counts if it is the declared one. A secret is also refused as a dictionary's key and as a computed field.
 
-**Cost.** Such a call that was stored without its fields differs from its retry.
+**Cost.** Such a call that was stored without its fields differs from its retry, which under `replace` or `swap` books again (E72). Nothing is stored by which to tell that retry from another card.
 
 Tests: `test_a_subclass_is_stored_whole_whatever_its_base_adds`, `test_a_mask_is_refused_as_a_key_and_as_a_computed_field`.

@@ -1,12 +1,12 @@
-# E48: some parallel calls still depend on their order
+# E48: a booking beside a cancel depends on their order
 
 Status: open.
 
-A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md). If a retry repeats a charge whose guard makes a new call, that call can overtake a booking that is then refused.
-And a booking that differs is refused if it starts just before the cancel of its slot.
+A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md). A retry's booking that differs is refused if it starts just before the cancel of its slot, and made if just after.
 
-**Cause.** A repeat has the first rank, and its guard's calls share that. So do a cancel and a claim that meets an effect.
+Both have the first rank, and so neither waits. No fix was tried: every repeated call of a retry would have to wait 50 ms for a cancel.
 
-There was no time to try a fix. One is to have a guard's call wait for the others of that rank that are not in a guard.
+The tester's other case is mended. The guard of a repeated charge shared that first rank with its own calls, so a deposit overtook a booking that was then refused. Such a call now has a rank just below.
+Its tests are `norDoesOneInTheGuardOfARepeatedCharge` and its twins in Python and TypeScript.
 
 Test: `test/known/run.py E48`.

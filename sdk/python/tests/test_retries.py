@@ -301,3 +301,46 @@ def test_a_guards_own_call_does_not_wait_for_it(ledger, task, hotel, bank):
     with ledger.begin(task, "book"):
         book()
     assert (ledger.run(task, "book", lambda _: book(), patience=1), bank.total()) == ("a room", 50)
+
+
+def test_a_deposit_in_the_guard_of_a_repeated_charge_does_not_overtake_the_hotel(ledger, task, book, hotel, bank):
+    async def call(grant):
+        return bank.charge(grant.token, 50)
+
+    async def retry():
+        async def deposit():
+            await attempt.perform(Intent("deposit"), call, provider=bank.provider)
+
+        async def guard():
+            await asyncio.wait([paying])
+
+        charge = il.protect(provider=bank.provider, intent=Intent("payment"), before=deposit)(call)
+        suite = il.protect(provider=hotel.provider, intent=ROOM, before=guard)(call)
+        async with il.AsyncLedger() as client, await client.begin(task, "book", patience=1) as attempt:
+            paying = asyncio.create_task(charge())
+            return await asyncio.gather(suite(), paying, return_exceptions=True)
+
+    with ledger.begin(task, "book") as attempt:
+        book(attempt, ROOM)
+        attempt.perform(Intent("payment"), lambda g: bank.charge(g.token, 300), provider=bank.provider, request={})
+    assert [type(end) for end in asyncio.run(retry())] == [il.Differs, il.Drift] and bank.total() == 300
+
+
+def test_a_charge_is_priced_after_the_change_that_it_waits_for(ledger, task, book, hotel, bank):
+    async def room(grant):
+        return hotel.book(grant)
+
+    async def pay(grant):
+        return bank.charge(grant.token, grant.amount)
+
+    async def retry():
+        async with il.AsyncLedger() as client, await client.begin(task, "book") as attempt:
+            await asyncio.gather(
+                attempt.perform(ROOM, room, provider=hotel.provider, amount=900, if_differs="replace"),
+                attempt.perform(Intent("payment"), pay, provider=bank.provider, needs=[ROOM], amount=il.total),
+            )
+
+    with ledger.begin(task, "book") as attempt:
+        book(attempt, ROOM, amount=300)
+    asyncio.run(retry())
+    assert bank.total() == 900

@@ -11,6 +11,7 @@ from datetime import timedelta
 import pydantic
 import pytest
 from conftest import eventually
+from google.protobuf.wrappers_pb2 import BoolValue
 from temporalio import activity, workflow
 from temporalio.common import RetryPolicy
 from temporalio.contrib.pydantic import pydantic_data_converter
@@ -271,7 +272,7 @@ def approved_payment(ledger, task, hotel, bank, insists=False):
 
     @as_step(ledger, task=task, step="pay")
     def pay(approved):
-        if not approved:
+        if not getattr(approved, "value", approved):
             raise Pause("May I?")
         if insists:
             with suppress(il.Stale):
@@ -430,6 +431,19 @@ def test_an_approval_is_known_again_in_an_argument_that_is_no_json(ledger, task,
     for job in "23":
         with pytest.raises(ApplicationError, match="out of date"):
             run(Answer({"ann"}), job)
+
+
+@pytest.mark.parametrize("answer", [bool, lambda yes: BoolValue(value=yes)], ids=["plain", "protobuf"])
+def test_an_activity_that_need_not_ask_again_is_refused_only_twice(ledger, task, hotel, bank, answer):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(answer(False), "1")
+    book("Station")
+    for job in "23":
+        with pytest.raises(ApplicationError, match="out of date"):
+            run(answer(True), job)
+    assert run(answer(True), "4") == "charged"
 
 
 def test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date(ledger, task, hotel, bank):

@@ -154,7 +154,7 @@ export class Performer {
   }
 
   #inOrder<T>(flight: Flight, plans: Plan[], claim: () => Promise<T>): Promise<T> {
-    return this.resolver.owed().length === 0 ? claim() : this.precedence.inOrder(() => this.#positionOf(flight, plans), flight, claim);
+    return this.resolver.owed().length === 0 ? this.precedence.afterChanges(flight, claim) : this.precedence.inOrder(() => this.#positionOf(flight, plans), flight, claim);
   }
 
   /** A batch that meets some effects and asks for others ranks as a change. */

@@ -7,6 +7,8 @@ import { abortable, ignore, type Signal, sleep, within } from "./signals.js";
 export enum Rank {
   /** A keep, a cancel, or a claim that meets an effect, and so is granted nothing. */
   Accounting,
+  /** The guard of such a claim makes it, and it may be granted. */
+  Lent,
   /** It may account for an effect, and also be granted. */
   Changing,
   /** The ledger would refuse it as things stand. */
@@ -22,6 +24,8 @@ const GATHER_MS = 50;
 export interface Position {
   rank: Rank;
   kinds: readonly string[];
+  /** Its guard has made a call, which cannot wait for it. */
+  lends?: boolean;
 }
 
 /**
@@ -30,10 +34,13 @@ export interface Position {
  */
 function waitsFor(own: Position, other: Position, all: Position[]): boolean {
   const sharesKind = ({ kinds }: Position) => kinds.some((kind) => other.kinds.includes(kind));
+  if (own.rank === Rank.Lent && other.rank === Rank.Accounting) return other.lends !== true;
   if (own.rank === Rank.Refused && other.rank === Rank.Changing) return sharesKind(own);
   if (own.rank === Rank.Changing && other.rank === Rank.Refused) return !all.some((one) => one.rank === Rank.Changing && sharesKind(one));
   return other.rank < own.rank;
 }
+
+const NEW = Promise.resolve({ rank: Rank.New, kinds: [] });
 
 interface Place {
   position: Promise<Position>;
@@ -70,14 +77,26 @@ export class Precedence {
       return isNowNew ? undefined : { result: await work() };
     };
     const done = await this.#hold(own, false, first, ignore);
-    return done ? done.result : this.#wait(Promise.resolve({ rank: Rank.New, kinds: [] }), signal).then(work);
+    return done ? done.result : this.#wait(NEW, signal).then(work);
+  }
+
+  /** For when nothing is owed any more: a change that is still waiting must not be overtaken. */
+  afterChanges<T>(signal: Signal, work: () => Promise<T>): Promise<T> {
+    const guard = guarding.getStore();
+    if (this.#places.size === 0 || (guard && this.#places.has(guard))) return work();
+    const waited = Promise.all([...this.#places].map(({ position }) => position)).then(async (all) => {
+      if (all.some(({ rank }) => rank === Rank.Changing)) await this.#wait(NEW, signal);
+    });
+    return waited.then(work);
   }
 
   async #withinGuard(position: Promise<Position>): Promise<Position> {
     const guard = guarding.getStore();
     if (!guard || !this.#places.has(guard)) return position;
     const [own, ofGuard] = await Promise.all([position, guard.position]);
-    return own.rank === Rank.Accounting || ofGuard.rank === Rank.New ? own : ofGuard;
+    if (own.rank === Rank.Accounting || ofGuard.rank === Rank.New) return own;
+    ofGuard.lends = true;
+    return { rank: ofGuard.rank === Rank.Accounting ? Rank.Lent : ofGuard.rank, kinds: ofGuard.kinds };
   }
 
   async #hold<T>(position: Promise<Position>, isGuard: boolean, work: (place: Place) => Promise<T>, linger: () => unknown): Promise<T> {

@@ -165,15 +165,16 @@ test("a call that returns with its token unread at a fencing provider is listed"
   assert.deepEqual((await ledger.getTask(task)).open.map(({ receipt, looseEnds }) => [receipt, looseEnds]), [["needs a manager", ["contradicted"]]]);
 });
 
-test("a deposit in a charge's guard does not overtake the hotel beside it", async () => {
+for (const repeated of [false, true]) test(`a deposit in a ${repeated ? "repeated" : "new"} charge's guard does not overtake the hotel beside it`, async () => {
   const { hotel, step, stay } = await trip();
-  await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
+  const earlier = repeated ? [stay, { ...stay, intent: { kind: "payment" } }] : [stay];
+  await assert.rejects(ledger.run(step, async (attempt) => (await Promise.all(earlier.map((effect) => attempt.perform(effect))), assert.fail("a crash"))), /a crash/);
   await ledger.run({ ...step, patienceMs: 1_000 }, async (attempt) => {
     const deposit = () => attempt.perform({ ...stay, intent: { kind: "deposit" } }).then(() => true);
     const charge = attempt.perform({ ...stay, intent: { kind: "payment" }, before: deposit });
     const suite = attempt.perform({ ...stay, request: "suite", before: () => charge.then(() => true, () => true) });
     await Promise.all([assert.rejects(charge, { code: "drift" }), assert.rejects(suite, { code: "differs" })]);
-    await attempt.perform(stay);
+    for (const effect of earlier) await attempt.perform(effect);
   });
-  assert.equal(hotel.calls, 1);
+  assert.equal(hotel.calls, earlier.length);
 });

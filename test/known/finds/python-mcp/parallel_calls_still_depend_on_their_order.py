@@ -1,11 +1,6 @@
-"""Python SDK: two pairs of a retry's parallel calls get other answers in the other order.
+"""Python SDK: a retry's booking differs, and starts 10 ms before or after the cancel of the room that it inherits.
 
-A retry inherits a room and its charge. The calls of a pair start 10 ms apart.
-  deposit  A booking that differs, and the same charge again, whose guard takes a new deposit. If the charge is first,
-           the deposit is taken for the hotel that is refused.
-  cancel   A booking that differs, and the cancel of the room. If the booking is first it is refused.
-
-Right: the same answers in any order. The control runs one order twice."""
+Right: the same answers in any order. If the booking is first it is refused. The control runs one order twice."""
 
 import asyncio
 import sys
@@ -20,39 +15,30 @@ import intentledger as il
 shop = il.Provider("shop", check=il.checks.fencing(lambda c: None), cancel=lambda c: il.Finding("cancelled"))
 
 
-def tool(kind, price, before=None):
-    async def call(grant):
-        return grant.token
-
-    return il.protect(provider=shop, intent=il.Intent(kind), amount=price, before=before)(call)
+async def call(grant):
+    return grant.token
 
 
-async def deposit():
-    await tool("deposit", 50)()
+async def trial(ledger, task, order):
+    def book(attempt, price):
+        return attempt.perform(il.Intent("lodging"), call, provider=shop, amount=price)
 
-
-async def trial(ledger, task, case, order):
-    async with await ledger.begin(task, "book"):
-        room = await tool("lodging", 300)()
-        await tool("payment", 300)()
+    async with await ledger.begin(task, "book") as attempt:
+        room = await book(attempt, 300)
     async with await ledger.begin(task, "book") as retry:
-        other = tool("payment", 300, deposit) if case == "deposit" else lambda: retry.cancel(room)
-        first, second = [tool("lodging", 900), other][::order]
-        started = asyncio.ensure_future(first())
+        first, second = [book(retry, 900), retry.cancel(room.token)][::order]
+        started = asyncio.ensure_future(first)
         await asyncio.sleep(0.01)
-        await asyncio.gather(started, second(), return_exceptions=True)
+        await asyncio.gather(started, second, return_exceptions=True)
     return (await ledger.standing(task)).totals
 
 
 async def play():
-    ledger, wrong = il.AsyncLedger(), {}
+    ledger = il.AsyncLedger()
     await ledger.set_provider(shop)
     await ledger.serve(shop)
-    for case in "deposit", "cancel":
-        one = await trial(ledger, f"{case}-1", case, 1)
-        if one != (other := await trial(ledger, f"{case}-2", case, 1 if rig.CONTROL else -1)):
-            wrong[case] = one, other
-    return wrong and f"what stands with the booking first, and with it second: {wrong}"
+    one, other = await trial(ledger, "one", 1), await trial(ledger, "other", 1 if rig.CONTROL else -1)
+    return one != other and f"{one} stands with the booking first, and {other} with it second"
 
 
 def scenario():

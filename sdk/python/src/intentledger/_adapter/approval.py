@@ -4,7 +4,8 @@ The job that pauses journals what it has seen, and its workflow's next job acts 
 date, so is the approval. That job fails, and the next one of the same workflow run starts from what it had seen.
 
 The workflow may not have heard of that failure, or may have been reset, and so may bring the same approval. A job is
-therefore held to the old view until one asks anew, if it has the failed job's arguments, or its place in another run.
+therefore held to the old view, if it has the failed job's arguments, or its place in another run. That ends when one
+asks anew, or is refused too: it may have nothing to ask, and would then be refused for ever.
 
 Release 0.2.0 journaled nothing at a pause. So a step's first run journals that it has asked nothing, and a try
 that finds earlier attempts but no record takes it that they paused, on the oldest view that they could have had.
@@ -49,8 +50,9 @@ class Approval:
         comes_again = pause.get("refused_with") == self._arguments
         takes_its_place = self._place in self._void and _run_and_place(pause.get("job", ""))[0] != run
         self._held_back = comes_again or takes_its_place
+        self._is_same_job = this.is_retry and pause.get("job") == this.job
         # If an earlier try of this job paused, nobody has heard of it. Its question has not been answered.
-        own = pause.get("answered" if comes_again or (this.is_retry and pause.get("job") == this.job) else "asked", "")
+        own = pause.get("answered" if comes_again or self._is_same_job else "asked", "")
         self.view: str = self._void[self._place] if takes_its_place else own
 
     async def take_up(self, a: AttemptState, scope: Scope) -> None:
@@ -69,7 +71,7 @@ class Approval:
         asked = a.begun.view if a.stale is not None or self._held_back else a.seen
         pause = {"job": self._this.job, "asked": asked, "answered": self.view}
         pause["paused_with"] = self._paused_with if is_void else self._arguments
-        if not is_void:
+        if not is_void or (self._held_back and not self._is_same_job):
             self._void.clear()
         elif self.view != VIEW_OF_FIRST_BEGIN:  # That job may be of a workflow that never asks.
             self._void[self._place] = self.view
@@ -92,6 +94,8 @@ def _spelled(value: Any) -> str:
         return f"[{','.join(map(_spelled, value))}]"
     if isinstance(value, set | frozenset | dict):
         return f"{{{','.join(sorted(map(_spelled, value.items() if isinstance(value, dict) else value)))}}}"
+    if hasattr(value, "SerializeToString"):
+        return ascii(value.SerializeToString(deterministic=True))
     names = getattr(type(value), "model_fields", None) or getattr(type(value), "__dataclass_fields__", ())
     return _spelled([getattr(value, name, None) for name in names])
 

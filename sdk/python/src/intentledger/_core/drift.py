@@ -35,6 +35,8 @@ _GUARD_AHEAD = (
 class Rank(enum.Enum):
     ACCOUNTS = enum.auto()
     """A keep, a cancel, or a claim that meets an inherited effect, and so is granted nothing."""
+    LENT = enum.auto()
+    """The guard of such a claim makes it, and it may be granted."""
     CHANGES = enum.auto()
     """It may account for an inherited effect, and also be granted."""
     SAME_KIND = enum.auto()
@@ -45,7 +47,10 @@ class Rank(enum.Enum):
 class Place:
     rank: Rank
     kinds: frozenset[str] = frozenset()
+    may_change: bool = False
     in_guard: bool = False
+    lends: bool = False
+    """Its guard has made a call, which cannot wait for it."""
     shared: bool = False
     """Its rank is that of the guard which makes the call."""
 
@@ -92,8 +97,9 @@ class DriftGuard:
             and guard.rank is not Rank.OTHER_KIND
             and rank is not Rank.ACCOUNTS
         ):
-            return Place(guard.rank, guard.kinds, shared=True)
-        return Place(rank, frozenset(effect.intent.kind.casefold() for effect in effects))
+            guard.lends = True
+            return Place(Rank.LENT if guard.rank is Rank.ACCOUNTS else guard.rank, guard.kinds, shared=True)
+        return Place(rank, frozenset(effect.intent.kind.casefold() for effect in effects), any(map(is_change, effects)))
 
     def _ahead_of(self, own: Place) -> list[Place]:
         places = list(self._places)
@@ -101,6 +107,8 @@ class DriftGuard:
 
         def goes_first(other: Place) -> bool:
             match own.rank, other.rank:
+                case Rank.LENT, Rank.ACCOUNTS:
+                    return not other.lends
                 case Rank.SAME_KIND, Rank.CHANGES:
                     return not own.kinds.isdisjoint(other.kinds)
                 case Rank.CHANGES, Rank.SAME_KIND:
@@ -134,7 +142,16 @@ class DriftGuard:
         """Goes around a claim. `guard` is the place of its own guard, or of the guard that makes the call."""
         if guard is not None and not guard.in_guard and guard in self._places:
             return self._in_order(scope, guard, effects)
-        return self._in_order(scope, self._place_of(effects, guard), effects) if self.owed else nullcontext()
+        if self.owed:
+            return self._in_order(scope, self._place_of(effects, guard), effects)
+        return self._after_changes(scope) if self._places and guard not in self._places else nullcontext()
+
+    @asynccontextmanager
+    async def _after_changes(self, scope: Scope) -> AsyncIterator[None]:
+        """A change that is still waiting must not be overtaken once the last inherited effect is accounted for."""
+        while any(place.may_change and not place.in_guard for place in list(self._places)):
+            await scope.wait(asyncio.sleep(_POLL))
+        yield
 
     @asynccontextmanager
     async def _in_order(self, scope: Scope, place: Place, effects: Sequence[Effect]) -> AsyncIterator[None]:

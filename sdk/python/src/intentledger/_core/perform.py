@@ -27,9 +27,8 @@ async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, g
     with a.flight(scope):
         effect.request.seen = a.seen
         await adopt_inherited(a, scope)
-        request = await _priced(a, scope, effect)
         async with a.drift.claiming(scope, guard, effect):
-            answer = await _claim(a, scope, request)
+            answer = await _claim(a, scope, await _priced(a, scope, effect))
         performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
         await _await_swapped(a, scope, performed.claim)
         return performed

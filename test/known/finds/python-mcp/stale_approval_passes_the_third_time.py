@@ -1,0 +1,55 @@
+"""Temporal: a workflow brings an approval of 300 three times, since two refusals of it as Stale were lost.
+
+Right: the room of 900 is not charged. In the control only one refusal is lost."""
+
+import dataclasses
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parent / "lib"))
+import rig
+
+rig.with_sdk("temporalio")
+import intentledger as il
+from intentledger.temporal import Pause, as_step
+from temporalio.exceptions import ApplicationError
+from temporalio.testing import ActivityEnvironment
+
+ROOM = il.Intent("lodging")
+shop = il.Provider("shop", check=il.checks.fencing(lambda c: None), cancel=lambda c: il.Finding("cancelled"))
+book = il.protect(provider=shop, intent=ROOM, amount=lambda price: price, if_differs="swap")(
+    lambda grant, price: grant.token
+)
+charge = il.protect(provider=shop, intent=il.Intent("payment"), needs=[ROOM])(
+    lambda grant: grant.token and grant.needs[0].amount
+)
+
+
+def scenario():
+    with rig.Cluster():
+        ledger = il.Ledger()
+        ledger.set_provider(shop)
+        ledger.serve(shop)
+
+        @as_step(ledger, task="trip", step="pay")
+        def pay(approved):
+            if not approved:
+                raise Pause("May I charge 300?")
+            return charge()
+
+        def run(job, approved):
+            activities = ActivityEnvironment()
+            activities.info = dataclasses.replace(activities.info, activity_id=job, start_to_close_timeout=None)
+            try:
+                return activities.run(pay, approved)
+            except ApplicationError:
+                return None
+
+        ledger.run("trip", "hotel", lambda _: book(300))
+        run("1", False)
+        ledger.run("trip", "change", lambda _: book(900))
+        charged = [run(job, True) for job in ("23" if rig.CONTROL else "234")]
+    return 900 in charged and "900 is charged on an approval of 300"
+
+
+rig.main(scenario)
