@@ -9,10 +9,10 @@ import { fixture } from "./hotel.js";
 
 const { cluster, ledger, trip } = await fixture();
 
-function program(source: string) {
+function program(source: string, timeout = 30_000) {
   const env = { ...process.env, INTENTLEDGER_ADDR: cluster.addrs.join(",") };
   const script = `import { Ledger } from "intentledger"; const ledger = new Ledger(); ${source}`;
-  return promisify(execFile)(process.execPath, ["--input-type=module", "-e", script], { env, timeout: 60_000 });
+  return promisify(execFile)(process.execPath, ["--input-type=module", "-e", script], { env, timeout });
 }
 
 test("a finished program exits by itself, and not before", async () => {
@@ -79,7 +79,7 @@ test("a check that throws a value with no text does not end the process", async 
   assert.equal(stdout, "found\n");
 });
 
-for (const [checkMs, gapMs] of [[2_000, 200], [12_000, 3_000]]) test(`a finished program exits though chores of ${checkMs} ms keep coming`, async () => {
+for (const [checkMs, gapMs, limitMs] of [[2_000, 200, 30_000], [12_000, 3_000, 60_000]]) test(`a finished program exits though chores of ${checkMs} ms keep coming`, async () => {
   const { hotel, stay, task } = await trip();
   const call = (grant: Grant) => hotel.book(grant).then(() => Promise.reject(new Error("lost")));
   const leaveInDoubt = (i: number) => ledger.run({ task: `${task}-${i}`, step: "hotel", patienceMs: 0 }, (attempt) => attempt.perform({ ...stay, provider: hotel.name, call })).catch(() => undefined);
@@ -89,7 +89,7 @@ for (const [checkMs, gapMs] of [[2_000, 200], [12_000, 3_000]]) test(`a finished
     await new Promise((checking) => {
       const alive = setInterval(() => undefined, 1000);
       ledger.serve({ name: "${hotel.name}", check: () => (checking(clearInterval(alive)), setTimeout(${checkMs}, { outcome: "exists", receipt: "found" })) });
-    });`).finally(() => (state.exited = true));
+    });`, limitMs).finally(() => (state.exited = true));
   exits.catch(() => undefined);
   for (let i = 0; !state.exited; i++) await Promise.all([leaveInDoubt(i), setTimeout(gapMs)]);
   await exits;
