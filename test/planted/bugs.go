@@ -67,7 +67,7 @@ var bugs = append([]bug{
 		{"replica/messages.go", "r.learnCommitted(from, in.Applied)", ""}, // which would mostly hide it
 	}},
 	{"a Config taken for current before its plan is settled", []edit{
-		{"replica/standing/inquiry.go", " && c.GetSettled()", ""},
+		{"replica/members/placement.go", " && c.GetSettled()", ""},
 	}},
 
 	// Leaders and routing.

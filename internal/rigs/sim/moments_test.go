@@ -84,26 +84,31 @@ func TestRestoredReplicasDoNotWaitForANodeThatWasRemovedSince(t *testing.T) {
 	})
 }
 
+// putBackAlone starts every node with --restored: one on its copy, and the others on empty folders.
+func (r *rewind) putBackAlone(kept *machine) {
+	r.restoring, r.restoredReplies = true, map[*wire.Reply]bool{}
+	for _, m := range r.machines {
+		m.cutPower()
+	}
+	for _, m := range r.machines {
+		if m == kept {
+			m.restore()
+		} else {
+			m.wipe()
+		}
+		m.restored = true
+		m.start()
+		m.restored = false
+	}
+}
+
 func TestOneRestoredCopyAndEmptyFoldersNeedNoVouch(t *testing.T) {
 	play(t, set(3, 3, 2), func(s scene) {
 		s.afterwards(func(r *rewind) {
 			r.sleep(time.Second)
 			kept := pick(r.dice, r.machines...)
 			kept.takeBackup()
-			r.restoring, r.restoredReplies = true, map[*wire.Reply]bool{}
-			for _, m := range r.machines {
-				m.cutPower()
-			}
-			for _, m := range r.machines {
-				if m == kept {
-					m.restore()
-				} else {
-					m.wipe()
-				}
-				m.restored = true
-				m.start()
-				m.restored = false
-			}
+			r.putBackAlone(kept)
 			r.awaitHoldUnaided()
 			r.recoverAndChange()
 		})

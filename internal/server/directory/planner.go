@@ -172,7 +172,8 @@ func (p *planner) repair(stalled map[uint32]Stall) {
 		i := slices.IndexFunc(target, func(id uint64) bool {
 			if p.busy[group] {
 				cutOff := stalled[uint32(group)] == CutOffFromJoiner && p.needsRepair(group)
-				return id == p.d.Placements[group].Joining && (cutOff || !slices.Contains(p.usable, id))
+				joining := p.d.Placements[group].Joining // A group that has been listed again has none.
+				return id == joining && (cutOff || !slices.Contains(p.usable, id)) || joining == 0 && p.member(id).Removed
 			}
 			return p.member(id).Lost
 		})

@@ -240,3 +240,15 @@ func carryOut(d *wire.Directory, targets []*wire.Target) (moved int) {
 	}
 	return moved
 }
+
+// Its group may take it for a newcomer, and would wait for it for ever.
+func TestARemovedMemberThatIsListedAgainIsReplacedAtOnce(t *testing.T) {
+	d := create(4, 4, 3)
+	p := d.Placements[1]
+	removed := p.Target[0]
+	relist(d, &wire.Relist{Group: 1, Seen: p, Plan: p.Plan, Voters: p.Target})
+	d.Members[removed-1].Removed = true
+	if !slices.ContainsFunc(Plan(d, nil), func(t *wire.Target) bool { return t.Group == 1 && !slices.Contains(t.Members, removed) }) {
+		t.Error("the group must first settle on the removed member")
+	}
+}

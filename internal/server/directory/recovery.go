@@ -87,7 +87,7 @@ func (m *Machine) recover(d draft) {
 	}
 	// The directory cannot ask itself to be listed again while no node can find it.
 	if p, config := d.Placements[Group], m.replica.Config(); !members.Fits(config, p) {
-		relist(d.Directory, members.RelistOf(Group, config, p))
+		relist(d.Directory, members.RelistOf(Group, config, nil, p))
 	}
 	d.Generation = m.unusedNumber(d.Directory)
 	d.Version = d.Generation

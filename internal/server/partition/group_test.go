@@ -248,6 +248,7 @@ func (m *member) Leaving(uint64) bool            { return false }
 func (m *member) Knows(uint32) bool              { return true }
 func (m *member) Landed(int)                     {}
 
+func (m *member) MayHaveSuccessor(*replica.Replica) bool    { return false }
 func (m *member) Settled(*replica.Replica, uint64)          {}
 func (m *member) MayHandBack(*replica.Replica, uint64) bool { return true }
 

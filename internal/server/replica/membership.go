@@ -36,6 +36,12 @@ func (r *Replica) Config() *wire.Config {
 	return committed
 }
 
+// Suits reports whether a placement suits the Configs in the replica's own log.
+func (r *Replica) Suits(p *wire.Placement) bool {
+	committed, pending := r.configs()
+	return members.Suits(committed, pending, p)
+}
+
 // Report is what the replica would answer to an Ask, but may show what is not durable yet.
 func (r *Replica) Report(nonce uint64) *wire.Report { return r.report(nonce) }
 
@@ -81,35 +87,10 @@ func (r *Replica) learnCommitted(from uint64, entry *wire.Position) {
 	}
 }
 
-// DoWithoutRemoved starts Raft again without the voters that members.Excused names, if the group has no leader, and
-// reports whether it did. They stay in the Config until ordinary moves replace them. What only they held is lost.
-func (r *Replica) DoWithoutRemoved(removed func(member uint64) bool) bool {
-	if !r.running() || r.leader != 0 || !members.Votes(r.config, r.self) || removed(r.self) {
-		return false
-	}
-	excused := members.Excused(r.config, r.placement(), removed)
-	atRest := !r.raft.HasReady() && len(r.committed) == 0 && r.synced == r.log.Last()
-	if !atRest || !slices.ContainsFunc(excused, r.raft.Counts) {
-		return false
-	}
-	r.OweHold(^r.placement().Settled) // Every voter and every restart gives the same cause, so there is one hold.
-	r.excused = excused
-	r.startRaft()
-	return true
-}
-
-// counted returns those of some voters of whom the replica needs a majority.
-func (r *Replica) counted(voters []uint64) []uint64 {
-	if len(r.excused) == 0 {
-		return voters
-	}
-	return members.Without(voters, r.excused)
-}
-
 // advanceMove takes the next step towards the directory's target, if there is one to take. If Raft
 // is not ready for it, the next heartbeat tries again.
 func (r *Replica) advanceMove() {
-	if !r.serving || len(r.unapplied) > 0 {
+	if !r.serving || len(r.unapplied) > 0 || members.Learns(r.config, r.self) {
 		return
 	}
 	switch plan := r.placement().Plan; {

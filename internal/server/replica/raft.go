@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"intentledger/internal/server/replica/members"
 	"intentledger/internal/server/replica/raftdriver"
 )
 
@@ -34,7 +33,7 @@ func (r *Replica) startRaft() {
 		return
 	}
 	driver, err := raftdriver.New(raftdriver.Config{
-		Self: r.self, Applied: r.applied.Index, Members: members.ConfState(r.config, r.excused...),
+		Self: r.self, Applied: r.applied.Index, Members: r.raftMembers(),
 		MessageBytes: r.tuning.MessageBytes, Log: r.log, Replica: driverOwner{r},
 	})
 	if err != nil {

@@ -45,6 +45,9 @@ func (r *Replica) recoverStanding(trust Trust, logLostRecords bool) {
 }
 
 func (r *Replica) askForReports() {
+	if r.standing.Reconsider() {
+		r.afterSync(r.startRaft)
+	}
 	for _, id := range r.standing.PeersToAsk() {
 		r.send(id, &wire.GroupMessage{Kind: &wire.GroupMessage_Ask{Ask: &wire.Ask{Nonce: r.standing.Nonce()}}})
 	}

@@ -71,6 +71,8 @@ type Host interface {
 	Resting() bool
 	// Placement is where the node's newest directory wants a group.
 	Placement(group uint32) *wire.Placement
+	// MayHaveSuccessor reports that the replica is its group's only voter, and must not lead yet.
+	MayHaveSuccessor(r *Replica) bool
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool
 	// Deaf reports that another member has left several pings unanswered.
@@ -187,7 +189,7 @@ type Replica struct {
 
 	config          *wire.Config // as applied; empty until a new replica has its snapshot
 	unapplied       members.Unapplied
-	excused         []uint64 // see DoWithoutRemoved
+	quorum          quorum
 	mover           members.Mover
 	reportSettledAt time.Duration
 

@@ -145,7 +145,8 @@ func (r *Replica) campaign() {
 }
 
 func (r *Replica) mayCampaign() bool {
-	eligible := members.Votes(r.config, r.self) && r.standing.MayVoteFor(r.synced)
+	eligible := (members.Votes(r.config, r.self) || r.quorum.promoted && r.learnsAfterLoss()) && r.standing.MayVoteFor(r.synced)
+	eligible = eligible && !r.host.MayHaveSuccessor(r)
 	knowsTime := r.host.ClockCompared() || len(r.config.Voters) == 1
 	return eligible && knowsTime && !r.leaving && !r.host.DiskStalled() && r.host.Now() >= r.deliveries.campaignAt
 }
@@ -203,7 +204,7 @@ func (r *Replica) askToLead() {
 }
 
 func (r *Replica) tickLeader(now time.Duration) {
-	quorum := min(r.followers.Quorum(r.counted(r.config.Voters)), r.followers.Quorum(r.counted(r.config.Outgoing)))
+	quorum := min(r.followers.Quorum(r.quorum.counted(r.config.Voters)), r.followers.Quorum(r.quorum.counted(r.config.Outgoing)))
 	replaceable := len(r.config.Voters) > 1
 	switch {
 	case quorum == election.Lost || replaceable && r.host.DiskStalled():
@@ -225,7 +226,7 @@ func (r *Replica) sendHeartbeats(now time.Duration, quorum election.Quorum) {
 	}
 	r.lag.lead(now, r.applied.Index)
 	r.advanceMove()
-	if r.Damaged() {
+	if r.Damaged() || members.Learns(r.config, r.self) {
 		r.handToAny()
 	}
 	r.log.Release(r.heartbeat.applied)

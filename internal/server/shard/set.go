@@ -99,18 +99,19 @@ type group struct {
 	hint  atomic.Uint64 // the last known leader
 
 	leaderNews
-	replica  *replica.Replica
-	followed uint64 // the replica's last leader, even while it has none
-	ledTerm  uint64 // the last in which it served
-	awake    bool
-	turn     int // the replica to try when there is no hint
-	waiting  []*Call
-	opening  []*call.Request // see warmOpenings
-	retired  bool            // its replica is closed, because the directory does not list it
-	erasing  bool
-	served   int // requests since the load was last weighed
-	load     int
-	outage   outage
+	replica   *replica.Replica
+	followed  uint64 // the replica's last leader, even while it has none
+	ledTerm   uint64 // the last in which it served
+	awake     bool
+	turn      int // the replica to try when there is no hint
+	waiting   []*Call
+	opening   []*call.Request // see warmOpenings
+	retired   bool            // its replica is closed, because the directory does not list it
+	confirmed bool            // it has had a leader, or a search has let its sole voter lead; see MayHaveSuccessor
+	erasing   bool
+	served    int // requests since the load was last weighed
+	load      int
+	outage    outage
 
 	answeredAt time.Duration // when a forward of its calls last was
 }

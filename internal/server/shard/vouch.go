@@ -32,7 +32,7 @@ func (s *Shard) vouchIfStranded(r *replica.Replica) {
 		s.Log.Warn("some of this group's voters are empty or removed, so it goes on from the restored copies that are left", "group", r.Group())
 		r.Vouch()
 	}
-	if r.DoWithoutRemoved(s.isRemoved) {
+	if excused := r.AdjustQuorum(s.isRemoved); len(excused) > 0 {
 		s.Log.Warn("most of this group's voters have been removed, so it goes on with the others", "group", r.Group())
 	}
 }

@@ -67,6 +67,9 @@ func (s *Shard) tickWhereabouts() {
 	s.checkPlacesAt = s.clock.Now + checkPlacesEvery
 	for _, r := range s.Replicas() {
 		s.noteLoss(r)
+		if g := &s.groups[r.Group()]; !g.confirmed && r.Leader() != 0 {
+			g.confirmed = r.Suits(s.placement(g.id))
+		}
 		s.retireOrRecall(r)
 		if !s.awaitsCopies {
 			s.checkPlace(r)
@@ -87,26 +90,32 @@ func (s *Shard) noteLoss(r *replica.Replica) {
 func (s *Shard) retireOrRecall(r *replica.Replica) {
 	g, p := &s.groups[r.Group()], s.placement(r.Group())
 	unlisted := !slices.Contains(p.Holders(), s.id) && r.Plan() <= p.Plan
-	switch retire := unlisted || s.mayHaveSuccessor(r, p); {
-	case retire && !g.retired:
+	switch {
+	case unlisted && !g.retired:
 		g.retired = true
 		r.Close()
 		delete(s.searches, g.id)
-	case !retire && g.retired:
+	case !unlisted && g.retired:
 		g.retired = false
 		s.reopen(r)
 	}
 }
 
-// mayHaveSuccessor is for a sole voter on a restored disk, which would serve with no peer's word. If it was
-// moving, the member that it moved to gets time to report that the move is over.
-func (s *Shard) mayHaveSuccessor(r *replica.Replica, p *wire.Placement) bool {
-	wasLeaving := s.restored && s.groups[r.Group()].retired && slices.Contains(p.Leaving, s.id) && s.clock.Now < AwaitCopiesFor
-	return (s.awaitsCopies || wasLeaving) && slices.Equal(members.Voters(r.Config()), []uint64{s.id})
+// MayHaveSuccessor is for a sole voter on a restored disk, which would lead with no peer's word. The group may have
+// moved on, and even back, so another holder's copy may be a sole voter too. It must search first.
+func (h replicaHost) MayHaveSuccessor(r *replica.Replica) bool {
+	return h.s.restored && !h.s.groups[r.Group()].confirmed && slices.Equal(members.Voters(r.Config()), []uint64{h.s.id})
+}
+
+// confirms reports whether a search whose newest Config suits the placement lets a sole voter lead.
+func (s *Shard) confirms(r *replica.Replica, q *search, newest *wire.Config) bool {
+	awaited := func(id uint64) bool { return s.clock.Now < AwaitCopiesFor || !s.Silent(id) }
+	heardAll := !slices.ContainsFunc(slices.DeleteFunc(q.Unheard(q.Placement.Holders()), s.isRemoved), awaited)
+	return heardAll && r.Suits(q.Placement) && slices.Equal(members.Voters(newest), []uint64{s.id})
 }
 
 func (s *Shard) checkPlace(r *replica.Replica) {
-	g, p, own := &s.groups[r.Group()], s.placement(r.Group()), r.Config()
+	g, p := &s.groups[r.Group()], s.placement(r.Group())
 	empty := r.Plan() == 0
 	listed := s.holds(s.stored, g.id) // If it were erased, it would only be opened again.
 	// What a search has found may be an old membership, whose voters know of a later one.
@@ -115,7 +124,7 @@ func (s *Shard) checkPlace(r *replica.Replica) {
 	case g.retired && listed && !found:
 	case empty && g.retired && !listed:
 		s.giveUpReplica(g.id)
-	case empty && !s.seeksDirectory(r) || !g.retired && members.Fits(own, p):
+	case empty && !s.seeksDirectory(r) || !g.retired && r.Suits(p) && !(replicaHost{s}).MayHaveSuccessor(r):
 		delete(s.searches, g.id)
 	case s.searches[g.id] == nil || !samePlan(s.searches[g.id].Placement, p):
 		s.beginSearch(g, p, nil)
@@ -132,7 +141,7 @@ func (s *Shard) seeksDirectory(r *replica.Replica) bool {
 
 func (s *Shard) beginSearch(g *group, p *wire.Placement, owedHolds []uint64) {
 	q := &search{Search: members.NewSearch(s.id, p), nonce: s.rand.Uint64(), owedHolds: owedHolds}
-	if !g.retired {
+	if !g.retired && !g.replica.Suits(p) {
 		q.askAt = s.clock.Now + misfitFor
 	}
 	s.searches[g.id] = q
@@ -146,10 +155,16 @@ func (s *Shard) pursue(r *replica.Replica, q *search) {
 	g := &s.groups[r.Group()]
 	q.Note(s.id, r.Report(q.nonce))
 	newest, sure := q.Newest()
-	switch fits := members.Fits(newest, q.Placement); {
+	waitsToLead := replicaHost{s}.MayHaveSuccessor(r)
+	switch fits := members.Suits(newest, q.Pending(newest), q.Placement); {
 	case g.retired && !s.holds(s.stored, g.id) && q.Dismissed():
 		s.giveUpReplica(g.id)
-	case fits && sure && !g.retired: // Its leader will bring it up to date.
+	case waitsToLead && q.Supplanted():
+		replicaHost{s}.Diverged(r)
+	case waitsToLead && fits && !g.retired:
+		g.confirmed = s.confirms(r, q, newest)
+		s.askMembers(g.id, q, newest)
+	case fits && sure && !g.retired && !r.Serving(): // Its leader will bring it up to date.
 	case !fits && newest.GetPlan() > 0 && s.heardEnough(r, q, newest):
 		s.relist(r, q, newest)
 	default:
@@ -157,12 +172,12 @@ func (s *Shard) pursue(r *replica.Replica, q *search) {
 	}
 }
 
-// heardEnough does without a silent holder only if the directory has seen the group get no further
+// heardEnough does without a removed holder. It does without a silent one only if the directory has seen the group get no further
 // than newest, or if the group works and most of its listed members agree.
 func (s *Shard) heardEnough(r *replica.Replica, q *search, newest *wire.Config) bool {
 	p := q.Placement
 	excusable := newest.Plan > p.Settled || r.Serving() && len(q.Unheard(p.Target)) <= len(p.Target)/2
-	return !slices.ContainsFunc(q.Unheard(p.Holders()), func(id uint64) bool { return !excusable || !s.Silent(id) })
+	return !slices.ContainsFunc(q.Unheard(p.Holders()), func(id uint64) bool { return !s.isRemoved(id) && (!excusable || !s.Silent(id)) })
 }
 
 func (s *Shard) askMembers(group uint32, q *search, newest *wire.Config) {
@@ -180,14 +195,15 @@ func (s *Shard) askMembers(group uint32, q *search, newest *wire.Config) {
 // it wrote since, so the holders must first hear that it owes a hold.
 func (s *Shard) relist(r *replica.Replica, q *search, config *wire.Config) {
 	g := &s.groups[r.Group()]
-	if config.Plan < q.Placement.Settled && !s.mayHaveLost[g.id] {
+	pending := q.Pending(config)
+	if !members.Current(config, pending, q.Placement) && !s.mayHaveLost[g.id] {
 		s.Log.Warn("the members that a group has moved to have lost it, and an older replica takes their place", "group", g.id)
 		r.OweHold(s.rand.Uint64())
 		s.mayHaveLost[g.id] = true
 		s.beginSearch(g, q.Placement, r.OwedHolds())
 		return
 	}
-	request := members.RelistOf(g.id, config, s.dir.Placements[g.id])
+	request := members.RelistOf(g.id, config, pending, s.dir.Placements[g.id])
 	if g.id == directory.Group {
 		s.foundDirectory = request
 	}
@@ -222,15 +238,19 @@ func (s *Shard) summonKeepers(r *replica.Replica) {
 	}
 }
 
-// answerSummons opens an empty replica of the directory, which gives no vote until it is vouched for. Like any
+// answerSummons is for a node with no data of the directory. An empty replica gives no vote until it is vouched for. Like any
 // other, it is given up once a later placement does not list it.
 func (s *Shard) answerSummons(found *wire.Relist) {
 	g := &s.groups[directory.Group]
-	if found.Group != directory.Group || g.replica != nil || s.awaitsCopies || !samePlan(s.dir.Placements[g.id], found.Seen) {
+	listed := s.dir.Placements[g.id]
+	knowsMore := g.replica != nil && (g.replica.Plan() != 0 || s.placement(g.id) != listed)
+	if found.Group != directory.Group || knowsMore || s.awaitsCopies || !samePlan(listed, found.Seen) {
 		return
 	}
 	s.foundDirectory = found.CloneVT()
-	s.open(g.id, replica.Unknown)
+	if g.replica == nil {
+		s.open(g.id, replica.Unknown)
+	}
 }
 
 // noteReport takes a member's answer, if that is to a search.

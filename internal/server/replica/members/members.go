@@ -43,7 +43,7 @@ func ConfState(c *wire.Config, excused ...uint64) *pb.ConfState {
 }
 
 func learners(c *wire.Config) (ids []uint64) {
-	for _, l := range c.Learners {
+	for _, l := range c.GetLearners() {
 		ids = append(ids, l.Id)
 	}
 	return ids
@@ -55,6 +55,20 @@ func Voters(c *wire.Config) []uint64 { return Union(c.GetVoters(), c.GetOutgoing
 // Votes reports whether a member is among Voters.
 func Votes(c *wire.Config, id uint64) bool {
 	return slices.Contains(c.GetVoters(), id) || slices.Contains(c.GetOutgoing(), id)
+}
+
+// Learns reports whether a member is among a Config's learners.
+func Learns(c *wire.Config, id uint64) bool { return slices.Contains(learners(c), id) }
+
+// Promoted returns a Config in which a learner is one more voter.
+func Promoted(c *wire.Config, learner uint64) *wire.Config {
+	return &wire.Config{Voters: Union(c.Voters, []uint64{learner}), Learners: withoutLearner(c, learner)}
+}
+
+// Overtaken reports whether a Config cannot follow a committed one, which may be nil. Its index may be
+// the higher, if its leader was cut off. But no log goes back to an earlier plan, or on with one that it has settled.
+func Overtaken(c, committed *wire.Config) bool {
+	return c.Index <= committed.GetIndex() || c.Plan < committed.GetPlan() || c.Plan == committed.GetPlan() && committed.GetSettled()
 }
 
 // Union returns a, followed by the ids that only b has. The result may be a itself.

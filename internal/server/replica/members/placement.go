@@ -14,6 +14,28 @@ func Fits(c *wire.Config, p *wire.Placement) bool {
 	return inRange && !settledOnOthers && len(Without(Voters(c), p.Holders())) == 0
 }
 
+// Current reports whether a committed Config, with the later ones in some logs, has got as far as the last move
+// that the directory has seen finished. c may be nil.
+func Current(c *wire.Config, pending []*wire.Config, p *wire.Placement) bool {
+	settles := func(c *wire.Config) bool { return c.GetPlan() == p.Settled && c.GetSettled() }
+	return c.GetPlan() > p.Settled || settles(c) || slices.ContainsFunc(pending, settles)
+}
+
+// Suits is Fits for a group that may have been copied in the middle of a move. Its next leader may need
+// any of its joiners, and nobody is vouched for under a Config that is not Current.
+func Suits(c *wire.Config, pending []*wire.Config, p *wire.Placement) bool {
+	return Fits(c, p) && Current(c, pending, p) && len(Without(joiners(c, pending), p.Holders())) == 0
+}
+
+// joiners lists a Config's learners, and the voters of the later ones.
+func joiners(c *wire.Config, pending []*wire.Config) []uint64 {
+	ids := learners(c)
+	for _, later := range pending {
+		ids = Union(ids, Voters(later))
+	}
+	return ids
+}
+
 // Excused lists the removed voters of a Config, if the group has no majority without them. It then goes by a
 // majority of the others, of whom each set of voters needs one.
 //
@@ -39,9 +61,9 @@ func Excused(c *wire.Config, p *wire.Placement, removed func(uint64) bool) []uin
 	return slices.DeleteFunc(slices.Clone(Voters(c)), func(id uint64) bool { return !removed(id) })
 }
 
-// RelistOf asks the directory to replace a placement with one that fits a Config.
-func RelistOf(group uint32, c *wire.Config, seen *wire.Placement) *wire.Relist {
-	return &wire.Relist{Group: group, Seen: seen, Plan: c.Plan, Voters: c.Voters, Outgoing: c.Outgoing}
+// RelistOf asks the directory to replace a placement with one that suits a Config. Its joiners are listed as leaving.
+func RelistOf(group uint32, c *wire.Config, pending []*wire.Config, seen *wire.Placement) *wire.Relist {
+	return &wire.Relist{Group: group, Seen: seen, Plan: c.Plan, Voters: c.Voters, Outgoing: Union(c.Outgoing, joiners(c, pending))}
 }
 
 // Relisted is that placement, still under the Config's own plan.

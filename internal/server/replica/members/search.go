@@ -36,6 +36,16 @@ func (s *Search) Newest() (config *wire.Config, sure bool) {
 	return best.Config, !overrules(s.reports[s.self], best) || len(s.Unheard(Voters(best.Config))) == 0
 }
 
+// Pending lists the Configs in any reporter's log that can follow a committed one.
+func (s *Search) Pending(committed *wire.Config) (pending []*wire.Config) {
+	for _, id := range slices.Sorted(maps.Keys(s.reports)) {
+		if report := s.reports[id]; !s.givenUp(report) {
+			pending = append(pending, report.Pending...)
+		}
+	}
+	return slices.DeleteFunc(pending, func(c *wire.Config) bool { return Overtaken(c, committed) })
+}
+
 // rank prefers, of two Configs of one plan, one that fits. An earlier release could issue a plan twice.
 func (s *Search) rank(member uint64) []uint64 {
 	switch c := s.reports[member].Config; {
@@ -51,6 +61,16 @@ func (s *Search) rank(member uint64) []uint64 {
 // givenUp reports whether one of a Config's own voters has gone on without it. That voter's log wins every election.
 func (s *Search) givenUp(report *wire.Report) bool {
 	return slices.ContainsFunc(Voters(report.Config), func(id uint64) bool { return overrules(s.reports[id], report) })
+}
+
+// Supplanted reports whether another sole voter has gone on from an older copy than the replica's.
+func (s *Search) Supplanted() bool {
+	for id, report := range s.reports {
+		if slices.Equal(Voters(report.Config), []uint64{id}) && overrules(report, s.reports[s.self]) {
+			return true
+		}
+	}
+	return false
 }
 
 // overrules reports whether a's log has a later term than b's, and yet has not heard of the plan that b has
@@ -71,9 +91,9 @@ func latestPlan(report *wire.Report) uint64 {
 func (s *Search) Dismissed() bool {
 	own := s.reports[s.self]
 	c, sure := s.Newest()
-	current := c.GetPlan() > s.Placement.Settled || c.GetPlan() == s.Placement.Settled && c.GetSettled()
+	current := Current(c, nil, s.Placement)
 	settledWithIt := own.Config.GetPlan() == c.GetPlan() && own.Config.GetSettled() && has(own.Config, s.self)
 	return sure && current && !has(c, s.self) && c.Plan >= latestPlan(own) && !settledWithIt
 }
 
-func has(c *wire.Config, id uint64) bool { return Votes(c, id) || slices.Contains(learners(c), id) }
+func has(c *wire.Config, id uint64) bool { return Votes(c, id) || Learns(c, id) }

@@ -116,9 +116,11 @@ func (d *Driver) Progress(peer uint64) (found tracker.Progress) {
 	return found
 }
 
-// Counts reports whether a member is one of Raft's voters or learners.
-func (d *Driver) Counts(member uint64) (found bool) {
-	d.node.WithProgress(func(id uint64, _ raft.ProgressType, _ tracker.Progress) { found = found || id == member })
+// Votes reports whether a member is one of Raft's voters.
+func (d *Driver) Votes(member uint64) (found bool) {
+	d.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		found = found || id == member && !p.IsLearner
+	})
 	return found
 }
 

@@ -43,7 +43,9 @@ func (s *Standing) Nonce() uint64 { return s.inquiry.nonce }
 // NoteConfigs takes a peer's newest committed Config, which may be nil, and the later ones in its log.
 func (s *Standing) NoteConfigs(committed *wire.Config, pending []*wire.Config) {
 	q := &s.inquiry
-	if committed != nil && (q.newest == nil || committed.Index > q.newest.Index) {
+	// A history that was given up may have a longer log, but its plans are below those that have been settled since.
+	givenUp := committed.GetPlan() > q.newest.GetPlan() && q.newest.GetPlan() < s.replica.Placement().Settled
+	if committed != nil && (q.newest == nil || committed.Index > q.newest.Index || givenUp) {
 		q.newest = committed
 	}
 	for _, c := range pending {
@@ -51,13 +53,7 @@ func (s *Standing) NoteConfigs(committed *wire.Config, pending []*wire.Config) {
 			q.pending = append(q.pending, c)
 		}
 	}
-	q.pending = slices.DeleteFunc(q.pending, func(c *wire.Config) bool { return overtaken(c, q.newest) })
-}
-
-// overtaken reports whether a Config cannot follow a committed one, which may be nil. Its index may be
-// the higher, if its leader was cut off. But no log goes back to an earlier plan, or on with one that it has settled.
-func overtaken(c, committed *wire.Config) bool {
-	return c.Index <= committed.GetIndex() || c.Plan < committed.GetPlan() || c.Plan == committed.GetPlan() && committed.GetSettled()
+	q.pending = slices.DeleteFunc(q.pending, func(c *wire.Config) bool { return members.Overtaken(c, q.newest) })
 }
 
 // Configs lists those under which an entry may have been committed: the newest that is known to be
@@ -162,11 +158,18 @@ func (s *Standing) welcomedBy(c *wire.Config) bool {
 // seen settled: its voters may have erased their replicas since, and have new ones now.
 // That includes the plan's own Configs, up to the one that settled it.
 func (s *Standing) knownVoter() bool {
-	settled := s.replica.Placement().Settled
-	settles := func(c *wire.Config) bool { return c.GetPlan() == settled && c.GetSettled() }
-	current := s.inquiry.newest.GetPlan() > settled || slices.ContainsFunc(s.Configs(), settles)
+	current := members.Current(s.inquiry.newest, s.inquiry.pending, s.replica.Placement())
 	// One that has just left counts too: voters that have not heard so may need its vote.
 	return current && (slices.Contains(s.Voters(), s.self) || !s.blank)
+}
+
+// Reconsider is for a sole voter, which gets no reports, while the directory may come to agree with it. It returns as Receive does.
+func (s *Standing) Reconsider() (vouches bool) {
+	if s.vouched || !slices.Equal(s.Voters(), []uint64{s.self}) {
+		return false
+	}
+	s.vouchIfAllReported()
+	return s.vouched
 }
 
 func (s *Standing) vouchIfAllReported() {

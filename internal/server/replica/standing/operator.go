@@ -27,7 +27,8 @@ func (s *Standing) Newcomer() bool {
 // elect. Either it waits for removed members alone, or it is an empty voter and those with data are too few.
 // Its floors' peers have answered lately, so Overrule would keep those floors.
 func (s *Standing) Stranded(removed func(uint64) bool) bool {
-	if s.vouched && !s.blank || !s.knownVoter() {
+	removedFloor := slices.ContainsFunc(s.FloorPeers(), func(id uint64) bool { return removed(id) && s.gone(id) })
+	if s.vouched && !s.blank && !removedFloor || !s.knownVoter() {
 		return false
 	}
 	awaited := func(id uint64) bool { return !removed(id) && s.gone(id) }
@@ -35,15 +36,21 @@ func (s *Standing) Stranded(removed func(uint64) bool) bool {
 		return false
 	}
 	if !s.blank {
-		return len(s.Unreported()) > 0
+		return len(s.Unreported()) > 0 || removedFloor
 	}
 	empty := func(id uint64) bool { return id == s.self || removed(id) || s.inquiry.losses[id].blank }
 	tooFew := func(voters []uint64) bool {
 		return slices.Contains(voters, s.self) && len(slices.DeleteFunc(slices.Clone(voters), empty)) <= len(voters)/2
 	}
 	needsVote := func(c *wire.Config) bool { return tooFew(c.GetVoters()) || tooFew(c.GetOutgoing()) }
-	hasSource := slices.ContainsFunc(s.FloorPeers(), func(id uint64) bool { return !s.gone(id) })
+	hasSource := slices.ContainsFunc(s.FloorPeers(), func(id uint64) bool { return !s.gone(id) }) ||
+		slices.ContainsFunc(s.inquiry.newest.GetLearners(), s.hasShownData)
 	return s.welcomedAt == 0 && hasSource && slices.ContainsFunc(s.Configs(), needsVote)
+}
+
+func (s *Standing) hasShownData(l *wire.Learner) bool {
+	loss, reported := s.inquiry.losses[l.Id]
+	return reported && !loss.blank
 }
 
 func (s *Standing) gone(peer uint64) bool {

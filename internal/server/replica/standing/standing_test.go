@@ -324,3 +324,39 @@ func TestARestoredNewcomerIsStrandedLikeAnyEmptyVoter(t *testing.T) {
 		t.Error("it counts on a welcome that its group has lost")
 	}
 }
+
+func TestASoleVoterIsVouchedForOnceTheDirectoryAgreesWithIt(t *testing.T) {
+	o := newVoter()
+	o.config = &wire.Config{Index: 1, Plan: 1, Settled: true, Voters: []uint64{1}}
+	o.placement = &wire.Placement{Plan: 2, Settled: 2, Target: []uint64{2}}
+	s := o.start(Restored)
+	if s.Reconsider() {
+		t.Fatal("it is vouched for under a Config that its group has left")
+	}
+	o.placement = &wire.Placement{Plan: 3, Target: []uint64{1}}
+	if !s.Reconsider() {
+		t.Error("it waits, though it has nobody to ask")
+	}
+}
+
+func TestAFloorFromARemovedPeerStrandsAReplica(t *testing.T) {
+	o := newVoter()
+	s := o.start(Restored)
+	report(s, 2, 10, founders)
+	report(s, 3, 20, founders)
+	o.now += 2 * goneAfter
+	if s.Stranded(func(uint64) bool { return false }) || !s.Stranded(func(id uint64) bool { return id == 3 }) {
+		t.Error("it must wait for a silent member, and not for a removed one")
+	}
+}
+
+func TestALaterPlanOutranksTheLongerLogOfALostHistory(t *testing.T) {
+	o := newVoter()
+	o.config = &wire.Config{Index: 9, Plan: 4, Settled: true, Voters: []uint64{1, 2, 4}}
+	o.placement = &wire.Placement{Plan: 1000, Settled: 1000, Target: founders.Voters}
+	s, since := o.start(Restored), &wire.Config{Index: 5, Plan: 1000, Settled: true, Voters: founders.Voters}
+	report(s, 2, 8, since)
+	if !report(s, 3, 8, since) {
+		t.Error("it waits for the voters of a history that was given up")
+	}
+}
