@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -208,6 +209,70 @@ func TestTheDirectoryElectsThoughNoCopyListsMostOfItsVoters(t *testing.T) {
 			}
 			r.putBack(nil)
 			r.awaitHoldUnaided()
+			r.recoverAndChange()
+		})
+	})
+}
+
+// No flag is given, and no witness objects: the one copy that is left was only away.
+func TestAGroupThatGoesOnWithoutRemovedVotersSkipsTermsAndStaysHeldUntilRebuilt(t *testing.T) {
+	play(t, set(6, 3, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			s, away, successors := scene{r.actor}, r.machines[0], r.machines[3:5] // The last node keeps the newest directory.
+			for _, m := range r.machines[3:] {
+				s.drainWholly(m)
+			}
+			r.sleep(2 * time.Second)
+			away.kill()
+			for i, gone := range r.machines[1:3] {
+				r.insist(drainCommand(successors[i], true))
+				r.removeWholly(gone)
+				gone.kill()
+			}
+			const lostTerm = 1 << 16 // Far above any that the group has reached.
+			r.restoring, r.restoredReplies = true, map[*wire.Reply]bool{}
+			for _, m := range successors {
+				m.kill()
+				m.wipe()
+			}
+			r.drops = func(_, _ *machine, m *wire.GroupMessage) bool { return m.Group == 1 && m.GetPage() != nil }
+			away.start()
+			r.sleep(2 * time.Second)
+			for _, m := range successors {
+				m.start()
+			}
+			r.awaitHoldUnaided()
+			for _, replica := range r.try(away, statusCommand(), 3*patience).GetStatus().GetPartitions()[0].Replicas {
+				s.expect(replica.Role != "leader" || replica.Term > lostTerm, "it leads in term %d, which the lost history may have used", replica.Term)
+			}
+			reply := r.try(away, releaseCommand(), patience)
+			s.expect(reply.GetResult().GetError() != nil, "the hold is released while one disk has the partition")
+			r.drops = nil
+			r.recoverAndChange()
+		})
+	})
+}
+
+// A directory of level 3 would list the node and leave it removed, and nobody would ask again.
+func TestARemovedNodeWithTheOnlyCopyWaitsForTheUpgrade(t *testing.T) {
+	playFounding(t, set(3, 1, 6), func(s scene) {
+		keeper := s.machines[0]
+		run := func(b build) {
+			keeper.kill()
+			keeper.release = b
+			keeper.start()
+		}
+		run(3 - release.Level)
+		s.initNodes()
+		s.afterwards(func(r *rewind) {
+			gone := s.machines[1]
+			r.copyAll(r.machines...)
+			r.removeWholly(gone)
+			keeper.takeBackup()
+			r.putBack(nil)
+			r.sleep(10 * time.Second)
+			scene{r.actor}.expect(len(r.readDirectory().Present()) == 2, "the directory was asked before every node knew the rule")
+			run(thisRelease)
 			r.recoverAndChange()
 		})
 	})

@@ -194,10 +194,11 @@ func (p *planner) needsRepair(group int) bool {
 	return slices.ContainsFunc(p.d.Placements[group].Holders(), func(id uint64) bool { return !usable(p.member(id)) })
 }
 
+// mostAreLost counts no removed member, since a group goes on without those.
 func (p *planner) mostAreLost(ids []uint64) bool {
 	lost := 0
 	for _, id := range ids {
-		if p.member(id).Lost {
+		if m := p.member(id); m.Lost && !m.Removed {
 			lost++
 		}
 	}

@@ -252,3 +252,15 @@ func TestARemovedMemberThatIsListedAgainIsReplacedAtOnce(t *testing.T) {
 		t.Error("the group must first settle on the removed member")
 	}
 }
+
+func TestAGroupIsRepairedThoughMostOfItsMembersWereLostAndThenRemoved(t *testing.T) {
+	d := create(6, 3, 3)
+	removed := slices.Clone(d.Placements[1].Target[1:])
+	for _, id := range removed {
+		d.Members[id-1].Lost, d.Members[id-1].Removed = true, true
+	}
+	converge(t, d)
+	if target := d.Placements[1].Target; slices.ContainsFunc(target, func(id uint64) bool { return slices.Contains(removed, id) }) {
+		t.Errorf("the group stays on %v, of which %v are removed", target, removed)
+	}
+}

@@ -42,12 +42,24 @@ func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 			answer(nil)
 			return
 		}
+		if i := slices.IndexFunc(response.Partitions, n.lacksMajority); i >= 0 {
+			c.Fail(connect.CodeUnavailable, "most of partition %d's replicas were on removed nodes, and are not rebuilt yet; "+
+				"wait for that, and add nodes if there are too few", response.Partitions[i])
+			return
+		}
 		n.askPartitions(c, response.Partitions, func(partition uint32) *wire.Command {
 			// A late copy must not release a later hold, so it names the one that was seen.
 			seen := replies[partition-1].HoldFloor
 			return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen}}}
 		}, answer)
 	})
+}
+
+// lacksMajority reports whether a partition goes on without removed members, and so would acknowledge writes on too few disks.
+func (n *control) lacksMajority(partition uint32) bool {
+	p := n.dir.Placements[partition]
+	removed := slices.DeleteFunc(slices.Clone(p.Holders()), func(id uint64) bool { return !n.dir.Member(id).GetRemoved() })
+	return len(removed) > len(p.Target)/2
 }
 
 // askPartitions gives then a reply from each, in order, or else ends c with the first error.

@@ -37,7 +37,7 @@ func (r *Replica) AdjustQuorum(removed func(member uint64) bool) (excused []uint
 		return nil
 	}
 	if len(next.excused) > 0 {
-		r.OweHold(^r.placement().Settled) // Every voter and every restart gives the same cause, so there is one hold.
+		r.GiveUpLaterHistory(^r.placement().Settled) // Every voter and every restart gives the same cause, so there is one hold.
 	}
 	r.quorum = next
 	r.startRaft()

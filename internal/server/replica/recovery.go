@@ -123,6 +123,15 @@ func (r *Replica) Vouch() {
 	}
 }
 
+// GiveUpLaterHistory is for a replica whose group has been found to go on from an old membership. It owes a hold,
+// and skips the terms that the lost history may have used, so that a disk which returns with that wins no election.
+func (r *Replica) GiveUpLaterHistory(cause uint64) {
+	r.OweHold(cause)
+	if term := r.standing.SkipTerms(); r.running() {
+		r.raft.RaiseTerm(term)
+	}
+}
+
 // OweHold notes a cause for a hold, durably with the next write to the log.
 //
 // When an operator restores a disk or vouches for one, the group may have lost writes, and must

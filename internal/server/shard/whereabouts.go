@@ -23,6 +23,8 @@ const (
 	misfitFor = time.Second
 	// AwaitCopiesFor is how long a node on a restored disk waits for members that do not answer.
 	AwaitCopiesFor = 15 * time.Second
+	// readmitLevel is the first at which the directory takes a removed member back when it lists one.
+	readmitLevel = 4
 )
 
 // whereabouts is what a shard has found out about the places of its replicas.
@@ -198,7 +200,7 @@ func (s *Shard) relist(r *replica.Replica, q *search, config *wire.Config) {
 	pending := q.Pending(config)
 	if !members.Current(config, pending, q.Placement) && !s.mayHaveLost[g.id] {
 		s.Log.Warn("the members that a group has moved to have lost it, and an older replica takes their place", "group", g.id)
-		r.OweHold(s.rand.Uint64())
+		r.GiveUpLaterHistory(s.rand.Uint64())
 		s.mayHaveLost[g.id] = true
 		s.beginSearch(g, q.Placement, r.OwedHolds())
 		return
@@ -282,7 +284,7 @@ func (s *Shard) AnswerRemoved(addr string, e *wire.Envelope) {
 	for _, m := range e.Messages {
 		switch {
 		case m.Group >= s.dir.Groups() || s.IndexOf(m.Group) != s.index:
-		case len(m.GetFound().GetVoters()) == 1:
+		case len(m.GetFound().GetVoters()) == 1 && s.level() >= readmitLevel:
 			s.askToRelist(m.GetFound().CloneVT())
 		case m.GetAsk() != nil && s.groups[m.Group].replica != nil:
 			s.sendReport(e.From, m)

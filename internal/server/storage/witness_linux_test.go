@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -317,6 +318,40 @@ func TestAWitnessWhoseCtimeMovesAsTheNodeWritesIsBelieved(t *testing.T) {
 		if _, witnessed := reopen(t, dir, dir); !witnessed {
 			t.Error("the folder is not witnessed")
 		}
+	}
+}
+
+// syncHook is a file whose sync is followed by a function, which may fail it.
+type syncHook struct {
+	File
+	then func() error
+}
+
+func (f syncHook) Sync() error { return errors.Join(f.File.Sync(), f.then()) }
+
+func TestEachOfAWritesTwoStoresMayMoveTheWitnesssCtime(t *testing.T) {
+	for name, endsEarly := range map[string]bool{"the first, and the node ends before the second": true, "the second": false} {
+		t.Run(name, func(t *testing.T) {
+			dir := witnessedDir(t)
+			d, err := smallSegments.Open(dir, dir)
+			check(t, err)
+			writeOnce(t, d)
+			d.Log.Group(1).SetHardState(7, 0, 0)
+			w := d.Log.Seal()
+			then := func() error { moveCtime(t, dir); return nil }
+			if endsEarly {
+				moveCtime(t, dir)
+				then = func() error { return os.ErrClosed }
+			}
+			w.segment.file = syncHook{w.segment.file, then}
+			if err := w.Run(); (err != nil) != endsEarly {
+				t.Fatal("the write gives ", err)
+			}
+			_ = d.Close() // It may repeat the write's error.
+			if _, witnessed := reopen(t, dir, dir); !witnessed {
+				t.Error("the folder is not witnessed")
+			}
+		})
 	}
 }
 

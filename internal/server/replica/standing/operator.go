@@ -73,6 +73,14 @@ func (s *Standing) Overrule() (term uint64) {
 	return term
 }
 
+// SkipTerms stages a term above those of any lost history, and returns it. If Raft is running, it must be raised to that term.
+func (s *Standing) SkipTerms() (term uint64) {
+	_, _, commit := s.log.HardState()
+	term = s.unusedTerm()
+	s.log.SetHardState(term, s.self, commit)
+	return term
+}
+
 // unusedTerm is above those of the history that may have been lost, even if that had recoveries of its own,
 // since it is the time in microseconds. Raft takes two entries of one index and term for the same, and a
 // replica that holds the lost ones may come back.

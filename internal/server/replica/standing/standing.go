@@ -121,8 +121,7 @@ func (s *Standing) Recover(start Start) (trusted bool) {
 	if start.Trust == Restored {
 		s.welcomedAt = 0 // The entry that welcomed it may be lost, and it may have voted since.
 		s.owedHolds = append(s.owedHolds, s.replica.Rand().Uint64())
-		_, _, commit := s.log.HardState()
-		s.log.SetHardState(s.unusedTerm(), s.self, commit)
+		s.SkipTerms()
 	}
 	for _, f := range stored.Floors {
 		s.floors[f.Peer] = Point(f.Last)
