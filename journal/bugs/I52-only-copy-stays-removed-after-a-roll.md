@@ -6,6 +6,8 @@ A tester (a model) found it while trying to break the fix of [I11](I11-only-copy
 
 **Cause.** A directory of 0.4.0 listed the removed node, but did not take it back. The placement then fitted, so nobody asked again.
 
-**Fix.** The removed node's word is passed on only from level 4.
+**Fix.** The directory takes back any removed member that it lists, with every entry that it judges, and not only when it lists one.
 
-**Test.** `TestARemovedNodeWithTheOnlyCopyWaitsForTheUpgrade`.
+**Wrong guess.** Waiting for level 4 cannot work: the holder's empty replica keeps the level from rising.
+
+**Test.** `TestARemovedSoleHolderThatIsAlreadyListedIsTakenBack`. The tester's script, with real nodes of 0.4.0, passes.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/common/release"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -248,31 +247,6 @@ func TestAGroupThatGoesOnWithoutRemovedVotersSkipsTermsAndStaysHeldUntilRebuilt(
 			reply := r.try(away, releaseCommand(), patience)
 			s.expect(reply.GetResult().GetError() != nil, "the hold is released while one disk has the partition")
 			r.drops = nil
-			r.recoverAndChange()
-		})
-	})
-}
-
-// A directory of level 3 would list the node and leave it removed, and nobody would ask again.
-func TestARemovedNodeWithTheOnlyCopyWaitsForTheUpgrade(t *testing.T) {
-	playFounding(t, set(3, 1, 6), func(s scene) {
-		keeper := s.machines[0]
-		run := func(b build) {
-			keeper.kill()
-			keeper.release = b
-			keeper.start()
-		}
-		run(3 - release.Level)
-		s.initNodes()
-		s.afterwards(func(r *rewind) {
-			gone := s.machines[1]
-			r.copyAll(r.machines...)
-			r.removeWholly(gone)
-			keeper.takeBackup()
-			r.putBack(nil)
-			r.sleep(10 * time.Second)
-			scene{r.actor}.expect(len(r.readDirectory().Present()) == 2, "the directory was asked before every node knew the rule")
-			run(thisRelease)
 			r.recoverAndChange()
 		})
 	})

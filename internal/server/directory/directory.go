@@ -149,6 +149,7 @@ func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer boo
 	}
 	if !inDoubt {
 		m.raiseLevel(next)
+		readmit(next)
 	}
 	// The entry that raises the level is of that level, so a node that was rolled back stops at it.
 	entry := facts.Entry{Level: LevelOf(next)}

@@ -264,3 +264,15 @@ func TestAGroupIsRepairedThoughMostOfItsMembersWereLostAndThenRemoved(t *testing
 		t.Errorf("the group stays on %v, of which %v are removed", target, removed)
 	}
 }
+
+// A release up to 0.4.0 lists such a member, and leaves it removed.
+func TestARemovedSoleHolderThatIsAlreadyListedIsTakenBack(t *testing.T) {
+	for replicas, takenBack := range map[int]bool{1: true, 3: false} {
+		d := create(3, 3, replicas)
+		m := d.Members[d.Placements[1].Target[0]-1]
+		m.Removed = true
+		if readmit(d); m.Removed == takenBack || m.Draining != takenBack {
+			t.Errorf("with %d replicas the member is %v", replicas, m)
+		}
+	}
+}

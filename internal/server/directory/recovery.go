@@ -118,18 +118,21 @@ func relist(d *wire.Directory, r *wire.Relist) {
 	if p.Plan == r.Seen.GetPlan() && p.Settled == r.Seen.GetSettled() {
 		d.Placements[r.Group] = members.Relisted(r)
 		d.Placements[r.Group].FirstHash, d.Placements[r.Group].Plan = p.FirstHash, max(p.Plan, r.Plan)+1
-		if len(r.Voters) == 1 {
-			readmit(d, d.Placements[r.Group].Holders())
-		}
 	}
 }
 
-// readmit takes removed members back until they are drained, unless their names or addresses have passed to others.
-// It is only for a cluster of one replica. In any other, a group may already have gone on without them; see members.Excused.
-func readmit(d *wire.Directory, ids []uint64) {
-	for _, id := range ids {
-		if m := d.Members[id-1]; m.Removed && CheckNewcomer(d, m) == nil {
-			m.Removed, m.Draining = false, true
+// readmit takes back the removed members that are listed, perhaps by an earlier release, to be drained, unless their names
+// or addresses have passed to others. It is only for a cluster of one replica. In any other, a group may already
+// have gone on without them; see members.Excused.
+func readmit(d *wire.Directory) {
+	if len(d.Placements[Group].Target) != 1 {
+		return
+	}
+	for _, p := range d.Placements {
+		for _, id := range p.Holders() {
+			if m := d.Members[id-1]; m.Removed && CheckNewcomer(d, m) == nil {
+				m.Removed, m.Draining = false, true
+			}
 		}
 	}
 }

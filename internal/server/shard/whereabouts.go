@@ -23,8 +23,6 @@ const (
 	misfitFor = time.Second
 	// AwaitCopiesFor is how long a node on a restored disk waits for members that do not answer.
 	AwaitCopiesFor = 15 * time.Second
-	// readmitLevel is the first at which the directory takes a removed member back when it lists one.
-	readmitLevel = 4
 )
 
 // whereabouts is what a shard has found out about the places of its replicas.
@@ -284,7 +282,7 @@ func (s *Shard) AnswerRemoved(addr string, e *wire.Envelope) {
 	for _, m := range e.Messages {
 		switch {
 		case m.Group >= s.dir.Groups() || s.IndexOf(m.Group) != s.index:
-		case len(m.GetFound().GetVoters()) == 1 && s.level() >= readmitLevel:
+		case len(m.GetFound().GetVoters()) == 1:
 			s.askToRelist(m.GetFound().CloneVT())
 		case m.GetAsk() != nil && s.groups[m.Group].replica != nil:
 			s.sendReport(e.From, m)
