@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -248,6 +249,66 @@ func TestAGroupThatGoesOnWithoutRemovedVotersSkipsTermsAndStaysHeldUntilRebuilt(
 			s.expect(reply.GetResult().GetError() != nil, "the hold is released while one disk has the partition")
 			r.drops = nil
 			r.recoverAndChange()
+		})
+	})
+}
+
+func TestAHoldIsNotReleasedBeforeTheDirectoryHasLoggedItsRecovery(t *testing.T) {
+	play(t, set(6, 3, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			s, keepers := scene{r.actor}, r.holders(directory.Group)
+			for _, m := range r.others(keepers...) {
+				s.drainWholly(m)
+			}
+			r.copyAll(r.machines...)
+			r.drops = func(_, _ *machine, m *wire.GroupMessage) bool { return m.Group == directory.Group }
+			r.putBack(nil)
+			s.within(40*time.Second, "the hold is listed", func() bool {
+				listing := &wire.Command{Kind: &wire.Command_ReleaseHold{ReleaseHold: &v1.ReleaseHoldRequest{}}}
+				return len(r.try(keepers[0], listing, patience).GetReleaseHold().GetPartitions()) > 0
+			})
+			s.expect(r.try(keepers[0], releaseCommand(), 3*patience).GetReleaseHold() == nil, "the hold is released with no recovery")
+			r.drops = nil
+			r.recoverAndChange()
+		})
+	})
+}
+
+func TestTwoOfFiveAcknowledgeNothingOnceMostVotersAreMembersAgain(t *testing.T) {
+	play(t, set(9, 5, 1), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			s, holders := scene{r.actor}, r.holders(1)
+			spares := r.others(holders...)
+			for _, m := range spares {
+				s.drainWholly(m)
+			}
+			r.copyAll(r.machines...)
+			for i, gone := range holders[2:] {
+				r.insist(drainCommand(spares[i], true))
+				r.removeWholly(gone)
+			}
+			r.copyAll(spares[3]) // It keeps the newest directory.
+			taken := map[*machine]bool{}
+			r.drops = func(_, to *machine, m *wire.GroupMessage) bool { // Only one successor is rebuilt.
+				if m.Group != 1 || m.GetPage() == nil {
+					return false
+				}
+				taken[to] = taken[to] || !slices.Contains(slices.Collect(maps.Values(taken)), true)
+				return !taken[to]
+			}
+			r.putBack(nil)
+			s.within(90*time.Second, "the hold is released", func() bool { return r.try(holders[0], releaseCommand(), patience).GetReleaseHold() != nil })
+			r.sleep(time.Second)
+			r.drops = func(from, to *machine, m *wire.GroupMessage) bool {
+				return m.Group == 1 && (!slices.Contains(holders[:2], from) || !slices.Contains(holders[:2], to))
+			}
+			for range 10 {
+				r.sleep(time.Second)
+				reply := r.try(holders[0], r.command(&v1.GetTaskRequest{Task: "trip"}), patience)
+				s.expect(!definite(reply), "two replicas of five answer %v", reply)
+			}
+			r.drops = nil
+			r.resume()
 		})
 	})
 }

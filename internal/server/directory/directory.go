@@ -89,6 +89,7 @@ type Machine struct {
 	// See recovery.go.
 	doubtedAt   time.Duration // since when this leader has known that a recovery is needed, or 0
 	recoveryDue bool
+	hurried     bool            // by an operator
 	postponed   []*call.Request // until the next Tick
 }
 
@@ -256,6 +257,7 @@ func (m *Machine) Serve(q *call.Request) {
 	case q.Command.GetInspect() != nil:
 		m.replica.Read(q)
 	case m.wentBack(m.state):
+		m.hurried = m.hurried || q.Command.GetReadDirectory().GetHurries()
 		m.postponed = append(m.postponed, q)
 	case q.Command.GetReadDirectory() != nil:
 		m.replica.Read(q)
@@ -303,7 +305,7 @@ func (m *Machine) Saved() {}
 // Lead implements replica.Machine.
 func (m *Machine) Lead(uint64, *wire.Handoff) {
 	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
-	m.doubtedAt, m.recoveryDue, m.moves = 0, false, map[uint32]*move{}
+	m.doubtedAt, m.recoveryDue, m.hurried, m.moves = 0, false, false, map[uint32]*move{}
 	m.places = newPlaces() // An earlier leadership may have added what was never committed.
 }
 

@@ -52,13 +52,13 @@ func (m *Machine) wentBack(d *wire.Directory) bool {
 // tickRecovery proposes a recovery once that is due. Any entry will do, since Judge adds it.
 func (m *Machine) tickRecovery() {
 	if !m.wentBack(m.judged) {
-		m.doubtedAt, m.recoveryDue = 0, false
+		m.doubtedAt, m.recoveryDue, m.hurried = 0, false, false
 		return
 	}
 	if m.doubtedAt == 0 {
 		m.doubtedAt = m.host.Now()
 	}
-	m.recoveryDue = m.host.Now()-m.doubtedAt > awaitCopiesFor || !m.mayHaveSuccessor() && m.hasNewestCopy()
+	m.recoveryDue = m.host.Now()-m.doubtedAt > awaitCopiesFor || !m.mayHaveSuccessor() && (m.hurried || m.hasNewestCopy())
 	if m.recoveryDue && m.replica.Gathered() == 0 {
 		m.propose(&wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}})
 	}

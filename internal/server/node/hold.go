@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
@@ -47,11 +48,26 @@ func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 				"wait for that, and add nodes if there are too few", response.Partitions[i])
 			return
 		}
-		n.askPartitions(c, response.Partitions, func(partition uint32) *wire.Command {
-			// A late copy must not release a later hold, so it names the one that was seen.
-			seen := replies[partition-1].HoldFloor
-			return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen}}}
-		}, answer)
+		n.afterRecovery(c, func() {
+			n.askPartitions(c, response.Partitions, func(partition uint32) *wire.Command {
+				// A late copy must not release a later hold, so it names the one that was seen.
+				seen := replies[partition-1].HoldFloor
+				return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen}}}
+			}, answer)
+		})
+	})
+}
+
+// afterRecovery reads the directory, which answers only once it has logged any recovery that it owes. Until then, nodes
+// that return with a later copy would have the released partitions erased.
+func (n *control) afterRecovery(c *Call, then func()) {
+	read := &wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{Hurries: true}}}
+	n.AskGroup(directory.Group, read, shard.Patiently, func(reply *wire.Reply) {
+		if err := reply.Result.GetError(); err != nil {
+			c.Finish(&wire.Reply{Result: wire.Failed(err)})
+			return
+		}
+		then()
 	})
 }
 

@@ -22,7 +22,13 @@ type quorum struct {
 }
 
 // AdjustQuorum starts Raft again if the group has no leader and needs that, and returns the voters that it has excused.
+// It also ends an excuse that is no longer needed.
 func (r *Replica) AdjustQuorum(removed func(member uint64) bool) (excused []uint64) {
+	stillVotes := func(id uint64) bool { return members.Votes(r.config, id) }
+	if r.running() && slices.ContainsFunc(r.quorum.excused, stillVotes) && !members.LacksMajority(r.config, removed) {
+		r.reopen("most voters are members again, so all count") // Of five, two could otherwise acknowledge a write.
+		return nil
+	}
 	if !r.running() || r.leader != 0 || removed(r.self) {
 		return nil
 	}

@@ -968,6 +968,7 @@ func (x *Settlement) GetAnswerBytes() uint32 {
 // A linearizable read of the directory. Afterwards the asking node's cache is as new.
 type ReadDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hurries       bool                   `protobuf:"varint,1,opt,name=hurries,proto3" json:"hurries,omitempty"` // An operator is releasing a hold, so a recovery waits no longer for silent members.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1001,13 @@ func (x *ReadDirectory) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadDirectory.ProtoReflect.Descriptor instead.
 func (*ReadDirectory) Descriptor() ([]byte, []int) {
 	return file_wire_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadDirectory) GetHurries() bool {
+	if x != nil {
+		return x.Hurries
+	}
+	return false
 }
 
 // Asks one node about its own replicas.
@@ -1541,8 +1549,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x1b\n" +
 	"\tno_cancel\x18\x05 \x01(\bR\bnoCancel\x12(\n" +
 	"\x10may_be_cancelled\x18\x06 \x01(\bR\x0emayBeCancelled\x12!\n" +
-	"\fanswer_bytes\x18( \x01(\rR\vanswerBytes\"\x0f\n" +
-	"\rReadDirectory\"\t\n" +
+	"\fanswer_bytes\x18( \x01(\rR\vanswerBytes\")\n" +
+	"\rReadDirectory\x12\x18\n" +
+	"\ahurries\x18\x01 \x01(\bR\ahurries\"\t\n" +
 	"\aInspect\"\x8a\x01\n" +
 	"\bSighting\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +

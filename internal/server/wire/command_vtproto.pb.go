@@ -532,6 +532,7 @@ func (m *ReadDirectory) CloneVT() *ReadDirectory {
 		return (*ReadDirectory)(nil)
 	}
 	r := new(ReadDirectory)
+	r.Hurries = m.Hurries
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1745,6 +1746,9 @@ func (this *ReadDirectory) EqualVT(that *ReadDirectory) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Hurries != that.Hurries {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3420,6 +3424,16 @@ func (m *ReadDirectory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Hurries {
+		i--
+		if m.Hurries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -4550,6 +4564,9 @@ func (m *ReadDirectory) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Hurries {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7366,6 +7383,26 @@ func (m *ReadDirectory) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ReadDirectory: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hurries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Hurries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11069,6 +11106,26 @@ func (m *ReadDirectory) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: ReadDirectory: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hurries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Hurries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

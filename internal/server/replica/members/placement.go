@@ -45,20 +45,21 @@ func Excused(c *wire.Config, p *wire.Placement, removed func(uint64) bool) []uin
 	if !slices.ContainsFunc(c.Voters, removed) && !slices.ContainsFunc(c.Outgoing, removed) || !Fits(c, p) {
 		return nil
 	}
-	lacksMajority := false
-	for _, voters := range [][]uint64{c.Voters, c.Outgoing} {
-		switch left := len(slices.DeleteFunc(slices.Clone(voters), removed)); {
-		case len(voters) == 0:
-		case left == 0:
-			return nil
-		case left <= len(voters)/2:
-			lacksMajority = true
-		}
-	}
-	if !lacksMajority {
+	allRemoved := func(voters []uint64) bool { return len(voters) > 0 && countLeft(voters, removed) == 0 }
+	if allRemoved(c.Voters) || allRemoved(c.Outgoing) || !LacksMajority(c, removed) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(Voters(c)), func(id uint64) bool { return !removed(id) })
+}
+
+// LacksMajority reports whether a Config has no majority without its removed voters.
+func LacksMajority(c *wire.Config, removed func(uint64) bool) bool {
+	lacks := func(voters []uint64) bool { return len(voters) > 0 && countLeft(voters, removed) <= len(voters)/2 }
+	return lacks(c.Voters) || lacks(c.Outgoing)
+}
+
+func countLeft(voters []uint64, removed func(uint64) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(voters), removed))
 }
 
 // RelistOf asks the directory to replace a placement with one that suits a Config. Its joiners are listed as leaving.
