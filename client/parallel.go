@@ -21,9 +21,9 @@ import (
 type rank int
 
 const (
-	accounting rank = iota // A keep, a cancel, or a claim that meets an effect, and so is granted nothing.
+	accounting rank = iota // A keep, a cancel, or a claim that meets or changes an effect. Charges beside it may need what it makes.
 	lent                   // The guard of such a claim makes it, and it may be granted.
-	changing               // It may account for an effect, and also be granted.
+	changing               // A change that has needs, and so may pay for what another call is refused.
 	refusable              // The ledger refuses it for now, perhaps over an inherited effect.
 	grantable              // The ledger grants it unless another was refused first.
 )
@@ -33,10 +33,9 @@ const gatherTime = 50 * time.Millisecond
 
 // position is what decides a call's place in that order.
 type position struct {
-	rank    rank
-	kinds   []string
-	ranking bool         // Its rank is not known yet.
-	lends   *atomic.Bool // Whether its guard has made a call, which cannot wait for it. It is nil with no guard's place.
+	rank  rank
+	kinds []string
+	lends *atomic.Bool // Whether its guard has made a call, which cannot wait for it. It is nil with no guard's place.
 }
 
 func (p position) sharesKind(other position) bool {
@@ -88,18 +87,12 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 		if err := approve(f.ctx, o.before); err != nil {
 			return err
 		}
-		// A change that is still waiting must not be overtaken once the last inherited effect is accounted for.
-		if f.ctx.Value(inGuard{a}) == nil && a.changeWaits() {
-			if err := a.awaitPlacesBefore(f.ctx, position{rank: grantable}); err != nil {
-				return err
-			}
-		}
 		return claim()
 	}
-	endFirst := a.takePlace(position{rank: accounting, ranking: true}, nil) // Until its rank is known, it holds up all others.
+	endFirst := a.takePlace(position{rank: accounting}, nil) // Until its rank is known, it holds up all others.
 	at := a.positionOf(f, o.effects)
 	ofGuard, shared := f.ctx.Value(inGuard{a}).(position)
-	if shared = shared && ofGuard.rank != grantable && at.rank != accounting; shared {
+	if shared && ofGuard.rank != grantable && at.rank != accounting {
 		ofGuard.lends.Store(true)
 		at = position{rank: max(ofGuard.rank, lent), kinds: ofGuard.kinds}
 	}
@@ -107,8 +100,7 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 	guarded := make(chan struct{})
 	passed := sync.OnceFunc(func() { close(guarded) })
 	defer passed()
-	end := a.takePlace(at, guarded)
-	defer end()
+	defer a.takePlace(at, guarded)()
 	endFirst()
 	if err := approve(context.WithValue(f.ctx, inGuard{a}, at), o.before); err != nil {
 		return err
@@ -116,13 +108,6 @@ func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
 	passed()
 	if err := a.awaitPlacesBefore(f.ctx, at); err != nil {
 		return err
-	}
-	// A call that those before it have made grantable must no longer go before any change.
-	if at.rank == refusable && !shared && a.positionOf(f, o.effects).rank == grantable {
-		end()
-		if err := a.awaitPlacesBefore(f.ctx, position{rank: grantable}); err != nil {
-			return err
-		}
 	}
 	return claim()
 }
@@ -163,12 +148,6 @@ func isClosed(event <-chan struct{}) bool {
 	}
 }
 
-func (a *Attempt) changeWaits() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.ContainsFunc(a.tokens.places, func(p *place) bool { return p.rank == changing || p.ranking })
-}
-
 func (a *Attempt) placeBefore(at position) *place {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -180,23 +159,25 @@ func (a *Attempt) placeBefore(at position) *place {
 	return nil
 }
 
-// positionOf ranks a batch that meets some effects and asks for others as a change.
+// positionOf ranks a batch as its first effect in the order.
 func (a *Attempt) positionOf(f *flight, effects []*Effect) position {
 	var at position
 	var ranks []rank
 	for _, e := range effects {
 		at.kinds, ranks = append(at.kinds, strings.ToLower(e.Intent.GetKind())), append(ranks, a.rankOf(f, e))
 	}
-	if at.rank = slices.Min(ranks); at.rank == accounting && slices.Max(ranks) != accounting {
-		at.rank = changing
-	}
+	at.rank = slices.Min(ranks)
 	return at
 }
 
 // rankOf asks the ledger, which alone compares intents.
 func (a *Attempt) rankOf(f *flight, e *Effect) rank {
+	ofChange := accounting
+	if len(e.Needs) > 0 {
+		ofChange = changing
+	}
 	if e.follows() != nil {
-		return changing
+		return ofChange
 	}
 	switch answer, err := a.lookInSlot(f.ctx, f, e); {
 	case err != nil:
@@ -204,7 +185,7 @@ func (a *Attempt) rankOf(f *flight, e *Effect) rank {
 	case answer.Granted:
 		return grantable
 	case e.displaces():
-		return changing
+		return ofChange
 	}
 	return accounting
 }

@@ -2,8 +2,8 @@
 
 Status: fixed.
 
-A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md), which caused it before any release. A retry gathered a room's replacement, a repeated deposit and a balance. The balance was charged for the old room.
+A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md), which caused it before any release. A retry gathered a room's replacement, a repeated deposit and a balance. The balance was charged for the old room, whose change was still waiting.
 
-It was ranked as refusable, and so went before the change. But the deposit had made it grantable by then. A refusable call is now ranked again when its turn comes, which costs it a dry claim in Go and TypeScript.
+That part of the fix is undone in all three SDKs: a change with no `needs` goes at once again. The balance can still be refused; see E87.
 
-Test: "a charge that a parallel repeat makes grantable does not overtake the change of its room" in `at_odds.txt`.
+Test: `test_the_change_of_a_room_does_not_wait_for_parallel_calls`.

@@ -2,8 +2,8 @@
 
 Status: fixed.
 
-A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md), which caused it in Go and TypeScript before any release. A retry repeated its deposit, and its balance then paid for a room whose change was still in its 50 ms.
+A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md), which caused it before any release. A retry repeated its deposit, and its balance then paid for a room whose change was still in its 50 ms.
 
-Calls skipped the order as soon as no inherited effect was owed. In all three SDKs they now still wait for a change that is in it.
+Having calls wait for such a change caused E81 and E83. That part of the fix is undone in all three SDKs: a change with no `needs` goes at once again.
 
-Test: "a charge does not overtake a change that is still waiting, though nothing is owed any more" in `at_odds.txt`.
+Test: `test_the_change_of_a_room_does_not_wait_for_parallel_calls`.

@@ -12,6 +12,6 @@ It waits 15 s for a silent holder. If another sole voter has already gone on, it
 
 **Cost.** A restored sole voter that the directory disagrees with now waits for the directory.
 
-**What is left.** Suppose that a group serves while the directory cannot, and a node that was away then brings a later directory that does not list it. One of two histories must go, and the late one wins, with a hold.
+It left [I60](I60-away-voters-grant-before-they-hear.md) and [I61](I61-returning-nodes-erase-a-released-partition.md).
 
 **Test.** `TestOfTwoSoleVotersOnlyOneServes` lost a write without the fix.

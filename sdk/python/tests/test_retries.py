@@ -344,3 +344,22 @@ def test_a_charge_is_priced_after_the_change_that_it_waits_for(ledger, task, boo
         book(attempt, ROOM, amount=300)
     asyncio.run(retry())
     assert bank.total() == 900
+
+
+def test_the_change_of_a_room_does_not_wait_for_parallel_calls(ledger, task, book, hotel, monkeypatch):
+    """Or a charge that needs the room could overtake it."""
+
+    async def room(grant):
+        return hotel.book(grant)
+
+    async def retry():
+        async with il.AsyncLedger() as client, await client.begin(task, "book") as attempt:
+            await asyncio.wait_for(
+                attempt.perform(ROOM, room, provider=hotel.provider, amount=900, if_differs="replace"), 30
+            )
+
+    with ledger.begin(task, "book") as attempt:
+        book(attempt, ROOM, amount=300)
+    monkeypatch.setattr("intentledger._core.drift._GATHER", 3600)
+    asyncio.run(retry())
+    assert [effect.amount for effect in ledger.standing(task).effects] == [900]

@@ -433,7 +433,20 @@ def test_an_approval_is_known_again_in_an_argument_that_is_no_json(ledger, task,
             run(Answer({"ann"}), job)
 
 
-@pytest.mark.parametrize("answer", [bool, lambda yes: BoolValue(value=yes)], ids=["plain", "protobuf"])
+@dataclasses.dataclass
+class Betterproto:
+    yes: bool
+
+    def __bool__(self):
+        return self.yes
+
+    def SerializeToString(self):
+        return b""
+
+
+@pytest.mark.parametrize(
+    "answer", [bool, lambda yes: BoolValue(value=yes), Betterproto], ids=["plain", "protobuf", "betterproto"]
+)
 def test_an_activity_that_need_not_ask_again_is_refused_only_twice(ledger, task, hotel, bank, answer):
     book, run = approved_payment(ledger, task, hotel, bank)
     book("Harbour")

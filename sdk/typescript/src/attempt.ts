@@ -233,7 +233,7 @@ export class Attempt {
     return this.#fly(signal, async (flight) => {
       await toolCallOf(this.#life)?.admit({ [how]: token }, flight);
       flight.timeOut = ignore; // A cancel goes on once it is sent.
-      return this.#precedence.inOrder(() => Promise.resolve({ rank: Rank.Accounting, kinds: [] }), flight, () => this.#resolver.resolve(this.#life.wait(flight), token, how, rebase));
+      return this.#precedence.inOrder(Promise.resolve({ rank: Rank.Accounting, kinds: [] }), flight, () => this.#resolver.resolve(this.#life.wait(flight), token, how, rebase));
     });
   }
 

@@ -154,25 +154,24 @@ export class Performer {
   }
 
   #inOrder<T>(flight: Flight, plans: Plan[], claim: () => Promise<T>): Promise<T> {
-    return this.resolver.owed().length === 0 ? this.precedence.afterChanges(flight, claim) : this.precedence.inOrder(() => this.#positionOf(flight, plans), flight, claim);
+    return this.resolver.owed().length === 0 ? claim() : this.precedence.inOrder(this.#positionOf(flight, plans), flight, claim);
   }
 
-  /** A batch that meets some effects and asks for others ranks as a change. */
+  /** A batch ranks as its first effect in the order. */
   async #positionOf(flight: Flight, plans: Plan[]): Promise<Position> {
     const ranks = await Promise.all(plans.map((plan) => this.#rankOf(flight, plan)));
-    const first = ranks.reduce((a, b) => (a < b ? a : b));
-    const isMixed = first === Rank.Accounting && ranks.some((rank) => rank !== first);
-    return { rank: isMixed ? Rank.Changing : first, kinds: plans.map(({ intent }) => intent.kind.toLowerCase()) };
+    return { rank: ranks.reduce((a, b) => (a < b ? a : b)), kinds: plans.map(({ intent }) => intent.kind.toLowerCase()) };
   }
 
   /** Only the ledger can compare intents, so it is asked what the slot holds. */
-  async #rankOf(flight: Flight, { slot: { intent, provider, follows, ifDiffers } }: Plan): Promise<Rank> {
-    if (follows) return Rank.Changing;
+  async #rankOf(flight: Flight, { slot: { intent, provider, follows, ifDiffers, needs } }: Plan): Promise<Rank> {
+    const ofChange = needs?.length ? Rank.Changing : Rank.Accounting;
+    if (follows) return ofChange;
     const request = { intent, provider, claimId: randomUUID(), ifDiffers: IfDiffers.UNSPECIFIED, seen: flight.seen, dry: {} };
     const answer = await this.life.send("claim", request, flight);
     if (answer instanceof LedgerError) return Rank.Refused;
     if (answer.granted) return Rank.New;
-    return ifDiffers === IfDiffers.REFUSE || ifDiffers === IfDiffers.KEEP ? Rank.Accounting : Rank.Changing;
+    return ifDiffers === IfDiffers.REFUSE || ifDiffers === IfDiffers.KEEP ? Rank.Accounting : ofChange;
   }
 
   /** Waits for the cancellation that a swap's commit began. */

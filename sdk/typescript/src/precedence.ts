@@ -5,11 +5,11 @@ import { abortable, ignore, type Signal, sleep, within } from "./signals.js";
 
 /** Parallel calls go in this order while an inherited effect is owed. */
 export enum Rank {
-  /** A keep, a cancel, or a claim that meets an effect, and so is granted nothing. */
+  /** A keep, a cancel, or a claim that meets or changes an effect. Charges beside it may need what it makes. */
   Accounting,
   /** The guard of such a claim makes it, and it may be granted. */
   Lent,
-  /** It may account for an effect, and also be granted. */
+  /** A change that has needs, and so may pay for what another call is refused. */
   Changing,
   /** The ledger would refuse it as things stand. */
   Refused,
@@ -40,8 +40,6 @@ function waitsFor(own: Position, other: Position, all: Position[]): boolean {
   return other.rank < own.rank;
 }
 
-const NEW = Promise.resolve({ rank: Rank.New, kinds: [] });
-
 interface Place {
   position: Promise<Position>;
   over: Promise<unknown>;
@@ -68,26 +66,9 @@ export class Precedence {
   }
 
   /** Runs the work once the calls that must go first are over. */
-  async inOrder<T>(locate: () => Promise<Position>, signal: Signal, work: () => Promise<T>): Promise<T> {
-    const own = this.#withinGuard(locate());
-    const first = async () => {
-      await this.#wait(own, signal);
-      // A call that those before it have made grantable must no longer go before any change.
-      const isNowNew = (await own).rank === Rank.Refused && (await this.#withinGuard(locate())).rank === Rank.New;
-      return isNowNew ? undefined : { result: await work() };
-    };
-    const done = await this.#hold(own, false, first, ignore);
-    return done ? done.result : this.#wait(NEW, signal).then(work);
-  }
-
-  /** For when nothing is owed any more: a change that is still waiting must not be overtaken. */
-  afterChanges<T>(signal: Signal, work: () => Promise<T>): Promise<T> {
-    const guard = guarding.getStore();
-    if (this.#places.size === 0 || (guard && this.#places.has(guard))) return work();
-    const waited = Promise.all([...this.#places].map(({ position }) => position)).then(async (all) => {
-      if (all.some(({ rank }) => rank === Rank.Changing)) await this.#wait(NEW, signal);
-    });
-    return waited.then(work);
+  inOrder<T>(position: Promise<Position>, signal: Signal, work: () => Promise<T>): Promise<T> {
+    const own = this.#withinGuard(position);
+    return this.#hold(own, false, () => this.#wait(own, signal).then(work), ignore);
   }
 
   async #withinGuard(position: Promise<Position>): Promise<Position> {

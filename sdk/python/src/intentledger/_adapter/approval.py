@@ -94,9 +94,9 @@ def _spelled(value: Any) -> str:
         return f"[{','.join(map(_spelled, value))}]"
     if isinstance(value, set | frozenset | dict):
         return f"{{{','.join(sorted(map(_spelled, value.items() if isinstance(value, dict) else value)))}}}"
-    if hasattr(value, "SerializeToString"):
-        return ascii(value.SerializeToString(deterministic=True))
     names = getattr(type(value), "model_fields", None) or getattr(type(value), "__dataclass_fields__", ())
+    if not names and hasattr(type(value), "DESCRIPTOR"):  # A protobuf message.
+        return ascii(value.SerializePartialToString(deterministic=True))
     return _spelled([getattr(value, name, None) for name in names])
 
 

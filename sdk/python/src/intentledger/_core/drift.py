@@ -34,11 +34,11 @@ _GUARD_AHEAD = (
 
 class Rank(enum.Enum):
     ACCOUNTS = enum.auto()
-    """A keep, a cancel, or a claim that meets an inherited effect, and so is granted nothing."""
+    """A keep, a cancel, or a claim that meets or changes an inherited effect. Charges may need what it makes."""
     LENT = enum.auto()
     """The guard of such a claim makes it, and it may be granted."""
     CHANGES = enum.auto()
-    """It may account for an inherited effect, and also be granted."""
+    """A change that has needs, and so may pay for what another call is refused."""
     SAME_KIND = enum.auto()
     OTHER_KIND = enum.auto()
 
@@ -47,12 +47,9 @@ class Rank(enum.Enum):
 class Place:
     rank: Rank
     kinds: frozenset[str] = frozenset()
-    may_change: bool = False
     in_guard: bool = False
     lends: bool = False
     """Its guard has made a call, which cannot wait for it."""
-    shared: bool = False
-    """Its rank is that of the guard which makes the call."""
 
 
 guard_place: ContextVar[Place | None] = ContextVar("intentledger.guard_place", default=None)
@@ -77,20 +74,18 @@ class DriftGuard:
     def _rank(self, effect: Effect) -> Rank:
         """A name that only the ledger would fold may be ranked too late. The ledger still judges it."""
         follows, kind = effect.request.follows, effect.intent.kind.casefold()
+        of_change = Rank.CHANGES if effect.request.needs else Rank.ACCOUNTS
         if follows is not None and follows.token in self.owed:
-            return Rank.CHANGES
+            return of_change
         of_its_kind = [c for c in list(self.owed.values()) if c.intent.kind == kind]
         slot = effect.intent.subject.casefold(), effect.intent.span
         if any((c.intent.subject, c.intent.span) == slot for c in of_its_kind):
-            return Rank.CHANGES if is_change(effect) else Rank.ACCOUNTS
+            return of_change if is_change(effect) else Rank.ACCOUNTS
         return Rank.SAME_KIND if of_its_kind else Rank.OTHER_KIND
 
     def _place_of(self, effects: Sequence[Effect], guard: Place | None) -> Place:
         """A guard's own call cannot wait for the guard's place, so it shares that."""
-        ranks = set(map(self._rank, effects))
-        rank = min(ranks, key=lambda one: one.value)
-        if rank is Rank.ACCOUNTS and len(ranks) > 1:
-            rank = Rank.CHANGES
+        rank = min(map(self._rank, effects), key=lambda one: one.value)
         if (
             guard is not None
             and guard in self._places
@@ -98,8 +93,8 @@ class DriftGuard:
             and rank is not Rank.ACCOUNTS
         ):
             guard.lends = True
-            return Place(Rank.LENT if guard.rank is Rank.ACCOUNTS else guard.rank, guard.kinds, shared=True)
-        return Place(rank, frozenset(effect.intent.kind.casefold() for effect in effects), any(map(is_change, effects)))
+            return Place(Rank.LENT if guard.rank is Rank.ACCOUNTS else guard.rank, guard.kinds)
+        return Place(rank, frozenset(effect.intent.kind.casefold() for effect in effects))
 
     def _ahead_of(self, own: Place) -> list[Place]:
         places = list(self._places)
@@ -116,12 +111,6 @@ class DriftGuard:
             return other.rank.value < own.rank.value
 
         return list(filter(goes_first, places))
-
-    def _ahead_anew(self, own: Place, effects: Sequence[Effect]) -> list[Place]:
-        """A call that those before it have made grantable must no longer go before any change."""
-        if own.rank is Rank.SAME_KIND and not own.shared:
-            own.rank = self._place_of(effects, None).rank
-        return self._ahead_of(own)
 
     def accounting(self) -> AbstractContextManager[Place]:
         """Goes around a keep or a cancel, which parallel calls then wait for."""
@@ -141,25 +130,16 @@ class DriftGuard:
     def claiming(self, scope: Scope, guard: Place | None, *effects: Effect) -> AbstractAsyncContextManager[None]:
         """Goes around a claim. `guard` is the place of its own guard, or of the guard that makes the call."""
         if guard is not None and not guard.in_guard and guard in self._places:
-            return self._in_order(scope, guard, effects)
-        if self.owed:
-            return self._in_order(scope, self._place_of(effects, guard), effects)
-        return self._after_changes(scope) if self._places and guard not in self._places else nullcontext()
+            return self._in_order(scope, guard)
+        return self._in_order(scope, self._place_of(effects, guard)) if self.owed else nullcontext()
 
     @asynccontextmanager
-    async def _after_changes(self, scope: Scope) -> AsyncIterator[None]:
-        """A change that is still waiting must not be overtaken once the last inherited effect is accounted for."""
-        while any(place.may_change and not place.in_guard for place in list(self._places)):
-            await scope.wait(asyncio.sleep(_POLL))
-        yield
-
-    @asynccontextmanager
-    async def _in_order(self, scope: Scope, place: Place, effects: Sequence[Effect]) -> AsyncIterator[None]:
+    async def _in_order(self, scope: Scope, place: Place) -> AsyncIterator[None]:
         with self._held(place):
             if place.rank is not Rank.ACCOUNTS:
                 await scope.wait(asyncio.sleep(_GATHER))
             limit = time.monotonic() + self._patience  # A guard may itself be waiting for this call.
-            while ahead := self._ahead_of(place) or self._ahead_anew(place, effects):
+            while ahead := self._ahead_of(place):
                 if time.monotonic() > limit and any(other.in_guard for other in ahead):
                     why = "a parallel call that concerns an inherited effect must go first, and its guard has outlasted"
                     raise Drift(f"{why} the step's patience", advice=_GUARD_AHEAD)
