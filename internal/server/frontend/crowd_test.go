@@ -1,12 +1,14 @@
 package frontend
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
@@ -80,6 +82,23 @@ func TestHealthMetricsAndStatusAnswerWhateverIsFull(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRequestsForStatusLeaveRoomForHealthChecks(t *testing.T) {
+	const limit = 32
+	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.connections = limit }})
+	for i := range limit - 1 {
+		go f.post(t.Context(), ledgerv1connect.AdminStatusProcedure, "", `{}`)
+		f.awaitHeld(i + 1)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if code, text := f.post(ctx, ledgerv1connect.AdminStatusProcedure, "", `{}`); code != http.StatusTooManyRequests {
+		t.Fatalf("a request for the last place got %d %s", code, text)
+	}
+	if code := f.get("/healthz"); code != http.StatusOK {
+		t.Errorf("/healthz got %d", code)
 	}
 }
 

@@ -83,9 +83,10 @@ func (s *Server) takePlace(r *http.Request, share *share) (*budget.Budget, *v1.E
 	return share.requests, share.requests.Take(budget.Plain, 1, p)
 }
 
-// takeMonitorsPlace counts a request for status or metrics, which may have any connection.
+// takeMonitorsPlace counts a request for status or metrics. Those may have half of the places that
+// other requests leave. The rest are for health checks, which count as idle.
 func (s *Server) takeMonitorsPlace(r *http.Request) *v1.Error {
-	if full := s.connections.keepWithin(r, s.connections.limit); full != nil {
+	if full := s.connections.keepWithin(r, s.connections.limit-s.connections.limit/32); full != nil {
 		return full
 	}
 	return s.monitors.Take(budget.Plain, 1, budget.Urgent)
