@@ -9,14 +9,19 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-const offerCopiesEvery = time.Second
+const (
+	offerCopiesEvery = time.Second
+	// awaitMembersFor is how long a restarted node waits for members that do not answer. It allows for one lost dial.
+	awaitMembersFor = 2 * time.Second
+)
 
 // comparison is what the control loop knows of other nodes' copies of the directory.
 type comparison struct {
 	// caughtUpAt is when each member last showed a version that this node's copy includes.
 	caughtUpAt    map[uint64]time.Duration
 	offerCopiesAt time.Duration
-	awaitedCopies bool
+	awaitsCopies  bool // see awaitCopies
+	awaitsMembers bool // see awaitMembers
 }
 
 func (n *control) noteVersion(e *wire.Envelope) {
@@ -44,10 +49,34 @@ func (n *control) caughtUpWithAll(since time.Duration) bool {
 
 // awaitCopies lets the replicas of a restored disk start, once the node knows where they should be.
 func (n *control) awaitCopies() {
-	if n.config.Restored && !n.awaitedCopies && (n.now > shard.AwaitCopiesFor || n.caughtUpWithAll(0)) {
-		n.awaitedCopies = true
+	if n.awaitsCopies && (n.now > shard.AwaitCopiesFor || n.caughtUpWithAll(0)) {
+		n.awaitsCopies = false
 		n.tellShards((*shard.Shard).StopAwaitingCopies)
 	}
+}
+
+// awaitMembers lets the replicas of a restarted node campaign, once it has looked for a recovery that it has missed.
+// The nodes that were away may have a group's majority among themselves, in a history that has been given up.
+func (n *control) awaitMembers() {
+	if !n.awaitsMembers || n.now < awaitMembersFor && !n.heardAllMembers() {
+		return
+	}
+	n.StopAwaitingMembers() // The directory's own group may be needed to merge the rival, and serves nothing before that.
+	if rival := n.copy.rival.Load(); rival == nil || rival.Generation <= n.Node.Directory().Generation {
+		n.awaitsMembers = false
+		n.tellShards((*shard.Shard).StopAwaitingMembers)
+	}
+}
+
+// heardAllMembers asks the lost and the removed members too, since a recovery may have brought those back. The addresses
+// of removed ones are mostly dead for good, so each gets only the time of one ping.
+func (n *control) heardAllMembers() bool {
+	all := true
+	for _, m := range n.dir.Members {
+		heard := n.isSelf(m) || n.caughtUpWith(m.Id, 0) || n.Peers.Of(m.Id).Down() || m.Removed && n.Silent(m.Id)
+		all = all && heard
+	}
+	return all
 }
 
 // offerCopies shows each of two rival versions to the other's keepers, since either may be the ones that lead.

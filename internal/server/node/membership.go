@@ -44,6 +44,7 @@ type membership struct {
 // must then Enter.
 func (n *control) enter(d *wire.Directory, id uint64) *directory.Map {
 	n.dir, n.id = directory.NewMap(d), id
+	n.awaitsCopies = n.config.Restored
 	n.caughtUpAt = map[uint64]time.Duration{}
 	n.set.Join(id, n.dir.Groups())
 	n.setStored(n.dir)
@@ -120,6 +121,7 @@ func (n *control) tickMembership() {
 	n.saveDirectory()
 	n.answerStoreRequests()
 	n.awaitCopies()
+	n.awaitMembers()
 	n.offerCopies()
 	if n.now < n.sightAt || n.removed() {
 		return

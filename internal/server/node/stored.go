@@ -53,6 +53,15 @@ func (n *control) recover() error {
 	for _, s := range n.set.Shards {
 		s.Enter(stored, trust)
 	}
+	n.awaitsCopies = n.awaitsCopies || slices.ContainsFunc(n.set.Shards, (*shard.Shard).AmidRecovery)
+	n.awaitsMembers = !n.awaitsCopies
+	for _, s := range n.set.Shards {
+		if n.awaitsCopies {
+			s.AwaitCopies()
+		} else {
+			s.AwaitMembers()
+		}
+	}
 	return nil
 }
 

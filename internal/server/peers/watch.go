@@ -129,6 +129,9 @@ func (p *Peer) watched(now time.Duration) bool {
 // EverHeard reports whether the peer has sent anything since this node started.
 func (p *Peer) EverHeard() bool { return p.heardAt != longAgo }
 
+// Down reports whether the peer's port has refused a connection since it was last heard.
+func (p *Peer) Down() bool { return p.down }
+
 // QuietFor is the time since the peer was last heard.
 func (p *Peer) QuietFor(now time.Duration) time.Duration { return now - p.heardAt }
 

@@ -71,7 +71,7 @@ type Host interface {
 	Resting() bool
 	// Placement is where the node's newest directory wants a group.
 	Placement(group uint32) *wire.Placement
-	// MayHaveSuccessor reports that the replica is its group's only voter, and must not lead yet.
+	// MayHaveSuccessor reports that the group may have gone on without the replica, which must not campaign yet.
 	MayHaveSuccessor(r *Replica) bool
 	// Leaving reports that a member has said that it is stopping.
 	Leaving(member uint64) bool

@@ -38,8 +38,9 @@ type holdings struct {
 func (s *Shard) Enter(stored *directory.Map, trust replica.Trust) {
 	s.stored = stored
 	s.searches, s.mayHaveLost = map[uint32]*search{}, map[uint32]bool{}
-	s.restored = s.Restored && trust != replica.Founding
-	s.awaitsCopies = s.restored
+	if s.Restored && trust != replica.Founding {
+		s.AwaitCopies()
+	}
 	s.takeDirectory(stored)
 	for _, id := range slices.Concat(s.disk.Log.Groups(), s.disk.State.Groups()) {
 		own := id != storage.OwnGroup && s.IndexOf(id) == s.index

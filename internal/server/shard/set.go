@@ -107,7 +107,7 @@ type group struct {
 	waiting   []*Call
 	opening   []*call.Request // see warmOpenings
 	retired   bool            // its replica is closed, because the directory does not list it
-	confirmed bool            // it has had a leader, or a search has let its sole voter lead; see MayHaveSuccessor
+	confirmed bool            // it has had a leader, or a search has let its replica campaign; see searchesFirst
 	erasing   bool
 	served    int // requests since the load was last weighed
 	load      int

@@ -31,7 +31,9 @@ type whereabouts struct {
 	// awaitsCopies is set from a start on a restored disk until the node has its peers' newest copy of the
 	// directory. Its replicas do not ask to be vouched for, or an old membership could elect before a later one is known.
 	awaitsCopies, restored bool
-	searches               map[uint32]*search // by group
+	// awaitsMembers is set from any other restart until the node has looked for a recovery that it has missed.
+	awaitsMembers bool
+	searches      map[uint32]*search // by group
 	// mayHaveLost has the groups that have been held, or will be, since this process opened their replicas.
 	mayHaveLost map[uint32]bool
 	// foundDirectory is where the directory's own group is, if a search has shown its copy to be wrong.
@@ -57,8 +59,26 @@ func (s *Shard) placement(group uint32) *wire.Placement {
 	return p
 }
 
+// AmidRecovery reports whether a sole voter has yet to log the hold that it owes. Its node may have been restarted while it
+// waited for the group's other copies, and must then go on as a restored one.
+func (s *Shard) AmidRecovery() bool {
+	return slices.ContainsFunc(s.replicas, func(r *replica.Replica) bool { return len(r.OwedHolds()) > 0 && s.votesAlone(r.Config()) })
+}
+
+// AwaitCopies takes the disk for a restored one.
+func (s *Shard) AwaitCopies() { s.restored, s.awaitsCopies = true, true }
+
 // StopAwaitingCopies lets the replicas of a restored disk look for their peers.
 func (s *Shard) StopAwaitingCopies() { s.awaitsCopies = false }
+
+// AwaitMembers keeps the replicas from campaigning.
+func (s *Shard) AwaitMembers() { s.awaitsMembers = true }
+
+// StopAwaitingMembers undoes AwaitMembers.
+func (s *Shard) StopAwaitingMembers() {
+	s.followDirectory()
+	s.awaitsMembers = false
+}
 
 func (s *Shard) tickWhereabouts() {
 	if s.clock.Now < s.checkPlacesAt {
@@ -101,17 +121,39 @@ func (s *Shard) retireOrRecall(r *replica.Replica) {
 	}
 }
 
-// MayHaveSuccessor is for a sole voter on a restored disk, which would lead with no peer's word. The group may have
-// moved on, and even back, so another holder's copy may be a sole voter too. It must search first.
 func (h replicaHost) MayHaveSuccessor(r *replica.Replica) bool {
-	return h.s.restored && !h.s.groups[r.Group()].confirmed && slices.Equal(members.Voters(r.Config()), []uint64{h.s.id})
+	return h.s.awaitsMembers && !h.s.groups[r.Group()].confirmed || h.s.searchesFirst(r)
 }
 
-// confirms reports whether a search whose newest Config suits the placement lets a sole voter lead.
+// searchesFirst reports whether a replica may campaign only once a search has confirmed it. There are two kinds:
+//
+//   - A sole voter on a restored disk, which would lead with no peer's word. The group may have moved on, and even
+//     back, so another holder's copy may be a sole voter too.
+//   - A voter on any other disk that has missed a recovery. The group may have gone on from older copies.
+func (s *Shard) searchesFirst(r *replica.Replica) bool {
+	switch {
+	case s.groups[r.Group()].confirmed:
+		return false
+	case s.restored:
+		return s.votesAlone(r.Config())
+	}
+	return r.Plan() < s.dir.Generation && members.Votes(r.Config(), s.id)
+}
+
+func (s *Shard) votesAlone(c *wire.Config) bool {
+	return slices.Equal(members.Voters(c), []uint64{s.id})
+}
+
+// confirms reports whether a search whose newest Config suits the placement lets a replica campaign.
 func (s *Shard) confirms(r *replica.Replica, q *search, newest *wire.Config) bool {
-	awaited := func(id uint64) bool { return s.clock.Now < AwaitCopiesFor || !s.Silent(id) }
-	heardAll := !slices.ContainsFunc(slices.DeleteFunc(q.Unheard(q.Placement.Holders()), s.isRemoved), awaited)
-	return heardAll && r.Suits(q.Placement) && slices.Equal(members.Voters(newest), []uint64{s.id})
+	awaited := func(id uint64) bool { return s.restored && s.clock.Now < AwaitCopiesFor || !s.Silent(id) }
+	if slices.ContainsFunc(slices.DeleteFunc(q.Unheard(q.Placement.Holders()), s.isRemoved), awaited) || !r.Suits(q.Placement) {
+		return false
+	}
+	if s.restored {
+		return s.votesAlone(newest)
+	}
+	return !s.awaitsMembers && q.HasLatestTerm()
 }
 
 func (s *Shard) checkPlace(r *replica.Replica) {
@@ -124,7 +166,7 @@ func (s *Shard) checkPlace(r *replica.Replica) {
 	case g.retired && listed && !found:
 	case empty && g.retired && !listed:
 		s.giveUpReplica(g.id)
-	case empty && !s.seeksDirectory(r) || !g.retired && r.Suits(p) && !(replicaHost{s}).MayHaveSuccessor(r):
+	case empty && !s.seeksDirectory(r) || !g.retired && r.Suits(p) && !s.searchesFirst(r):
 		delete(s.searches, g.id)
 	case s.searches[g.id] == nil || !samePlan(s.searches[g.id].Placement, p):
 		s.beginSearch(g, p, nil)
@@ -155,7 +197,7 @@ func (s *Shard) pursue(r *replica.Replica, q *search) {
 	g := &s.groups[r.Group()]
 	q.Note(s.id, r.Report(q.nonce))
 	newest, sure := q.Newest()
-	waitsToLead := replicaHost{s}.MayHaveSuccessor(r)
+	waitsToLead := s.searchesFirst(r)
 	switch fits := members.Suits(newest, q.Pending(newest), q.Placement); {
 	case g.retired && !s.holds(s.stored, g.id) && q.Dismissed():
 		s.giveUpReplica(g.id)

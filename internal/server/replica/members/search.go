@@ -73,6 +73,16 @@ func (s *Search) Supplanted() bool {
 	return false
 }
 
+// HasLatestTerm reports whether no reporter's log ends in a later term than the replica's.
+func (s *Search) HasLatestTerm() bool {
+	for _, report := range s.reports {
+		if report.GetLast().GetTerm() > s.reports[s.self].GetLast().GetTerm() {
+			return false
+		}
+	}
+	return true
+}
+
 // overrules reports whether a's log has a later term than b's, and yet has not heard of the plan that b has
 // committed. Within one history that cannot be, since a leader has all that was committed before its term.
 func overrules(a, b *wire.Report) bool {
