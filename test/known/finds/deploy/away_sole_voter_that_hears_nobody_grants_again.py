@@ -1,13 +1,10 @@
-"""With one replica, a node that was only away serves the lost history for a moment when it starts, and grants taken
-slots again.
+"""With one replica, a node that missed a recovery serves the lost history if it starts while nobody can tell it.
 
 A holds everything and is copied. It is drained to B. B goes down, and A is put back with --restored. All goes on
-from A, directory included.
-The operator releases the hold, and bookings are confirmed. Then B is started with its own disk, while clients call
-it. No link is cut.
+from A, directory included. The operator releases the hold, and bookings are confirmed. Then A is frozen for a while,
+and B is started with its own disk, while clients call it.
 
-Right (docs/recovery.md): B's replicas are erased, and it grants nothing from them (C2, C6).
-With --control A is not drained, so B has no other history."""
+Right: B grants nothing from its replicas (C2, C6). With --control A is not frozen."""
 
 import shutil
 import signal
@@ -29,9 +26,8 @@ def scenario(binary):
     shutil.copytree(a.data, f"{a.data}-copy")
     c.start(a)
     c.whole()
-    if not CONTROL:
-        c.must("drain", b.name, "--undo")
-        c.must("drain", a.name, "--timeout", "30s")
+    c.must("drain", b.name, "--undo")
+    c.must("drain", a.name, "--timeout", "30s")
     time.sleep(1)
     c.stop(by=signal.SIGKILL)
     shutil.rmtree(a.data)
@@ -75,9 +71,12 @@ def scenario(binary):
     threads = [threading.Thread(target=retry, args=[task]) for task in booked]
     for t in threads:
         t.start()
+    if not CONTROL:
+        a.process.send_signal(signal.SIGSTOP)
     c.start(b)
     for t in threads:
         t.join()
+    a.process.send_signal(signal.SIGCONT)
     time.sleep(5)
     status = c.cli("status")
     print(status.out, status.err, f"status exits with {status.code}")
