@@ -10,4 +10,5 @@ A tester (a model) found it while trying to break the fix of [I11](I11-only-copy
 
 **Wrong guess.** Waiting for level 4 cannot work: the holder's empty replica keeps the level from rising.
 
-**Test.** `TestARemovedSoleHolderThatIsAlreadyListedIsTakenBack`. The tester's script, with real nodes of 0.4.0, passes.
+**Tests.** `TestARemovedSoleHolderThatAnEarlierReleaseListedServesAgain` failed without the fix. `TestARemovedSoleHolderThatIsAlreadyListedIsTakenBack` checks only the rule, and not when it runs.
+The tester's script, with real nodes of 0.4.0, passes.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -309,6 +310,32 @@ func TestTwoOfFiveAcknowledgeNothingOnceMostVotersAreMembersAgain(t *testing.T) 
 			}
 			r.drops = nil
 			r.resume()
+		})
+	})
+}
+
+// A release up to 0.4.0 lists such a member, and leaves it removed. The placement then fits, so nobody asks again.
+func TestARemovedSoleHolderThatAnEarlierReleaseListedServesAgain(t *testing.T) {
+	play(t, set(3, 1, 3), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			keeper := r.holders(directory.Group)[0]
+			holder := r.others(keeper)[0]
+			group := holder.groups()[0]
+			r.resume()
+			r.sleep(5 * time.Second) // The directory's state shows all of its log.
+			r.restoring, r.restoredReplies = true, map[*wire.Reply]bool{}
+			state := keeper.process.store.State.Group(directory.Group)
+			d, batch := directory.Get(state), state.NewBatch()
+			d.Members[holder.storedID-1].Removed = true
+			d.Version++
+			directory.Put(batch, d)
+			err := errors.Join(state.Write(batch, state.Mark()), keeper.process.store.State.Flush())
+			scene{r.actor}.expect(err == nil, "the directory is not stored: %v", err)
+			keeper.kill()
+			keeper.start()
+			scene{r.actor}.within(5*time.Second, "the node has heard of its removal", func() bool { return holder.process.dir.Version >= d.Version })
+			r.lengthenBound() // Any entry will do.
+			scene{r.actor}.recovers(10*time.Second, group, keeper)
 		})
 	})
 }
