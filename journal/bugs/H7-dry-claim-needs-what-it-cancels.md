@@ -8,3 +8,4 @@ Those effects now meet no need, and an effect that rests on one differs. They st
 then pay" would be refused.
 
 `internal/server/ledger/testdata/scenarios/one_by_one.txt` shows it, and failed before the fix.
+`TestADryClaimGetsTheAnswerThatItsClaimThenGets` compares the two answers in seeded traffic.
