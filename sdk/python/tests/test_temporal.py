@@ -475,6 +475,71 @@ def test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date(ledge
     assert run(True, "5", **twins[0]) == "charged" and bank.total() == 300
 
 
+def in_run(workflow, run):
+    return {"workflow_id": workflow, "workflow_run_id": f"{workflow}{run}"}
+
+
+@pytest.mark.parametrize("has_asked", [True, False], ids=["its own question", "the other's question"])
+def test_another_workflows_refusal_does_not_count_as_ones_own(ledger, task, hotel, bank, has_asked):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    for asker in "AB" if has_asked else "A":
+        with pytest.raises(Pause):
+            run(False, "1", **in_run(asker, 1))
+    book("Station")
+    for names in in_run("A", 2), in_run("B", 2), in_run("B", 3):
+        with pytest.raises(ApplicationError, match="out of date"):
+            run(True, "1", **names)
+    with pytest.raises(Pause):
+        run(False, "2", **in_run("B", 3))
+    assert run(True, "1", **in_run("B", 4)) == "charged" and bank.total() == 300
+
+
+def test_another_workflows_question_does_not_free_an_approval_that_was_out_of_date(ledger, task, hotel, bank):
+    class Answer:  # It does not show in the arguments, so only its place holds the activity back.
+        def __init__(self, value):
+            self.value = value
+
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(Answer(False), "1", **in_run("A", 1))
+    book("Station")
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(Answer(True), "2", **in_run("A", 1))
+    with pytest.raises(Pause):
+        run(Answer(False), "1", **in_run("B", 1))
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(Answer(True), "2", **in_run("A", 2))
+
+
+def test_another_workflows_refusal_does_not_hold_a_fresh_approval_back(ledger, task, hotel, bank):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(False, "1", **in_run("A", 1))
+    book("Station")
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(True, "2", **in_run("B", 1))
+    with pytest.raises(Pause):
+        run(False, "3", **in_run("B", 1))
+    with pytest.raises(ApplicationError, match="out of date"):
+        run(True, "1", **in_run("A", 2))
+    assert run(True, "1", **in_run("B", 2)) == "charged"
+
+
+def test_an_activity_that_need_not_ask_passes_in_the_third_new_workflow(ledger, task, hotel, bank):
+    book, run = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    with pytest.raises(Pause):
+        run(False, "1", **in_run("A", 1))
+    book("Station")
+    for name in "BC":
+        with pytest.raises(ApplicationError, match="out of date"):
+            run(True, "1", **in_run(name, 1))
+    assert run(True, "1", **in_run("D", 1)) == "charged"
+
+
 @pytest.mark.parametrize("place", ["1", "2"], ids=["continued as new", "reset"])
 def test_another_run_cannot_bring_an_approval_that_was_out_of_date(ledger, task, hotel, bank, place):
     book, run = approved_payment(ledger, task, hotel, bank)

@@ -5,7 +5,8 @@ date, so is the approval. That job fails, and the next one of the same workflow 
 
 The workflow may not have heard of that failure, or may have been reset, and so may bring the same approval. A job is
 therefore held to the old view, if it has the failed job's arguments, or its place in another run. That ends when one
-asks anew, or is refused too: it may have nothing to ask, and would then be refused for ever.
+asks anew, or is refused too: it may have nothing to ask, and would then be refused for ever. Each workflow has its own
+hold, which only its own jobs end. One that is new to the step starts from the step's, which any job ends.
 
 Release 0.2.0 journaled nothing at a pause. So a step's first run journals that it has asked nothing, and a try
 that finds earlier attempts but no record takes it that they paused, on the oldest view that they could have had.
@@ -40,11 +41,12 @@ class Approval:
         latest: dict[str, Any] = {} if record is None else decode(record.value)
         if not self._on_record and a.ref.epoch > 1:
             latest = {"asked": VIEW_OF_FIRST_BEGIN}
-        self._pauses: dict[str, dict[str, str]] = latest.pop("workflows", {})
+        self._pauses: dict[str, dict[str, Any]] = latest.pop("workflows", {})
         """The latest of each workflow."""
-        self._void: dict[str, str] = latest.pop("void", {})
-        """By the place of the job that brought it: the view of an approval that was out of date."""
         pause = self._pauses.get(this.workflow, latest)
+        self._void_of_step: dict[str, str] = latest.get("void", {})
+        """By the place of the job that brought it: the view of an approval that was out of date."""
+        self._void: dict[str, str] = pause.get("void", self._void_of_step)
         run, self._place = _run_and_place(this.job)
         self._paused_with = pause.get("paused_with", "")
         comes_again = pause.get("refused_with") == self._arguments
@@ -71,14 +73,22 @@ class Approval:
         asked = a.begun.view if a.stale is not None or self._held_back else a.seen
         pause = {"job": self._this.job, "asked": asked, "answered": self.view}
         pause["paused_with"] = self._paused_with if is_void else self._arguments
-        if not is_void or (self._held_back and not self._is_same_job):
-            self._void.clear()
-        elif self.view != VIEW_OF_FIRST_BEGIN:  # That job may be of a workflow that never asks.
-            self._void[self._place] = self.view
-            if self._arguments != self._paused_with:  # Otherwise they do not show whether it has an approval.
-                pause["refused_with"] = self._arguments
-        self._pauses[self._this.workflow] = pause
-        await steps.decide(a, scope, _KEY, encode({**pause, "workflows": self._pauses, "void": self._void}), True)
+        ends_hold_of_step = not is_void or (self._held_back and not self._is_same_job)
+        ends_own_hold = not is_void or (ends_hold_of_step and self._this.workflow in self._pauses)
+        self._pauses[self._this.workflow] = pause | self._hold(self._void, ends_own_hold)
+        record = pause | self._hold(self._void_of_step, ends_hold_of_step) | {"workflows": self._pauses}
+        await steps.decide(a, scope, _KEY, encode(record), True)
+
+    def _hold(self, void: dict[str, str], ends: bool) -> dict[str, Any]:
+        """What keeps later jobs to this one's view."""
+        if ends:
+            return {"void": {}}
+        if self.view == VIEW_OF_FIRST_BEGIN:  # This job may be of a workflow that never asks.
+            return {"void": void}
+        hold: dict[str, Any] = {"void": void | {self._place: self.view}}
+        if self._arguments != self._paused_with:  # Otherwise they do not show whether it has an approval.
+            hold["refused_with"] = self._arguments
+        return hold
 
 
 def _digest(arguments: Mapping[str, Any]) -> str:
