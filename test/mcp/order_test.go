@@ -26,33 +26,42 @@ func TestCallsSentTogetherStopAtTheFirstFailure(t *testing.T) {
 	})
 }
 
-// together starts a session, and sends the calls in one write. The SDK's client would not keep their order.
+// together starts a session for one turn.
 func (w *world) together(calls ...*mcp.CallToolParams) []string {
+	turn, end := w.turns()
+	defer end()
+	return turn(calls...)
+}
+
+// turns starts a session that sends each turn's calls in one write. The SDK's client would not keep their order.
+func (w *world) turns() (turn func(...*mcp.CallToolParams) []string, end func()) {
 	proxy := w.command()
 	in, _ := proxy.StdinPipe()
 	out, _ := proxy.StdoutPipe()
 	w.must(proxy.Start())
-	defer func() { _ = in.Close(); _ = proxy.Wait() }()
-	lines := bufio.NewScanner(out)
+	lines, sent := bufio.NewScanner(out), 0
 	fmt.Fprintln(in, `{"jsonrpc": "2.0", "id": "hello", "method": "initialize", "params": {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": {"name": "test"}}}`)
 	lines.Scan()
-	turn := bytes.NewBufferString(`{"jsonrpc": "2.0", "method": "notifications/initialized"}` + "\n")
-	for i, call := range calls {
-		w.must(json.NewEncoder(turn).Encode(object{"jsonrpc": "2.0", "id": i, "method": "tools/call", "params": call}))
-	}
-	_, err := turn.WriteTo(in)
-	w.must(err)
-	answers := make([]string, len(calls))
-	for range calls {
-		var answer struct {
-			ID     int
-			Result mcp.CallToolResult
+	unsent := bytes.NewBufferString(`{"jsonrpc": "2.0", "method": "notifications/initialized"}` + "\n")
+	return func(calls ...*mcp.CallToolParams) []string {
+		for i, call := range calls {
+			w.must(json.NewEncoder(unsent).Encode(object{"jsonrpc": "2.0", "id": sent + i, "method": "tools/call", "params": call}))
 		}
-		lines.Scan()
-		w.must(json.Unmarshal(lines.Bytes(), &answer))
-		answers[answer.ID] = textOf(&answer.Result)
-	}
-	return answers
+		_, err := unsent.WriteTo(in)
+		w.must(err)
+		answers := make([]string, len(calls))
+		for range calls {
+			var answer struct {
+				ID     int
+				Result mcp.CallToolResult
+			}
+			lines.Scan()
+			w.must(json.Unmarshal(lines.Bytes(), &answer))
+			answers[answer.ID-sent] = textOf(&answer.Result)
+		}
+		sent += len(calls)
+		return answers
+	}, func() { _ = in.Close(); _ = proxy.Wait() }
 }
 
 func (w *world) match(answers []string, patterns ...string) {

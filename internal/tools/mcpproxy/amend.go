@@ -27,6 +27,7 @@ func (c *call) findTarget(ctx context.Context) (*client.Claim, error) {
 		return claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED && claim.Provider == c.tool.Provider
 	})
 	picked := where(candidates, c.names)
+	c.onlyChoice = len(where(candidates, func(claim *client.Claim) bool { return sameName(claim.Intent.Kind, c.tool.Kind) })) == 1
 	switch {
 	case len(candidates) == 0:
 		return nil, correction{notDone("task %q has nothing on record that this tool can change. If a call's outcome is still unknown, repeat that call first.", clip(c.step.Task))}
@@ -58,6 +59,8 @@ func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Ef
 		intent.Span = now.Intent.Span
 	}
 	e.Intent, e.Budget = intent, now.Budget
+	c.wish.intent, c.wish.aimed = intent, true
+	c.session.noteRetry(c.step.Task, c.wish)
 	if c.missedLastChange() {
 		// The claim names a base that is amended already. The ledger replays it if it repeats
 		// an earlier call, and can never grant it.

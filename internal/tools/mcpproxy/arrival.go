@@ -24,6 +24,7 @@ type arrival struct {
 	place   *place // Nil if the line was full.
 	args    object
 	badArgs error
+	wish    wish
 }
 
 // arrive gives a call its place in the line. The transport calls it for one call at a time.
@@ -45,7 +46,10 @@ func (p *Proxy) arrive(name string, raw json.RawMessage) *arrival {
 		}
 	}
 	task, _ := taskName.fill(scope{fromArgs: in.args}) // The call is refused for that later.
-	in.place = p.line.join(task, kind)
+	in.wish = p.config.wishOf(name, in.args)
+	in.place = p.line.join(task, kind, func() {
+		p.session.noteFailure(task, failedCall{wish: in.wish, held: true, withheld: true})
+	})
 	return in
 }
 
@@ -66,11 +70,12 @@ func (p *Proxy) inTurn(ctx context.Context, params *mcp.CallToolParamsRaw, in *a
 	var r reply
 	switch err := in.place.await(ctx, p.config.Wait.Duration); {
 	case errors.Is(err, errWithheld):
-		p.session.forgetFailures(in.place.task) // This host sends a turn's calls together.
 		r = refused(notDone("this call was waiting behind another, which did not go as asked, so it was not sent. Read that call's answer, and then repeat this one only if it is still right."))
 	case err != nil:
+		p.session.noteFailure(in.place.task, failedCall{wish: in.wish, held: true})
 		r = refused(notDone("%v, so this one was not sent. Wait for that call's answer, and then repeat this one if it is still right.", err))
 	default:
+		p.session.noteRetry(in.place.task, in.wish)
 		r = p.callProtected(ctx, params, in)
 	}
 	succeeded := r.asAsked && ctx.Err() == nil // An agent that gave up is not told.
@@ -93,31 +98,30 @@ func refused(result *mcp.CallToolResult) reply { return reply{result: result} }
 
 func (p *Proxy) callProtected(ctx context.Context, params *mcp.CallToolParamsRaw, in *arrival) reply {
 	t, cancels := p.config.Tools[params.Name], p.config.cancelsBy(params.Name)
-	failed := failedCall{tool: params.Name, asked: &client.Intent{Kind: params.Name}}
+	failed := failedCall{wish: in.wish}
 	var result *mcp.CallToolResult
+	var onlyChoice bool
 	switch {
 	case t == nil && len(cancels) == 0:
 		result = notAvailable(params.Name)
 	case in.badArgs != nil:
-		if t != nil {
-			failed.asked.Kind = t.Kind
-		}
 		result = notDone("%v. Correct that and call again.", in.badArgs)
 	case t != nil:
 		return p.perform(ctx, t, params, in)
 	default:
 		// Nothing is lost by another try at a cancel, and a refusal may have advised this one.
 		stops := func(f failedCall) bool { return f.tool != params.Name && !f.blocked }
-		if refusal := p.session.refuseAfterFailure(in.place.task, scalar(in.args[despite]), stops); refusal != nil {
-			return refused(refusal)
-		}
+		cited := scalar(in.args[despite])
 		delete(in.args, despite)
-		result = p.cancelEffect(ctx, params.Name, in.args)
+		result = p.session.refuseAfterFailure(in.place.task, cited, stops)
+		if failed.held = result != nil; !failed.held {
+			result, onlyChoice = p.cancelEffect(ctx, params.Name, in.args, cited)
+		}
 	}
 	if result.IsError {
 		p.session.noteFailure(in.place.task, failed)
 	} else {
-		p.session.noteSuccess(in.place.task, failed.asked)
+		p.session.noteSuccess(in.place.task, in.wish, onlyChoice)
 	}
 	return reply{result: result, asAsked: !result.IsError}
 }

@@ -74,7 +74,7 @@ func (c *Config) cancelCall(claim *client.Claim) (*cancel, object) {
 
 // cancelsWhole reports whether the configured cancellation is known to undo all of an effect. It names
 // the first call, so that holds only for amendments that a tool made to that call's effect in place. And
-// it must not pass the first call's amount once the total is another. all is the task's claims.
+// it must not pass the first call's amount once the total may be another. all is the task's claims.
 func (c *Config) cancelsWhole(claim *client.Claim, all []*client.Claim) bool {
 	if len(claim.Amended) == 0 {
 		return true
@@ -86,20 +86,23 @@ func (c *Config) cancelsWhole(claim *client.Claim, all []*client.Claim) bool {
 		}
 	}
 	passed, first := c.Providers[claim.Provider].Cancel.Arguments, c.toolOf(original(claim))
+	var amounts []part
 	switch {
-	case claim.Amount == claim.Amended[0].Amount:
+	case sameAmount(claim.Amount, claim.Amended[0].Amount):
 		return true
-	case first == nil: // Any argument of the first call could be its amount.
-		return !passed.uses(fromArgs)
+	case first != nil:
+		amounts = slices.Concat(first.Amount.refs(), first.Charged.refs())
+	case claim.Amount != claim.Amended[0].Amount && passed.uses(fromArgs): // Any argument of the first call could be its amount.
+		return false
 	}
-	amounts := slices.Concat(first.Amount.refs(), first.Charged.refs())
 	return !slices.ContainsFunc(refsIn(object(passed)), func(ref part) bool {
 		return slices.Contains(amounts, ref) || c.mayBeAmount(ref, claim)
 	})
 }
 
 // mayBeAmount reports whether a placeholder may stand for an amended effect's first amount, though no tool says so.
-// It may if it has that amount's digits, in whatever unit, or is a number in the result. The effect's name does not.
+// It may if it has that amount's digits, in whatever unit, or is a number in the result. If no amount is on
+// record, any number may, also in a text. The effect's name does not.
 func (c *Config) mayBeAmount(ref part, claim *client.Claim) (may bool) {
 	for _, t := range c.Tools {
 		if t.Provider == claim.Provider && slices.Contains(refsIn(object(t.Amends)), ref) {
@@ -113,13 +116,21 @@ func (c *Config) mayBeAmount(ref part, claim *client.Claim) (may bool) {
 	first := significantDigits(strconv.FormatInt(claim.Amended[0].Amount, 10))
 	mapLeaves(filled, func(leaf any) any {
 		_, isNumber := leaf.(json.Number)
-		may = may || isNumber && ref.source == fromResult || first != "" && significantDigits(scalar(leaf)) == first
+		may = may || isNumber && ref.source == fromResult
+		if first == "" {
+			may = may || isNumber || moneyText.MatchString(scalar(leaf))
+		} else {
+			may = may || significantDigits(scalar(leaf)) == first
+		}
 		return leaf
 	})
 	return may
 }
 
-var notDigits = regexp.MustCompile(`\D`)
+var (
+	notDigits = regexp.MustCompile(`\D`)
+	moneyText = regexp.MustCompile(`^(\p{Sc}|[A-Z]{3} )? ?\d[\d.,]* ?(\p{Sc}|[A-Z]{3})?$`)
+)
 
 func significantDigits(text string) string {
 	return strings.Trim(notDigits.ReplaceAllString(text, ""), "0")
@@ -146,21 +157,26 @@ func sameValue(a, b any) bool {
 	return bytes.Equal(encode(a), encode(b)) || scalar(a) != "" && scalar(a) == scalar(b)
 }
 
-func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object) *mcp.CallToolResult {
+// cancelEffect takes the call's despite as cited. It also reports whether the tool could have cancelled no other effect.
+func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cited string) (_ *mcp.CallToolResult, onlyChoice bool) {
 	task, err := p.config.Task.fill(scope{fromArgs: given})
 	if err != nil {
-		return notDone("%v. Correct that and call again.", err)
+		return notDone("%v. Correct that and call again.", err), false
 	}
 	ctx, stop := context.WithTimeout(ctx, p.config.Wait.Duration+slack)
 	defer stop()
 	claims, err := p.claims(ctx, task)
 	if err != nil {
-		return unreadLedger(err)
+		return unreadLedger(err), false
 	}
+	var choices int
 	var standing, picked, gone []*client.Claim
 	for _, claim := range claims {
 		u, wanted := p.config.cancelCall(claim)
 		match := u != nil && u.Tool == tool && p.config.picks(u, wanted, given)
+		if u != nil && u.Tool == tool && claim.State != v1.ClaimState_CLAIM_STATE_COMPENSATED && claim.State != v1.ClaimState_CLAIM_STATE_AMENDED {
+			choices++
+		}
 		if claim.State == v1.ClaimState_CLAIM_STATE_COMPENSATED {
 			if match {
 				gone = append(gone, claim)
@@ -176,20 +192,28 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object) *mc
 		taskArgs = with(taskArgs, ref.path, at(given, ref.path))
 	}
 	switch {
+	case len(picked) == 1 && p.hasUnseenAmendment(picked[0]) && cited != picked[0].Token:
+		return notDone("it has been changed since it was made, perhaps by someone else, and is now:\n%s\nOnly if you want to cancel it even so, call again with %q: %q.",
+			p.config.describe(picked, taskArgs), despite, picked[0].Token), false
 	case len(picked) == 1:
 		result := p.undo(ctx, picked[0], claims)
 		if result.IsError {
-			return result
+			return result, false
 		}
-		return p.withConsequences(ctx, result, task, taskArgs, claims, picked[0].Token)
+		return p.withConsequences(ctx, result, task, taskArgs, claims, picked[0].Token), choices == 1
 	case len(picked) > 1:
-		return notDone("these arguments fit %d effects, so none was cancelled. Tell the user.", len(picked))
+		return notDone("these arguments fit %d effects, so none was cancelled. Tell the user.", len(picked)), false
 	case len(gone) > 0:
-		return p.cancelAgain(ctx, gone[len(gone)-1], standing, taskArgs)
+		return p.cancelAgain(ctx, gone[len(gone)-1], standing, taskArgs), false
 	case len(standing) == 0:
-		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task))
+		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task)), false
 	}
-	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.config.describe(standing, taskArgs))
+	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.config.describe(standing, taskArgs)), false
+}
+
+// hasUnseenAmendment does for a cancel what the ledger cannot: its step counts on nothing.
+func (p *Proxy) hasUnseenAmendment(effect *client.Claim) bool {
+	return len(effect.Amended) > 0 && !isCancelled(effect) && !p.session.knows(effect.Task, effect)
 }
 
 // cancelAgain answers the cancellation of an effect that has gone. If someone else has booked

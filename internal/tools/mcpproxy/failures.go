@@ -2,6 +2,7 @@ package mcpproxy
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -17,20 +18,66 @@ import (
 // maxFailures bounds the failed calls that a task remembers.
 const maxFailures = 64
 
+// A wish is what a call asks for.
+type wish struct {
+	tool      string
+	arguments [sha256.Size]byte // Their digest, without the proxy's own.
+	intent    *client.Intent    // For a cancel, or a tool that does not exist, the kind is the tool's name.
+	needs     []*client.Need
+	changes   bool // It cancels or amends an effect.
+	aimed     bool // The intent is the slot of the effect that it makes or amends.
+}
+
+// wishOf reads a call as far as it can without the ledger.
+func (c *Config) wishOf(name string, args object) wish {
+	own := object{}
+	for key, value := range args {
+		if key != inAdditionTo && key != despite && key != keepAsIs {
+			own[key] = value
+		}
+	}
+	w := wish{tool: name, intent: &client.Intent{Kind: name}, changes: true}
+	if t := c.Tools[name]; t != nil {
+		own = t.withToken(own, nil)
+		w.intent.Kind, w.changes, w.aimed = t.Kind, t.Amends != nil, t.Amends == nil
+		if _, e, err := t.effect(own); err == nil {
+			w.intent, w.needs = e.Intent, e.Needs
+		}
+	}
+	w.arguments = sha256.Sum256(encode(own))
+	return w
+}
+
+func (w wish) repeats(earlier wish) bool {
+	return w.tool == earlier.tool && w.arguments == earlier.arguments
+}
+
+// retries reports whether a call is another try at an earlier one: the same call, or one for exactly
+// its slot. A change is tried again only by its own tool.
+func (w wish) retries(earlier wish) bool {
+	a, b := w.intent, earlier.intent
+	sameSlot := w.aimed && earlier.aimed && sameName(a.Kind, b.Kind) && sameName(a.Subject, b.Subject) && a.Span.EqualVT(b.Span)
+	return w.repeats(earlier) || sameSlot && (!earlier.changes || w.tool == earlier.tool)
+}
+
 // A failedCall did not get exactly what it asked for.
 type failedCall struct {
-	tool    string
-	asked   *client.Intent // For a cancel, or a tool that does not exist, the kind is the tool's name.
-	needs   []*client.Need
-	pending bool   // Its provider has yet to confirm it.
-	blocked bool   // An effect that stands was in its way, so the model has been told that it may cancel that.
-	token   string // Set by noteFailure.
+	wish
+	pending  bool            // Its provider has yet to confirm it.
+	blocked  bool            // An effect that stands was in its way, so the model has been told that it may cancel that.
+	held     bool            // The proxy held it back, to be repeated or confirmed.
+	withheld bool            // It was held back in the line, and the model was told to repeat it if it is still right.
+	unread   []*client.Claim // The changes that its refusal showed, until the model is known to have read that.
+
+	// Set by noteFailure.
+	token  string
+	behind []failedCall // If it was held, the failures that came before it.
 }
 
 // stops reports whether a call for this intent must be confirmed. Another try at the same kind need not
 // be, nor a call for what the failed one lacked. One that needs the failed one is judged by its needs.
 func (f failedCall) stops(e *client.Effect) bool {
-	return !sameName(f.asked.Kind, e.Intent.Kind) && !isNeeded(e.Intent, f.needs) && !isNeeded(f.asked, e.Needs)
+	return !sameName(f.intent.Kind, e.Intent.Kind) && !isNeeded(e.Intent, f.needs) && !isNeeded(f.intent, e.Needs)
 }
 
 func isNeeded(intent *client.Intent, needs []*client.Need) bool {
@@ -46,52 +93,74 @@ func sameTopic(a, b *client.Intent) bool {
 
 func sameName(a, b string) bool { return ledger.Normalize(a) == ledger.Normalize(b) }
 
+// noteFailure puts a failure in the place of those that it tried again.
 func (s *session) noteFailure(task string, f failedCall) {
-	s.noteSuccess(task, f.asked) // It takes the place of an earlier failure in its slot.
+	s.dropFailures(task, func(old failedCall) bool { return f.retries(old.wish) })
 	f.token = rand.Text()[:len(tokenStandIn)]
+	if f.held {
+		for _, earlier := range s.failures(task) {
+			earlier.behind = nil
+			f.behind = append(f.behind, earlier)
+		}
+	}
 	s.update(task, func(k *knowledge) { k.failed = append(k.failed[max(len(k.failed)-maxFailures, 0):], f) })
 }
 
-// noteSuccess makes good the failures in exactly this slot.
-func (s *session) noteSuccess(task string, got *client.Intent) {
-	s.update(task, func(k *knowledge) {
-		k.failed = slices.DeleteFunc(k.failed, func(f failedCall) bool {
-			return sameName(f.asked.Kind, got.Kind) && sameName(f.asked.Subject, got.Subject) && f.asked.Span.EqualVT(got.Span)
-		})
-	})
+// noteSuccess makes good the failures that a call tried again. If it changed the only effect that its
+// tool could name, those include the tool's calls that are not known to have named any.
+func (s *session) noteSuccess(task string, got wish, onlyChoice bool) {
+	s.dropFailures(task, func(f failedCall) bool { return got.retries(f.wish) || onlyChoice && f.tool == got.tool && !f.aimed })
 }
 
-// failure returns the latest of the task's failures that match, or nil. One whose arguments named no task is every task's.
-func (s *session) failure(task string, match func(failedCall) bool) (latest *failedCall) {
-	for _, name := range []string{"", task} {
-		s.update(name, func(k *knowledge) {
-			for _, f := range k.failed {
-				if match(f) {
-					latest = &f
-				}
-			}
-		})
-	}
-	return latest
+func (s *session) dropFailures(task string, match func(failedCall) bool) {
+	s.update(task, func(k *knowledge) { k.failed = slices.DeleteFunc(k.failed, match) })
 }
 
-// forgetFailures is for a model that is known to have read them, or that will before it asks again.
-func (s *session) forgetFailures(task string) {
-	for _, name := range []string{"", task} {
-		s.update(name, func(k *knowledge) { k.failed = nil })
+// noteRetry is for a call that is about to be judged. No turn tries one thing twice, so if the call
+// answers a refusal, the model has read that. The repeat of a withheld call also answers the failures before it.
+func (s *session) noteRetry(task string, w wish) {
+	failures := s.failures(task)
+	for i, f := range failures {
+		if w.retries(f.wish) {
+			s.noteShown(task, f.unread...)
+		}
+		if f.withheld && w.repeats(f.wish) {
+			s.forgetFailures(task, failures[:i+1])
+		}
 	}
 }
 
-// refuseAfterFailure is nil if no failure stops a call, or the call has cited the latest that does.
+// forgetFailures is for those that the model is known to have read.
+func (s *session) forgetFailures(task string, read []failedCall) {
+	for _, name := range []string{"", task} {
+		s.dropFailures(name, func(f failedCall) bool {
+			return slices.ContainsFunc(read, func(known failedCall) bool { return known.token == f.token })
+		})
+	}
+}
+
+// failures returns the task's, oldest first. One whose arguments named no task is every task's.
+func (s *session) failures(task string) (all []failedCall) {
+	for _, name := range slices.Compact([]string{"", task}) {
+		s.update(name, func(k *knowledge) { all = append(all, k.failed...) })
+	}
+	return all
+}
+
+// refuseAfterFailure is nil if no failure stops a call, or the call has cited the latest that does. A call
+// that was held back does not stop another try at one that it was behind.
 func (s *session) refuseAfterFailure(task, cited string, stops func(failedCall) bool) *mcp.CallToolResult {
-	f := s.failure(task, stops)
-	if f == nil {
-		return nil
+	failures := s.failures(task)
+	for _, f := range slices.Backward(failures) {
+		if !stops(f) || slices.ContainsFunc(f.behind, func(earlier failedCall) bool { return !stops(earlier) }) {
+			continue
+		}
+		if cited != f.token {
+			return notDone("an earlier call of %q did not go as asked, so this one was not sent. Read that call's answer, and put it right first if you can. Only if this call is right even so, call again with %q: %q.",
+				clip(f.tool), despite, f.token)
+		}
+		s.forgetFailures(task, failures)
+		break
 	}
-	if cited == f.token {
-		s.forgetFailures(task)
-		return nil
-	}
-	return notDone("an earlier call of %q did not go as asked, so this one was not sent. Read that call's answer, and put it right first if you can. Only if this call is right even so, call again with %q: %q.",
-		clip(f.tool), despite, f.token)
+	return nil
 }

@@ -32,6 +32,8 @@ type place struct {
 	task string // Empty if the call's arguments name none. It then counts as every task's.
 	kind string // Empty unless the call makes a new effect. Those of one kind go together.
 
+	onWithheld func() // Called in the order of arrival, before the call learns that it is withheld.
+
 	ahead   int           // The calls that it is waiting for.
 	decided chan struct{} // Closed once it may go, or is withheld.
 	refusal error         // Set before decided is closed.
@@ -44,13 +46,13 @@ func (p *place) waitsFor(earlier *place) bool {
 }
 
 // join returns nil if the line is full.
-func (l *line) join(task, kind string) *place {
+func (l *line) join(task, kind string, onWithheld func()) *place {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.places) >= maxCalls {
 		return nil
 	}
-	p := &place{task: task, kind: kind, decided: make(chan struct{})}
+	p := &place{task: task, kind: kind, onWithheld: onWithheld, decided: make(chan struct{})}
 	for _, earlier := range l.places {
 		if p.waitsFor(earlier) {
 			p.ahead++
@@ -91,6 +93,7 @@ func (l *line) leave(p *place, succeeded bool) {
 		later.ahead--
 		if !succeeded {
 			later.ahead, later.refusal = 0, errWithheld
+			later.onWithheld()
 		}
 		if later.ahead == 0 {
 			close(later.decided)

@@ -32,6 +32,8 @@ func (c *call) replyTo(ctx context.Context, done client.Performed, err error) re
 		return refused(notDone("%s, so the call had no effect. Repeat it later, or tell the user.", clip(a.neverRan.Error())))
 	case c.tool.declined(*a):
 		return reply{result: a.result, err: a.err}
+	case c.tool.succeeded(*a):
+		return refused(failure("The call took effect, but it has since failed or been cancelled. Check what it was for before you repeat it."))
 	default:
 		return refused(notDone("the call failed (%s), and the provider has confirmed that it had no effect. You may try again, or choose something else.", clip(a.text())))
 	}
@@ -56,6 +58,9 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 	}
 	if done.AmendedTo != nil {
 		withNote(result, "It has been changed since, and is now:\n"+c.config.describe(c.whole(ctx, []*client.Claim{now}), c.taskArguments()))
+		if c.tool.Amends != nil && c.tool.Adds == nil && c.tool.Subtracts == nil {
+			withNote(result, fmt.Sprintf("Only if you need to change it back, call again with %q: %q.", inAdditionTo, now.Token))
+		}
 	}
 	if now.Pending {
 		withNote(result, "The provider has accepted this, and has yet to confirm it. It may still fail. Do not arrange an alternative, and tell the user that it is pending.")
@@ -63,11 +68,21 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 	if c.tool.Amends != nil {
 		result = c.withConsequences(ctx, result, c.step.Task, c.taskArguments(), c.before, "")
 	}
-	if moved := !now.Intent.EqualVT(done.Intent); moved {
+	if c.isOvertaken(done) {
 		return reply{result: result}
 	}
 	return reply{result: result, asAsked: !now.Pending && !now.Disputed, got: now}
 }
+
+// isOvertaken reports that a call was replayed, and that what stands may no longer be what it asks for. Only
+// a new effect whose slot and stated amount have outlasted its amendments is known to be.
+func (c *call) isOvertaken(done client.Performed) bool {
+	now := done.AmendedTo
+	return now != nil && (c.tool.Amends != nil || !now.Intent.EqualVT(done.Intent) || !sameAmount(now.Amount, done.Amount))
+}
+
+// sameAmount is false for 0, which is also the amount of an effect that has none on record.
+func sameAmount(a, b int64) bool { return a == b && a != 0 }
 
 func withNote(result *mcp.CallToolResult, note string) *mcp.CallToolResult {
 	result.Content = append(result.Content, &mcp.TextContent{Text: note})

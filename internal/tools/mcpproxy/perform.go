@@ -2,7 +2,6 @@ package mcpproxy
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,6 +26,7 @@ type call struct {
 	*Proxy
 	tool   *tool
 	params *mcp.CallToolParamsRaw
+	wish   wish
 	args   object            // As journaled.
 	added  map[string]string // The proxy's own arguments.
 	step   client.Step
@@ -40,6 +40,7 @@ type call struct {
 	answer        *answer         // Set once the upstream has been called.
 	before        []*client.Claim // For an amendment: the task's claims when it began,
 	target        *client.Claim   // and the effect that it changes.
+	onlyChoice    bool            // Its tool could name no other.
 }
 
 // A correction is a refusal that the proxy makes by itself, in words for the model.
@@ -48,7 +49,7 @@ type correction struct{ result *mcp.CallToolResult }
 func (correction) Error() string { return "the call was refused" }
 
 func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolParamsRaw, in *arrival) (r reply) {
-	c := &call{Proxy: p, tool: t, params: params, added: map[string]string{}}
+	c := &call{Proxy: p, tool: t, params: params, wish: in.wish, added: map[string]string{}}
 	var err error
 	defer func() { c.noteOutcome(in.place.task, r, err) }()
 	if err = c.prepare(agent, in.args); err != nil {
@@ -83,18 +84,17 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 }
 
 func (c *call) noteOutcome(task string, r reply, err error) {
-	asked := cmp.Or(c.effect.Intent, &client.Intent{Kind: c.tool.Kind})
 	if r.got != nil {
 		c.session.noteGiven(task, r.got)
 	}
 	if r.asAsked {
-		c.session.noteSuccess(task, asked)
-	} else if c.unseen == nil { // Otherwise it only awaits a confirmation.
-		c.session.noteFailure(task, failedCall{
-			tool: c.params.Name, asked: asked, needs: c.effect.Needs,
-			pending: r.got.GetPending(), blocked: slices.ContainsFunc(client.InTheWay(err), stands),
-		})
+		c.session.noteSuccess(task, c.wish, c.onlyChoice)
+		return
 	}
+	c.session.noteFailure(task, failedCall{
+		wish: c.wish, pending: r.got.GetPending(), blocked: slices.ContainsFunc(client.InTheWay(err), stands),
+		held: c.unseen != nil, unread: shownAsStale(err),
+	})
 }
 
 // prepare works out the call's step and effect.
@@ -168,7 +168,13 @@ func (c *call) run(ctx context.Context, a *client.Attempt) (client.Performed, er
 		return client.Performed{}, err
 	}
 	done, err := a.Perform(ctx, e)
-	if err != nil && c.answer == nil && !c.askedForToken && c.unseen == nil && c.mend(ctx, &e, err) {
+	isRefused := func() bool { return err != nil && c.answer == nil && !c.askedForToken && c.unseen == nil }
+	for isRefused() && c.knowsImports(ctx, err) {
+		if err = keep(ctx, a, client.InTheWay(err)); err == nil {
+			done, err = a.Perform(ctx, e)
+		}
+	}
+	if isRefused() && c.mend(ctx, &e, err) {
 		return a.Perform(ctx, e)
 	}
 	return done, err
@@ -206,11 +212,33 @@ func (c *call) keepKnown(ctx context.Context, a *client.Attempt) error {
 		return nil
 	}
 	standing, err := a.Inherited(ctx)
-	i := slices.IndexFunc(standing, func(effect *client.Claim) bool { return effect.Token == c.added[inAdditionTo] })
-	if i < 0 {
+	if err != nil {
 		return err
 	}
-	return keep(ctx, a, where(standing, func(effect *client.Claim) bool { return effect.Fence <= standing[i].Fence }))
+	return keep(ctx, a, c.upToCited(ctx, standing))
+}
+
+// knowsImports reports that a call was refused only over imports that in_addition_to covers. One that
+// names no step is inherited by none, but every step must account for it.
+func (c *call) knowsImports(ctx context.Context, refusal error) bool {
+	owed := client.InTheWay(refusal)
+	imports := where(owed, func(effect *client.Claim) bool { return effect.Step != c.step.Name })
+	return errors.Is(refusal, client.ErrDrift) && len(owed) > 0 && len(c.upToCited(ctx, imports)) == len(owed)
+}
+
+// upToCited returns those of some effects that are no later than the one that in_addition_to names.
+func (c *call) upToCited(ctx context.Context, effects []*client.Claim) []*client.Claim {
+	if c.added[inAdditionTo] == "" || len(effects) == 0 {
+		return nil
+	}
+	isCited := func(effect *client.Claim) bool { return effect.Token == c.added[inAdditionTo] }
+	cited := where(effects, isCited)
+	if len(cited) == 0 {
+		cited = c.onRecord(ctx, nil, func(effect *client.Claim) bool {
+			return isCited(effect) && stands(effect) && sameName(effect.Intent.Kind, c.tool.Kind)
+		})
+	}
+	return where(effects, func(effect *client.Claim) bool { return len(cited) > 0 && effect.Fence <= cited[0].Fence })
 }
 
 func keep(ctx context.Context, a *client.Attempt, effects []*client.Claim) error {

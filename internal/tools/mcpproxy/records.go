@@ -62,9 +62,11 @@ func (c *call) onRecord(ctx context.Context, holders []*client.Claim, wanted fun
 
 // whole returns a refusal's claims with their payloads.
 func (c *call) whole(ctx context.Context, holders []*client.Claim) []*client.Claim {
-	return c.onRecord(ctx, holders, func(e *client.Claim) bool {
-		return slices.ContainsFunc(holders, func(h *client.Claim) bool { return h.Token == e.Token })
-	})
+	return c.onRecord(ctx, holders, func(e *client.Claim) bool { return hasToken(holders, e.Token) })
+}
+
+func hasToken(claims []*client.Claim, token string) bool {
+	return slices.ContainsFunc(claims, func(c *client.Claim) bool { return c.Token == token })
 }
 
 func where(claims []*client.Claim, wanted func(*client.Claim) bool) []*client.Claim {

@@ -67,7 +67,7 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 		list := c.config.describe(c.whole(ctx, holders), c.taskArguments())
 		return notDone("you already have this instead:\n%s\nUse it, or if you really want a change, cancel it first and then call again.", list)
 	case errors.Is(err, client.ErrDrift):
-		own := c.onRecord(ctx, holders, func(e *client.Claim) bool { return e.Step == c.step.Name && stands(e) })
+		own := c.onRecord(ctx, holders, func(e *client.Claim) bool { return e.Step == c.step.Name && stands(e) || hasToken(holders, e.Token) })
 		list, latest := c.config.describe(own, c.taskArguments()), own[len(own)-1].Token
 		return notDone("you already have this:\n%s\nIf that meets the need, use it. Only if you need one more as well, call again with %q: %q.", list, inAdditionTo, latest)
 	case errors.Is(err, client.ErrUnresolved):

@@ -65,15 +65,21 @@ func (s *session) noteShown(task string, effects ...*client.Claim) {
 	s.update(task, func(k *knowledge) {
 		for _, effect := range effects {
 			k.shown[effect.Token] = true
-			k.failed = slices.DeleteFunc(k.failed, func(f failedCall) bool { return isAbout(effect, f.asked) })
+			k.failed = slices.DeleteFunc(k.failed, func(f failedCall) bool { return isAbout(effect, f.intent) })
+			for i, f := range k.failed {
+				k.failed[i].unread = where(f.unread, func(c *client.Claim) bool { return c.Token != effect.Token })
+			}
 		}
 	})
 }
 
-// knows reports whether the model has seen or changed each effect.
+// knows reports whether the model has seen or changed each effect. It may not have read a refusal yet.
 func (s *session) knows(task string, effects ...*client.Claim) (all bool) {
 	s.update(task, func(k *knowledge) {
-		all = !slices.ContainsFunc(effects, func(c *client.Claim) bool { return !k.shown[c.Token] && !k.changed[c.Token] })
+		all = !slices.ContainsFunc(effects, func(c *client.Claim) bool {
+			isUnread := func(f failedCall) bool { return hasToken(f.unread, c.Token) }
+			return !k.changed[c.Token] && (!k.shown[c.Token] || slices.ContainsFunc(k.failed, isUnread))
+		})
 	})
 	return all
 }
@@ -126,14 +132,20 @@ func (p *Proxy) attempt(ctx context.Context, step client.Step, mayReopen func(*c
 			step.Reopen = undone
 			continue
 		}
-		if stale, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrStale) {
-			p.session.noteShown(step.Task, slices.Concat(stale.Claims, stale.Standing)...)
-		}
+		p.session.noteShown(step.Task, shownAsStale(err)...)
 		if a != nil {
 			save(a.LedgerView())
 		}
 		return err
 	}
+}
+
+// shownAsStale returns the changes that a STALE refusal shows. The session's view then includes them.
+func shownAsStale(err error) []*client.Claim {
+	if stale, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrStale) {
+		return slices.Concat(stale.Claims, stale.Standing)
+	}
+	return nil
 }
 
 func (p *Proxy) timed(s client.Step) client.Step {

@@ -2,6 +2,9 @@ package mcpproxy
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"fmt"
 	"slices"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -36,10 +39,12 @@ func (c *call) readChanges(ctx context.Context, a *client.Attempt) error {
 func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 	var refusal *mcp.CallToolResult
 	var token string
-	gone := c.unseenCancellations()
+	revived := c.revived()
+	gone := where(revived, func(e *client.Claim) bool { return !c.session.knows(c.step.Task, e) })
+	failed := slices.DeleteFunc(c.session.failures(c.step.Task), func(f failedCall) bool { return !c.isDoubtedBy(f) })
 	switch {
-	case c.doubtsNeeds(needs):
-		token = needs[len(needs)-1].Token
+	case c.doubtsNeeds(needs, failed):
+		token = c.tokenFor(slices.Concat(needs, revived), failed)
 		refusal = notDone("this call is for the following, which may not be what you asked for or last saw:\n%s\nCheck its amount against that, and correct it if need be. Then call again with %q: %q.",
 			c.config.describe(needs, c.taskArguments()), despite, token)
 		if len(gone) > 0 {
@@ -55,7 +60,22 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 		return refusal
 	}
 	c.session.noteShown(c.step.Task, slices.Concat(gone, needs, where(c.history, c.isChangedNeed))...)
+	c.session.forgetFailures(c.step.Task, failed)
 	return c.refuseAfterFailure()
+}
+
+// tokenFor gives another token once any of the effects has gone or changed, or there is one more, or another call has failed.
+func (c *call) tokenFor(effects []*client.Claim, failed []failedCall) string {
+	digest := sha256.New()
+	for _, effect := range effects {
+		fmt.Fprintln(digest, effect.Token, effect.Amount, isCancelled(effect))
+	}
+	for _, f := range failed {
+		if !f.held && !c.wish.retries(f.wish) { // Asking for the token must not change it.
+			fmt.Fprintln(digest, f.token)
+		}
+	}
+	return base32.StdEncoding.EncodeToString(digest.Sum(nil))[:len(tokenStandIn)]
 }
 
 func (c *call) refuseAfterFailure() *mcp.CallToolResult {
@@ -67,9 +87,9 @@ func (c *call) refuseChanged(effects []*client.Claim, standing, token string) *m
 		c.config.describe(effects, c.taskArguments()), standing, despite, token)
 }
 
-// unseenCancellations returns the step's cancelled effects that the call would bring back: those that this
+// revived returns the step's cancelled effects that the call would bring back: those that this
 // very call made, and the last one for its subject.
-func (c *call) unseenCancellations() []*client.Claim {
+func (c *call) revived() []*client.Claim {
 	if c.tool.Amends != nil {
 		return nil
 	}
@@ -79,23 +99,20 @@ func (c *call) unseenCancellations() []*client.Claim {
 		newest = max(newest, effect.Fence)
 	}
 	return where(c.history, func(e *client.Claim) bool {
-		if !isCancelled(e) || e.Ended || c.session.knows(c.step.Task, e) {
+		if !isCancelled(e) || e.Ended {
 			return false
 		}
 		return e.Fence == newest || c.repeats(original(e))
 	})
 }
 
-// doubtsNeeds reports that the model may be wrong about what its call is for. A call for such an effect has
+// doubtsNeeds reports that the model may be wrong about what its call is for. A call that bears on it has
 // failed, and the host may have sent this one regardless. Or such an effect has changed without the model.
-func (c *call) doubtsNeeds(needs []*client.Claim) bool {
+func (c *call) doubtsNeeds(needs []*client.Claim, failed []failedCall) bool {
 	if len(c.effect.Needs) == 0 || len(needs) == 0 { // A grant that is resent shows none that have gone.
 		return false
 	}
-	if c.session.failure(c.step.Task, func(f failedCall) bool { return !f.pending && isNeeded(f.asked, c.effect.Needs) }) != nil {
-		return true
-	}
-	return slices.ContainsFunc(where(c.history, c.isChangedNeed), func(old *client.Claim) bool {
+	return len(failed) > 0 || slices.ContainsFunc(where(c.history, c.isChangedNeed), func(old *client.Claim) bool {
 		successors := where(needs, func(e *client.Claim) bool { return e.Fence > old.Fence && isAbout(e, old.Intent) })
 		if len(successors) > 0 {
 			return !c.session.knows(c.step.Task, successors...)
@@ -104,10 +121,17 @@ func (c *call) doubtsNeeds(needs []*client.Claim) bool {
 	})
 }
 
+// isDoubtedBy reports that a failed call was for something that this one needs, or was refused over a change of that.
+func (c *call) isDoubtedBy(f failedCall) bool {
+	return !f.pending && isNeeded(f.intent, c.effect.Needs) || slices.ContainsFunc(f.unread, c.isNeed)
+}
+
 func (c *call) isChangedNeed(effect *client.Claim) bool {
 	changed := isCancelled(effect) || effect.State == v1.ClaimState_CLAIM_STATE_AMENDED
-	return changed && slices.ContainsFunc(c.effect.Needs, func(need *client.Need) bool { return isAbout(effect, need.Intent) })
+	return changed && c.isNeed(effect)
 }
+
+func (c *call) isNeed(effect *client.Claim) bool { return isNeeded(effect.Intent, c.effect.Needs) }
 
 func isAbout(effect *client.Claim, intent *client.Intent) bool {
 	return sameTopic(effect.Intent, intent)

@@ -1,0 +1,209 @@
+package mcp
+
+import (
+	"testing"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+)
+
+func TestAFailureCountsUntilTheModelHasReadIt(t *testing.T) {
+	runWithCards(t, map[string]func(*world, *cards){
+		"a withheld call does not wipe it":                   lateCallAfterWithheld,
+		"but the repeat of a withheld call does":             repeatOfWithheld,
+		"a withheld call does not stop the turn's next try":  turnTriedAgain,
+		"a call that got no turn is a failure":               callWithNoTurn,
+		"so is one that awaits a confirmation":               unconfirmedBooking,
+		"and one that was refused after another":             refusedAfterAnother,
+		"another guest's change does not make it good":       otherGuestsChange,
+		"nor another guest's cancel":                         otherGuestsCancel,
+		"a corrected change of the only effect does":         correctedChanges,
+		"a stale refusal stops the turn's other charges":     secondChargeAfterStale,
+		"a confirmation is for all that it was shown":        confirmationAfterLaterCancel,
+		"and not for a call that failed after it was issued": confirmationAfterLaterFailure,
+		"two confirmations do not ask for each other":        twoConfirmations,
+	})
+}
+
+var ofBo = object{"guest": "bo"}
+
+// addFlights adds a third kind, with no needs.
+func (w *world) addFlights() func(...object) *mcp.CallToolParams {
+	mcp.AddTool(w.Server, &mcp.Tool{Name: "fly"}, answering(`{"id": "F1"}`))
+	w.set("tools.fly", `{"provider": "summit", "kind": "flight", "token": "idempotency_key"}`)
+	return func(args ...object) *mcp.CallToolParams { return tool("fly", args...) }
+}
+
+// bookBoth books Ann's room as B1, and Bo's as B2.
+func (a *agent) bookBoth(anns string) {
+	a.Helper()
+	a.expect(harbour(anns), "ok")
+	a.expect(harbour("Bo's", ofBo, object{"in_addition_to": a.expect(harbour("Bo's", ofBo), oneMore)}), "ok")
+}
+
+// A host that runs two calls at a time sends the third once it has an answer.
+func lateCallAfterWithheld(w *world, c *cards) {
+	w.set("tools.pay.needs", "")
+	fly := w.addFlights()
+	turn, end := w.turns()
+	defer end()
+	w.match(turn(harbour("Full"), fly()), "error: sold out", withheld)
+	w.match(turn(pay()), afterAFailure)
+	c.hold(w, 0)
+}
+
+func repeatOfWithheld(w *world, c *cards) {
+	w.set("tools.pay.needs", "")
+	fly := w.addFlights()
+	turn, end := w.turns()
+	defer end()
+	w.match(turn(harbour("Full"), fly(), pay()), "error: sold out", withheld, withheld)
+	w.match(turn(harbour("Full")), "error: sold out")
+	w.match(turn(pay()), afterAFailure) // The booking has failed again since it was withheld.
+	w.match(turn(harbour("Full"), fly(), pay()), "error: sold out", withheld, withheld)
+	w.match(turn(fly(), pay()), "ok", "ok")
+	c.hold(w, 30100)
+}
+
+func turnTriedAgain(w *world, c *cards) {
+	fly := w.addFlights()
+	turn, end := w.turns()
+	defer end()
+	w.match(turn(harbour("Full"), fly(), pay()), "error: sold out", withheld, withheld)
+	w.match(turn(harbour("Full", object{"price": 1}), fly(), pay()), "error: sold out", withheld, withheld)
+	w.match(turn(summit("Alpine"), fly(object{"seat": "1A"}), pay(object{"cents": 39000})), "ok", "ok", "ok")
+	c.hold(w, 39100)
+}
+
+func callWithNoTurn(w *world, c *cards) {
+	w.set("wait", `"5s"`)
+	w.set("tools.pay.needs", "")
+	fly := w.addFlights()
+	a, answers := w.start(), make(chan string, 1)
+	w.AfterNextBooking(func() error {
+		answers <- a.call(w.Context(), fly())
+		return nil
+	})
+	a.expect(harbour("Quayside"), "ok")
+	w.match([]string{<-answers}, "error: Not done: an earlier call is still in progress")
+	a.expect(pay(), afterAFailure)
+	c.hold(w, 0)
+	a.expect(fly(), "ok")
+	a.expect(pay(), "ok")
+}
+
+func unconfirmedBooking(w *world, c *cards) {
+	w.set("tools.pay.needs", "")
+	w.start().expect(harbour("Quayside"), "ok")
+	other := w.start()
+	other.expect(cancelBooking("B1"), "ok")
+	other.expect(harbour("Full"), "error: sold out")
+	retry := w.start()
+	confirmed := object{"despite": retry.expect(harbour("Quayside"), someoneElse)}
+	retry.expect(pay(), afterAFailure)
+	c.hold(w, 0)
+	retry.expect(harbour("Quayside", confirmed), "ok")
+	retry.expect(pay(), "ok")
+}
+
+func refusedAfterAnother(w *world, c *cards) {
+	w.set("tools.pay.needs", "")
+	fly := w.addFlights()
+	a := w.start()
+	a.expect(harbour("Full"), "error: sold out")
+	a.expect(fly(), afterAFailure)
+	a.expect(summit("Alpine"), "ok")
+	a.expect(pay(), afterAFailure)
+	c.hold(w, 0)
+	a.expect(fly(), "ok")
+	a.expect(pay(), "ok")
+}
+
+func otherGuestsChange(w *world, c *cards) {
+	w.addRegrade(c)
+	a := w.start()
+	a.bookBoth("Ann's")
+	a.expect(regrade("B1", soldOut), "error: sold out")
+	a.expect(regrade("B2", 90000), "ok")
+	a.expect(harbour("Ann's"), "ok: .*already made")
+	a.expect(pay(object{"cents": soldOut}), isThePriceRight)
+	c.hold(w, 0)
+	a.expect(regrade("B1", 60000), "ok")
+	a.expect(pay(object{"cents": 60000}), "ok")
+}
+
+func otherGuestsCancel(w *world, c *cards) {
+	a := w.start()
+	a.bookBoth("Saver")
+	a.expect(cancelBooking("B1"), "error: Not done: the provider will not cancel")
+	a.expect(cancelBooking("B2"), "ok")
+	a.expect(cancelBooking("B2"), "ok")
+	a.expect(pay(), afterAFailure)
+	c.hold(w, 0)
+}
+
+func correctedChanges(w *world, c *cards) {
+	w.addRegrade(c)
+	a := w.start()
+	a.expect(harbour("Quayside"), "ok")
+	a.expect(regrade("B7", 60000), "error: Not done: these arguments name nothing")
+	a.expect(regrade("B1", 60000), "ok")
+	a.expect(pay(object{"cents": 60000}), "ok")
+	a.expect(tool("refund_all", object{"id": "C7"}), "error: Not done: nothing on record")
+	a.expect(tool("refund_all", object{"id": "C1"}), "ok")
+	a.expect(cancelBooking("B1"), "ok")
+}
+
+func secondChargeAfterStale(w *world, c *cards) {
+	w.addRegrade(c)
+	w.set("tools.pay.subject", `"{args.reason}"`)
+	w.set("tools.pay.step", `"payment/{args.reason}"`)
+	part := func(reason string, cents int) *mcp.CallToolParams {
+		return pay(object{"reason": reason, "cents": cents})
+	}
+	a := w.start()
+	a.expect(harbour("Quayside"), "ok")
+	w.start().expect(regrade("B1", 30000), "ok")
+	a.expect(part("deposit", 10000), `error: Not done: .*has changed since you last looked`)
+	a.expect(part("balance", 32050), isThePriceRight)
+	c.hold(w, 0)
+	a.expect(part("deposit", 10000), "ok")
+	a.expect(part("balance", 20000), "ok")
+	c.hold(w, 30200)
+}
+
+func confirmationAfterLaterCancel(w *world, c *cards) {
+	w.set("tools.pay.needs", `[{"kind": "lodging"}]`)
+	clerk := w.start()
+	clerk.expect(harbour("Dockside"), "ok")
+	clerk.expect(cancelBooking("B1"), "ok")
+	clerk.bookBoth("Ann's")
+	ofBoth := object{"despite": w.start().expect(pay(), isThePriceRight)}
+	clerk.expect(cancelBooking("B2"), "ok")
+	ofOne := object{"despite": w.start().expect(pay(ofBoth), isThePriceRight)}
+	c.hold(w, 0)
+	w.start().expect(pay(ofOne), "ok")
+}
+
+func confirmationAfterLaterFailure(w *world, c *cards) {
+	w.addRegrade(c)
+	a := w.start()
+	a.expect(harbour("Quayside"), "ok")
+	a.expect(harbour("Palace"), instead)
+	outdated := object{"despite": a.expect(pay(), isThePriceRight)}
+	a.expect(regrade("B1", soldOut), "error: sold out")
+	confirmed := object{"despite": a.expect(pay(outdated, object{"cents": soldOut}), isThePriceRight)}
+	c.hold(w, 0)
+	a.expect(pay(confirmed), "ok")
+}
+
+func twoConfirmations(w *world, c *cards) {
+	w.set("tools.pay.needs", `[{"kind": "lodging"}]`)
+	a := w.start()
+	a.expect(harbour("Quayside"), "ok")
+	a.expect(harbour("Bo's", ofBo), oneMore)
+	a.expect(tool("harbor_book"), "error: Not done")
+	first := object{"despite": a.expect(pay(), isThePriceRight)}
+	second := object{"despite": a.expect(pay(first), afterAFailure)}
+	a.expect(pay(second), "ok")
+	c.hold(w, 30100)
+}
