@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
 )
 
 // Whose new claims an unresolved claim holds up.
@@ -70,4 +71,13 @@ func (c *Client) Effects(ctx context.Context, task string, after uint64) ([]*v1.
 		}
 		after = all[len(all)-1].Seq
 	}
+}
+
+// History returns a page of a task's events.
+func (c *Client) History(ctx context.Context, req *v1.GetHistoryRequest) (page *v1.GetHistoryResponse, err error) {
+	err = c.review(ctx, req.Task, func(ctx context.Context, review ledgerv1connect.ReviewClient) (err error) {
+		page, err = review.GetHistory(ctx, req)
+		return err
+	})
+	return page, err
 }

@@ -24,6 +24,16 @@ func TestAFailureCountsUntilTheModelHasReadIt(t *testing.T) {
 	})
 }
 
+func TestAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
+	runWithCards(t, map[string]func(*world, *cards){
+		"that was refused over what stands":                  chargeAfterFailureElsewhere(harbour("Palace", object{"price": 900}), instead),
+		"or as one more":                                     chargeAfterFailureElsewhere(harbour("Palace", nextStay), oneMore),
+		"or was a declined amendment":                        chargeAfterFailureElsewhere(regrade("B1", soldOut), "error: sold out"),
+		"each time, with a proxy for each server":            chargesThroughTheirOwnProxy,
+		"but not if it is another guest's, or was made good": chargeAfterOtherFailures,
+	})
+}
+
 var ofBo = object{"guest": "bo"}
 
 // addFlights adds a third kind, with no needs.
@@ -205,5 +215,42 @@ func twoConfirmations(w *world, c *cards) {
 	first := object{"despite": a.expect(pay(), isThePriceRight)}
 	second := object{"despite": a.expect(pay(first), afterAFailure)}
 	a.expect(pay(second), "ok")
+	c.hold(w, 30100)
+}
+
+func chargeAfterFailureElsewhere(booking *mcp.CallToolParams, answer string) func(*world, *cards) {
+	return func(w *world, c *cards) {
+		w.addRegrade(c)
+		w.start().expect(harbour("Quayside"), "ok")
+		w.start().expect(booking, answer)
+		outdated := object{"despite": w.start().expect(pay(object{"cents": 90000}), isThePriceRight)}
+		w.start().expect(booking, answer)
+		confirmed := object{"despite": w.start().expect(pay(outdated, object{"cents": 90000}), isThePriceRight)}
+		c.hold(w, 0)
+		w.start().expect(pay(confirmed), "ok")
+		w.start().expect(pay(), "ok: .*already made")
+	}
+}
+
+func chargesThroughTheirOwnProxy(w *world, c *cards) {
+	w.set("tools.pay.subject", `"{args.reason}"`)
+	w.set("tools.pay.step", `"payment/{args.reason}"`)
+	hotels, payments := w.start(), w.start()
+	hotels.expect(harbour("Quayside"), "ok")
+	for _, reason := range []string{"deposit", "balance"} {
+		hotels.expect(harbour("Palace"), instead)
+		part := object{"reason": reason}
+		payments.expect(pay(part, object{"despite": payments.expect(pay(part), isThePriceRight)}), "ok")
+	}
+	payments.expect(pay(object{"reason": "tip"}), "ok")
+}
+
+func chargeAfterOtherFailures(w *world, c *cards) {
+	w.start().expect(harbour("Full"), "error: sold out")
+	w.start().expect(harbour("Quayside"), "ok")
+	more := object{"in_addition_to": w.start().expect(harbour("Dockside", nextStay), oneMore)}
+	w.start().expect(harbour("Dockside", nextStay, more), "ok")
+	w.start().expect(harbour("Bo's", ofBo), oneMore)
+	w.start().expect(pay(), "ok")
 	c.hold(w, 30100)
 }

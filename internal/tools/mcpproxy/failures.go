@@ -55,9 +55,12 @@ func (w wish) repeats(earlier wish) bool {
 // retries reports whether a call is another try at an earlier one: the same call, or one for exactly
 // its slot. A change is tried again only by its own tool.
 func (w wish) retries(earlier wish) bool {
-	a, b := w.intent, earlier.intent
-	sameSlot := w.aimed && earlier.aimed && sameName(a.Kind, b.Kind) && sameName(a.Subject, b.Subject) && a.Span.EqualVT(b.Span)
-	return w.repeats(earlier) || sameSlot && (!earlier.changes || w.tool == earlier.tool)
+	inItsSlot := w.aimed && earlier.aimed && sameSlot(w.intent, earlier.intent)
+	return w.repeats(earlier) || inItsSlot && (!earlier.changes || w.tool == earlier.tool)
+}
+
+func sameSlot(a, b *client.Intent) bool {
+	return sameName(a.Kind, b.Kind) && sameName(a.Subject, b.Subject) && a.Span.EqualVT(b.Span)
 }
 
 // A failedCall did not get exactly what it asked for.

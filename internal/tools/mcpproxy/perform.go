@@ -32,8 +32,9 @@ type call struct {
 	step   client.Step
 	effect client.Effect
 
-	history []*client.Claim     // The task's effects, each as it was committed and as it was changed. Read only if they bear on the call.
-	unseen  *mcp.CallToolResult // Why the call gave its grant back, if it did.
+	history   []*client.Claim     // The task's effects, each as it was committed and as it was changed. Read only if they bear on the call.
+	elsewhere []uint64            // The events of failed calls for what it needs.
+	unseen    *mcp.CallToolResult // Why the call gave its grant back, if it did.
 
 	cannotSend    error           // Why the upstream must not be called now. A repeat is still replayed.
 	askedForToken bool            // From then on a check may make the call, unless the ledger has voided its claim.
@@ -78,6 +79,9 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	var done client.Performed
 	err = p.attempt(ctx, c.step, c.mayReopen, func(a *client.Attempt) (err error) {
 		done, err = c.run(ctx, a)
+		if err != nil && c.unseen == nil && !errors.Is(err, client.ErrUndone) {
+			c.journalFailure(ctx, a)
+		}
 		return err
 	})
 	return c.replyTo(ctx, done, err)

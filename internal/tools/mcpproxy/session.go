@@ -24,10 +24,12 @@ type session struct {
 }
 
 type knowledge struct {
-	views   []*string       // The ledger's views as of the model's last calls. None: whatever the next call finds.
-	changed map[string]bool // The tokens of the effects that the model asked to cancel, or that went with those.
-	shown   map[string]bool // Those of the effects that it was given, or was told had changed.
-	failed  []failedCall    // Those that it has neither made good nor confirmed that it knows of, oldest first.
+	views     []*string       // The ledger's views as of the model's last calls. None: whatever the next call finds.
+	changed   map[string]bool // The tokens of the effects that the model asked to cancel, or that went with those.
+	shown     map[string]bool // Those of the effects that it was given, or was told had changed.
+	given     map[string]bool // Those of the effects that its calls got as asked.
+	confirmed map[uint64]bool // The events of failed calls, from any session, that it has confirmed.
+	failed    []failedCall    // The calls that it has neither made good nor confirmed that it knows of, oldest first.
 }
 
 func (s *session) update(task string, change func(*knowledge)) {
@@ -37,7 +39,7 @@ func (s *session) update(task string, change func(*knowledge)) {
 		if s.tasks == nil || len(s.tasks) == maxRemembered {
 			s.tasks = map[string]*knowledge{}
 		}
-		s.tasks[task] = &knowledge{changed: map[string]bool{}, shown: map[string]bool{}}
+		s.tasks[task] = &knowledge{changed: map[string]bool{}, shown: map[string]bool{}, given: map[string]bool{}, confirmed: map[uint64]bool{}}
 	}
 	change(s.tasks[task])
 }
@@ -86,7 +88,27 @@ func (s *session) knows(task string, effects ...*client.Claim) (all bool) {
 
 // noteGiven is for an effect that a call got in the slot that it asked for.
 func (s *session) noteGiven(task string, effect *client.Claim) {
-	s.update(task, func(k *knowledge) { k.shown[effect.Token] = true })
+	s.update(task, func(k *knowledge) { k.shown[effect.Token], k.given[effect.Token] = true, true })
+}
+
+func (s *session) wasGiven(task string, effect *client.Claim) (given bool) {
+	s.update(task, func(k *knowledge) { given = k.given[effect.Token] })
+	return given
+}
+
+func (s *session) noteConfirmed(task string, events []uint64) {
+	s.update(task, func(k *knowledge) {
+		for _, id := range events {
+			k.confirmed[id] = true
+		}
+	})
+}
+
+func (s *session) unconfirmed(task string, events []uint64) []uint64 {
+	s.update(task, func(k *knowledge) {
+		events = slices.DeleteFunc(events, func(id uint64) bool { return k.confirmed[id] })
+	})
+	return events
 }
 
 func (s *session) noteChanges(task string, effects ...*client.Claim) {

@@ -18,7 +18,7 @@ import (
 // changes that this session has not been shown, until the model cites them with despite. That token
 // comes from the ledger's record, so it works for a host that starts a proxy for each call.
 
-// readChanges notes the task's effects that were cancelled or amended, if they can bear on the call.
+// readChanges notes the task's effects that were cancelled or amended, and its failed calls, if they can bear on the call.
 // It comes before the claim, so that a grant which is given back is held for no longer than need be.
 func (c *call) readChanges(ctx context.Context, a *client.Attempt) error {
 	if a.Epoch() == 1 && len(c.effect.Needs) == 0 {
@@ -31,6 +31,9 @@ func (c *call) readChanges(ctx context.Context, a *client.Attempt) error {
 	c.history = nil
 	for _, entry := range log {
 		c.history = append(c.history, entry.Claim)
+	}
+	if c.elsewhere, err = c.failuresElsewhere(ctx); err != nil {
+		return correction{unreadLedger(err)}
 	}
 	return nil
 }
@@ -61,6 +64,7 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 	}
 	c.session.noteShown(c.step.Task, slices.Concat(gone, needs, where(c.history, c.isChangedNeed))...)
 	c.session.forgetFailures(c.step.Task, failed)
+	c.session.noteConfirmed(c.step.Task, c.elsewhere)
 	return c.refuseAfterFailure()
 }
 
@@ -75,6 +79,7 @@ func (c *call) tokenFor(effects []*client.Claim, failed []failedCall) string {
 			fmt.Fprintln(digest, f.token)
 		}
 	}
+	fmt.Fprintln(digest, c.elsewhere)
 	return base32.StdEncoding.EncodeToString(digest.Sum(nil))[:len(tokenStandIn)]
 }
 
@@ -112,7 +117,7 @@ func (c *call) doubtsNeeds(needs []*client.Claim, failed []failedCall) bool {
 	if len(c.effect.Needs) == 0 || len(needs) == 0 { // A grant that is resent shows none that have gone.
 		return false
 	}
-	return len(failed) > 0 || slices.ContainsFunc(where(c.history, c.isChangedNeed), func(old *client.Claim) bool {
+	return len(failed)+len(c.elsewhere) > 0 || slices.ContainsFunc(where(c.history, c.isChangedNeed), func(old *client.Claim) bool {
 		successors := where(needs, func(e *client.Claim) bool { return e.Fence > old.Fence && isAbout(e, old.Intent) })
 		if len(successors) > 0 {
 			return !c.session.knows(c.step.Task, successors...)
