@@ -18,3 +18,6 @@ I did not see the tester's failure again, so it may have had another cause too.
 The same tester saw that in `aReadThatRacesWithAFenceIsOneOrTheOther`. The mark that a token is read lands, its answer is lost, and the attempt is fenced.
 The tool cannot be given the token, since the claim may as well be void. The check then makes the call, once, and it is on record, as after a crash between the read and the send.
 `TestAReadWhoseAnswerIsLostIsMadeGoodByTheCheck` forces that. The old test now excuses only a task whose mark had an unanswered copy, and still demands that what is paid is on record.
+
+A later checker (a model) saw it once more on a starved host. The news of the fence can also overtake an answer that is not lost, and seals the token just the same.
+Holding those answers back showed it in 131 of 300 calls. So the test also excuses a mark that was accepted, if the call's context had ended as fenced when the read failed.
