@@ -136,6 +136,9 @@ func (m *record) judgeNew(p *plea) answer {
 	if p.PricedOn != nil && !m.pricedOn(p.PricedOn, bases) {
 		return m.refuse("STALE", "the prices")
 	}
+	if unseen := m.refundsTakenBack(p, bases); unseen != nil {
+		return m.stale(p.view, "a refund", unseen)
+	}
 	if refusal := m.checkBudget(p); refusal.refused() {
 		return refusal
 	}

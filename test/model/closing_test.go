@@ -48,7 +48,7 @@ func (m *record) stays(c *claim) bool {
 	held := func(need *v1.Need) bool {
 		return slices.ContainsFunc(m.namedBy(need), func(b *claim) bool { return b.holds() && (need.Intent != nil || !b.in(duplicate)) })
 	}
-	return c.kept || c.how == amend && !c.wasCommitted() || slices.ContainsFunc(c.needs, held)
+	return c.kept || c.how == amend && !c.wasCommitted() || slices.ContainsFunc(m.needsOf(c), held)
 }
 
 // passed reports whether a close that cancels has gone by an effect, and left it standing.

@@ -88,6 +88,7 @@ func (m *record) compensate(c *claim) {
 	if !c.in(cancelling) {
 		c.withdrawnBy = nil
 	}
+	m.noteSuccessor(c)
 	c.goneAt = cmp.Or(c.goneAt, m.clock)
 	c.state, c.pending, c.disputed = compensated, false, false
 	delete(c.loose, cancelRefused)
@@ -102,6 +103,7 @@ func (m *record) cancelIsRefused(c *claim) {
 	c.kept, c.loose[cancelRefused] = true, true
 	delete(c.loose, stepDied)
 	if c.in(stray) || c.stateBefore == duplicate {
+		m.noteSuccessor(c)
 		c.state, c.goneAt = duplicate, m.clock
 		return
 	}
@@ -116,7 +118,7 @@ func (m *record) personCancels(c *claim) {
 	case c.in(committed) && (m.looseEnds(c) != nil || c.kept || m.passed(c)):
 		m.saw("a person cancelled an effect")
 		m.noteChange(c, nil, true)
-		endedUnasked := c.ended && !c.loose[cancelRefused]
+		endedUnasked := c.ended && (!c.loose[cancelRefused] || c.needs != nil)
 		m.compensate(c)
 		clear(c.loose)
 		c.loose[lost] = endedUnasked
@@ -177,7 +179,7 @@ func (m *record) end(c *claim) {
 		stands.disputed = stands.in(committed, cancelling)
 	case c.in(found, committed):
 		m.noteChange(c, nil, false)
-		c.loose[lost] = c.wasCommitted() && !c.loose[cancelRefused]
+		c.loose[lost] = c.wasCommitted() && (!c.loose[cancelRefused] || c.needs != nil)
 		m.compensate(c)
 	default:
 		m.compensate(c)

@@ -34,7 +34,7 @@ func (m *record) looseEnds(c *claim) []v1.LooseEnd {
 }
 
 func (m *record) anyNeedStands(c *claim) bool {
-	return slices.ContainsFunc(c.needs, func(need *v1.Need) bool {
+	return slices.ContainsFunc(m.needsOf(c), func(need *v1.Need) bool {
 		return slices.ContainsFunc(m.namedBy(need), func(b *claim) bool { return b.holds() && (need.Intent != nil || !b.in(duplicate)) }) || m.where(func(b *claim) bool {
 			return need.Intent != nil && b.loose[lost] && !b.ended && overlap(b.intent(), need.Intent)
 		}) != nil
@@ -45,7 +45,7 @@ func (m *record) anyNeedStands(c *claim) bool {
 func (m *record) dropMootCharges() {
 	for _, c := range m.where(func(c *claim) bool { return c.loose[lost] && c.needs != nil && !m.anyNeedStands(c) }) {
 		delete(c.loose, lost)
-		c.moot = c.withdrawnBy != nil && c.withdrawnBy.step.finishedAt < c.cancelledAt
+		c.moot = c.withdrawnBy != nil && c.withdrawnBy.step.finishedAt < c.cancelledAt || c.makesRoom
 	}
 }
 
@@ -65,7 +65,7 @@ func (m *record) listDeath(s *step, died bool) {
 // mendLosses takes off the list what a new effect makes up for.
 func (m *record) mendLosses(effect *claim) {
 	names := func(need *v1.Need) bool { return need.Intent != nil && overlap(need.Intent, effect.intent()) }
-	for _, c := range m.where(func(c *claim) bool { return c.moot && c.in(compensated) && slices.ContainsFunc(c.needs, names) }) {
+	for _, c := range m.where(func(c *claim) bool { return c.moot && c.in(compensated) && slices.ContainsFunc(m.needsOf(c), names) }) {
 		c.moot, c.loose[lost] = false, true
 	}
 	for _, c := range m.where(func(c *claim) bool { return c == effect.base || overlap(c.intent(), effect.intent()) }) {

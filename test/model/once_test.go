@@ -11,7 +11,9 @@ func (m *record) sameCall(c *claim, p *plea) bool {
 	for part := m.latest(c); part != c && p.how != amend; part = part.base {
 		lessRefunds -= part.refund
 	}
-	return string(c.asked.Request) == string(p.Request) && (p.Amount == c.asked.Amount || p.Amount == lessRefunds)
+	now := m.latest(c)
+	atNewPrice := now != c && p.how != amend && p.Needs != nil && (p.Amount == now.amount || p.Amount == now.amount+c.asked.Amount-lessRefunds)
+	return string(c.asked.Request) == string(p.Request) && (p.Amount == c.asked.Amount || p.Amount == lessRefunds || atNewPrice)
 }
 
 // unrepeated returns the standing work of earlier attempts that this one has neither repeated nor kept.

@@ -104,6 +104,7 @@ func (m *record) makeEffect(c *claim) {
 		b.state, b.disputed, b.canceller = amended, false, nil
 		clear(b.loose)
 		if c.alters() {
+			b.livesOnAs = c.intent()
 			m.noteChange(b, c.by, false)
 		}
 	}
@@ -166,9 +167,12 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 	if r.Rebase != nil {
 		needs := filter(r.Rebase.Needs, func(need *v1.Need) bool { return need.Token == "" || m.namedBy(need)[0] != c }) // It is no base of its own.
 		bases, _ := m.meetNeeds(needs, c)
-		_, met := m.meetNeeds(r.Rebase.Needs, nil)
+		named, met := m.meetNeeds(r.Rebase.Needs, nil)
 		if !met {
 			return m.refuse("UNMET", "a rebase")
+		}
+		if refusal := m.checkNeedsSeen(a.step, m.viewOf(a, r.Seen), r.Rebase.Needs, named); refusal.refused() {
+			return refusal
 		}
 		m.saw("rebased")
 		c.needs, c.bases = needs, bases
@@ -235,9 +239,13 @@ func (m *record) doWithout(a *attempt, c *claim) {
 	switch first := c.withdrawnBy; {
 	case first == nil:
 		delete(c.loose, lost)
+		c.moot = false
 	case first.step == a.step && c.cancelledAt > a.step.rank:
 		c.withdrawnBy = a
-	case first.step == a.step || first.step.live == nil:
+	case first.step == a.step && (c.loose[lost] || c.moot):
+		c.withdrawnBy = a
+		m.ownAnew(c, a)
+	case first.step.live == nil:
 		delete(c.loose, lost)
 		c.moot = false
 	}
@@ -251,10 +259,14 @@ func (c *claim) endedByItself() bool {
 func (m *record) takeOver(c *claim, by *attempt) {
 	if c.endedByItself() {
 		m.saw("a step took over an ended effect")
-		c.canceller, c.cancelledAt = by, m.clock
-		m.noteChange(c, by, false)
-		m.changes[len(m.changes)-1].takesOver = true
+		m.ownAnew(c, by)
 	}
+}
+
+func (m *record) ownAnew(c *claim, by *attempt) {
+	c.canceller, c.cancelledAt = by, m.clock
+	m.noteChange(c, by, false)
+	m.changes[len(m.changes)-1].takesOver = true
 }
 
 func (m *record) beginCancel(c *claim, by *attempt) {

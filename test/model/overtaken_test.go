@@ -41,7 +41,7 @@ func (m *record) unaccompanied(c *claim) bool {
 	needsIt := func(o *claim) bool {
 		open := o.holds() && !o.in(duplicate) || o.loose[lost]
 		troubled := m.unfounded(o) || o.loose[lost]
-		return open && (slices.Contains(m.basesOf(o), c) || troubled && slices.Contains(m.added(o.needs, o), c))
+		return open && (slices.Contains(m.basesOf(o), c) || troubled && slices.Contains(m.added(m.needsOf(o), o), c))
 	}
 	return c.in(committed) && c.needs == nil && !slices.ContainsFunc(m.claims, needsIt)
 }

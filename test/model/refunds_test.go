@@ -1,5 +1,7 @@
 package model
 
+import "slices"
+
 // noteRefunds works out what a new claim gives back, and what it takes over from the effect whose place it will have.
 func (m *record) noteRefunds(c *claim, p *plea) {
 	b := p.base
@@ -14,15 +16,7 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 		c.countRefund()
 		return
 	}
-	if b == nil && p.Needs != nil {
-		inPlace := func(o *claim) bool { return (o.loose[lost] || m.isWithdrawn(o)) && overlap(o.intent(), p.Intent) }
-		for _, unpaid := range m.where(inPlace) {
-			if b == nil || unpaid.refunded > b.refunded {
-				b = unpaid
-			}
-		}
-	}
-	if b == nil {
+	if b = m.predecessor(p); b == nil {
 		return
 	}
 	c.refunded = b.refunded
@@ -35,6 +29,38 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 	if c.amount == m.priceOfNeeds(c)-lessOwn {
 		c.refunded = lessOwn
 	}
+}
+
+// predecessor returns the effect whose refunds a claim would take over, or nil.
+func (m *record) predecessor(p *plea) *claim {
+	b := p.base
+	if b == nil && p.Needs != nil {
+		inPlace := func(o *claim) bool { return (o.loose[lost] || m.isWithdrawn(o)) && overlap(o.intent(), p.Intent) }
+		for _, unpaid := range m.where(inPlace) {
+			if b == nil || unpaid.refunded > b.refunded {
+				b = unpaid
+			}
+		}
+	}
+	return b
+}
+
+// refundsTakenBack returns the parts that were refunded since a charge's view, unless its amount honours every refund.
+func (m *record) refundsTakenBack(p *plea, bases []*claim) (unseen []*claim) {
+	b := m.predecessor(p)
+	if b == nil || bases == nil || p.how == amend {
+		return nil
+	}
+	price := -b.refunded
+	for _, base := range m.where(func(c *claim) bool { return slices.Contains(bases, c) }) {
+		price += base.amount
+	}
+	for part := b; part.how == amend && p.Amount != price; part = part.base {
+		if part.refund > 0 && !p.view.knows(part.base, part.base.goneAt, part.by) {
+			unseen = append(unseen, part.base)
+		}
+	}
+	return unseen
 }
 
 // reprices returns the test of whether an amendment only follows the price of what its base needs.
@@ -69,7 +95,7 @@ func (c *claim) setAmount(amount int64) {
 
 func (m *record) priceOfNeeds(c *claim) (total int64) {
 	named := map[*claim]bool{}
-	for _, need := range c.needs {
+	for _, need := range m.needsOf(c) {
 		for _, b := range m.namedBy(need) {
 			named[b] = true
 		}

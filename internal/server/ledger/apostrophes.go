@@ -72,18 +72,37 @@ func (t rulebook) respelled(cmd *wire.Command) *wire.Command {
 func (t rulebook) spellingInUse(s slot, earlier []slot) slot {
 	for _, spelled := range spellings(s) {
 		held := slices.ContainsFunc(t.holders(&spelled), func(c *claim) bool { return c.heldSlot().subject == spelled.subject })
-		if held || slices.Contains(earlier, spelled) || t.changeLog != nil && len(t.changeLog.byTopic[topicOf(&spelled)]) > 0 {
+		if held || slices.Contains(earlier, spelled) {
 			return spelled
 		}
 	}
-	for _, kind := range append([]string{s.kind}, otherSpellings(s.kind)...) {
-		anySubject := slot{kind: kind}.atAnyTime()
-		if len(t.holders(&anySubject)) > 0 || slices.ContainsFunc(earlier, func(other slot) bool { return other.kind == kind }) {
-			s.kind = kind
-			break
+	s.kind = t.kindInUse(s.kind, earlier)
+	for _, spelled := range spellings(s) {
+		if spelled.kind == s.kind && t.hasChanged(topicOf(&spelled)) {
+			return spelled
 		}
 	}
 	return s
+}
+
+// kindInUse prefers the spelling of what stands to that of what has gone.
+func (t rulebook) kindInUse(kind string, earlier []slot) string {
+	all := append([]string{kind}, otherSpellings(kind)...)
+	for _, spelled := range all {
+		if len(t.holders(new(slot{kind: spelled}.atAnyTime()))) > 0 || slices.ContainsFunc(earlier, func(other slot) bool { return other.kind == spelled }) {
+			return spelled
+		}
+	}
+	for _, spelled := range all {
+		if t.hasChanged(topic{topicOf(&slot{kind: spelled}).kind, allSubjects}) {
+			return spelled
+		}
+	}
+	return kind
+}
+
+func (t rulebook) hasChanged(about topic) bool {
+	return t.changeLog != nil && len(t.changeLog.byTopic[about]) > 0
 }
 
 // eachIntent visits the intents of a request that writes, and nil for some that it leaves out.

@@ -69,3 +69,23 @@ func TestAnAcuteAccentAndAnApostropheNameOneKind(t *testing.T) {
 		}
 	}
 }
+
+func TestAKindKeepsOneSpellingAfterACancel(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t, nil)
+	a := r.begin("book", "a").Attempt
+	claim := func(kind, subject string) *v1.ClaimRequest {
+		return &v1.ClaimRequest{Attempt: a, ClaimId: kind + subject, Provider: "p", Intent: &v1.Intent{Kind: kind, Subject: subject}}
+	}
+	book := func(kind, subject string) string {
+		token := r.must(claim(kind, subject)).GetClaim().Claim.Token
+		r.must(&v1.CommitRequest{Attempt: a, Token: token})
+		return token
+	}
+	r.must(&v1.ReportRequest{Task: key.Name, Token: book("kids´ club", ""), Outcome: v1.Report_REPORT_ENDED})
+	a = r.begin("again", "a").Attempt
+	book("kids' club", "ann")
+	if got := verdict(r.run(claim("kids' club", ""))); got != "CONFLICT" {
+		t.Errorf("the club is booked for ann, and for everyone is %s", got)
+	}
+}

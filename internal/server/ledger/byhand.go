@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -40,6 +42,23 @@ func (x *call) comesTooLate(c *claim, finding *v1.Finding) bool {
 			return true
 		}
 		at = f.other
+	}
+	return false
+}
+
+// wasAcceptedByHand reports whether a person has said that an effect is right, since it was last unfounded.
+func (t rulebook) wasAcceptedByHand(effect *claim) bool {
+	for _, part := range slices.Backward(t.partsOf(effect)) {
+		since := t.graph.at(part.at).unfoundedAt
+		if since == 0 {
+			continue
+		}
+		if part.byHand < since {
+			return false
+		}
+		var word fact
+		t.readKind(part.byHand, factMoved, &word)
+		return !word.status.flags.has(flagUnfounded)
 	}
 	return false
 }

@@ -44,8 +44,10 @@ func (x *call) listAsDied(claims []*claim) {
 func (x *call) listUndoneBy(s *step) {
 	var undone []string
 	for _, ch := range x.changesToOthers(s) {
-		maker := x.mustFindStep(x.claimAt(ch.claim).stepName)
-		if maker.done() || maker.live() || maker.order() > ch.at || slices.Contains(undone, maker.name) {
+		changed := x.claimAt(ch.claim)
+		maker := x.mustFindStep(changed.stepName)
+		ofNoStep := maker.name == DefaultImportStep && changed.flags.has(flagImported)
+		if ofNoStep || maker.done() || maker.live() || maker.order() > ch.at || slices.Contains(undone, maker.name) {
 			continue
 		}
 		undone = append(undone, maker.name)

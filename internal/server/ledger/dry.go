@@ -59,6 +59,11 @@ func (d *dryRun) cancelsNeedOf(t rulebook, c *claim) bool {
 	return len(d.cancelled) > 0 && slices.ContainsFunc(t.standingNeeds(c), d.cancels)
 }
 
+// changesNeedOf reports whether the dry run takes away or adds to what an effect needs.
+func (d *dryRun) changesNeedOf(t rulebook, c *claim) bool {
+	return d.cancelsNeedOf(t, c) || slices.ContainsFunc(t.graph.at(c.at).wants, func(wanted slot) bool { return d.overlaps(&wanted) })
+}
+
 func (d *dryRun) claims(s slot) bool {
 	return slices.ContainsFunc(d.beside, func(p plannedClaim) bool { return p.slot == s })
 }

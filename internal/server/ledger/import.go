@@ -134,7 +134,11 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 			x.recordLink(s, linkRelies, x.claimAt(at))
 		}
 	}
-	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount}, terms: terms}, s, nil)
+	claimedFor := r.Amount
+	if r.Observed && r.GetClaimedAmount() != 0 && base == nil && !r.AmountUnknown { // A protected retry will claim that.
+		claimedFor = r.GetClaimedAmount()
+	}
+	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: claimedFor}, terms: terms}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	if base != nil {
 		x.relate(c.at, relationOf[r.Follows.How], base.at)
@@ -150,7 +154,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	}
 	f := x.moveBy(s, c, to, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
 	f.attempt, f.manual, f.actor, f.note = 0, true, x.actor, r.Note
-	f.status.flags, f.status.blamed = c.flags|inherited|x.flagsOfImport(r), blamed
+	f.status.flags, f.status.blamed, f.status.amount = c.flags|inherited|x.flagsOfImport(r), blamed, r.Amount
 	x.learn(&f, r.Receipt, nil)
 	x.record(&f, nil, c)
 	x.end(s, causeImported, nil)

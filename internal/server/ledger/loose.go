@@ -29,7 +29,7 @@ const (
 	flagOtherAmount                                 // It is AMENDED, and a report of another amount for it has been listed.
 	flagRefunds                                     // It is an amendment, and what it takes off its base is a refund,
 	flagRefundsUnlessPrice                          // or is one unless it leaves the price of its needs.
-	flagMoot                                        // An unfinished step has cancelled it, and it would be unpaid if anything that it needs stood. From level 4 on.
+	flagMoot                                        // It would be unpaid if anything that it needs stood, and that may yet be booked anew. From level 4 on.
 )
 
 // looseEnds returns the flags for which a claim in this status is listed.

@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // An effect is lost when it goes although nobody asked to do without it: its provider ended it, its
 // replacement was never made, or it was cancelled because something that it needs had gone. It is
 // listed until another effect takes its place, a step cancels it, or a person accepts the loss.
@@ -9,13 +11,15 @@ package ledger
 // lossOf returns the flag, if any, for a claim that is about to become COMPENSATED. unasked says that its provider ends it.
 func (t rulebook) lossOf(c *claim, unasked bool) flags {
 	onlyDropped := c.flags&(flagCancelDropped|flagKept) == flagCancelDropped // No provider refused, and its step went on with it.
-	unwanted := c.flags.has(flagCancelRefused) && !onlyDropped || c.flags.has(flagWrittenOff)
+	n := t.graph.at(c.at)
+	hasNeeds := len(n.needs)+len(n.wants) > 0 || c.flags.has(flagUnfounded) // A step that cancels a charge may mean to pay anew.
+	unwanted := c.flags.has(flagCancelRefused) && !onlyDropped && !hasNeeds || c.flags.has(flagWrittenOff)
 	ended := c.state == committed && unasked && !unwanted
-	meantToReturn := c.state == cancelling && (c.flags.has(flagUnpaid|flagWithdrawn) || t.graph.at(c.at).vacated)
-	switch n := t.graph.at(c.at); {
+	meantToReturn := c.state == cancelling && (c.flags.has(flagUnpaid|flagWithdrawn) || n.vacated)
+	switch {
 	case !ended && !meantToReturn, t.closure != nil && t.closure.cancel:
 		return 0
-	case len(n.needs)+len(n.wants) == 0 && !c.flags.has(flagUnfounded):
+	case !hasNeeds:
 		return flagLost
 	case t.needsStand(c) || t.needsAreBeingReplaced(c):
 		return flagUnpaid
@@ -31,14 +35,15 @@ func (t rulebook) needsStand(c *claim) bool {
 // needsAreBeingReplaced reports whether a claim's needs match an effect that was cancelled for a
 // replacement which is still to come.
 func (t rulebook) needsAreBeingReplaced(c *claim) bool {
+	return slices.ContainsFunc(t.lostNeeds(c), func(gone *claim) bool { return !gone.flags.has(flagEnded) })
+}
+
+// lostNeeds returns the other lost effects that a claim's needs match.
+func (t rulebook) lostNeeds(c *claim) (lost []*claim) {
 	for _, wanted := range t.graph.at(c.at).wants {
-		for _, gone := range t.lostIn(&wanted) {
-			if gone.at != c.at && !gone.flags.has(flagEnded) {
-				return true
-			}
-		}
+		lost = append(lost, t.lostIn(&wanted)...)
 	}
-	return false
+	return slices.DeleteFunc(lost, func(gone *claim) bool { return gone.at == c.at })
 }
 
 // lostIn returns the first lost or unpaid effects whose slots overlap s.
@@ -85,6 +90,9 @@ func (x *call) mendLosses(c *claim) {
 func (x *call) dropMootCharge(c *claim) {
 	if c.looseEnds().has(flagUnpaid) && !x.needsStand(c) && !x.needsAreBeingReplaced(c) {
 		x.setFlags(c, c.flags&^(flagLost|flagUnpaid)|x.mootIfWithdrawn(c))
+	}
+	if c.flags.has(flagMoot) && c.cancelledBy == 0 && !x.awaitsRebooking(c) {
+		x.doWithout(c)
 	}
 }
 

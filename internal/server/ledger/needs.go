@@ -203,7 +203,7 @@ func (x *call) loseIfGone(c *claim) {
 func (x *call) tellDependent(l loss) {
 	dependents := x.graph.at(l.base).dependents
 	c := x.claimAt(dependents[len(dependents)-1])
-	x.wantAmendedBases(c)
+	x.wantChangedBases(c)
 	f := x.move(c, c.state, causeBaseLost)
 	// This one fact deals with all of its lost bases, so a step that ended a later one must not be let off.
 	for _, other := range x.graph.losses {
@@ -219,16 +219,28 @@ func (x *call) tellDependent(l loss) {
 	x.record(&f, nil, c)
 }
 
-// wantAmendedBases is for a claim that is about to lose bases. One from before level 2 has no wants, and would forget
-// that its amended bookings still stand. So it is given their slots.
-func (x *call) wantAmendedBases(c *claim) {
-	if !x.notes() || c.spelled || c.flags.has(flagImported) {
+// wantChangedBases is for a claim that is about to lose bases. One that named a booking by token, or is from before level 2, has no
+// want for it, and would forget that it still stands in another form. So it is given that slot.
+func (x *call) wantChangedBases(c *claim) {
+	if !x.notes() {
 		return
 	}
-	wants := slices.Clone(x.graph.at(c.at).wants)
+	had := x.graph.at(c.at).wants
+	wants := slices.Clone(had)
 	for _, at := range x.graph.at(c.at).needs {
-		if base := x.claimAt(at); base.state == amended && x.graph.isLost(at) {
+		if !x.graph.isLost(at) {
+			continue
+		}
+		base := x.unchangedHeir(x.claimAt(at))
+		switch next := x.successorOf(base); {
+		case slices.ContainsFunc(had, func(wanted slot) bool { return base.overlaps(&wanted) }):
+		case base.state == amended:
 			wants = append(wants, x.heir(base).heldSlot())
+		case !c.spelled && !c.flags.has(flagImported): // With a want it would no longer be listed for just any added booking.
+		case next != nil && next.state == committed:
+			wants = append(wants, next.heldSlot())
+		case x.graph.at(base.at).vacated:
+			wants = append(wants, base.heldSlot())
 		}
 	}
 	x.noteWantedSlots(c, wants)

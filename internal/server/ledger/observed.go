@@ -24,7 +24,7 @@ func (t rulebook) verdictOnObserved(r *v1.ImportRequest, wanted slot, own *claim
 			continue
 		}
 		verdict = "differs"
-		// An observed call is on record with only what it was charged.
+		// An observed call may be on record with only what it was charged.
 		for _, amount := range []int64{r.GetClaimedAmount(), r.Amount} {
 			call := &v1.ClaimRequest{Provider: r.Provider, Request: r.Request, Amount: amount, Tool: r.Tool, OtherVariants: r.OtherVariants, Decimals: r.Decimals}
 			if !t.differs(c, call) {

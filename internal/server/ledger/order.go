@@ -102,7 +102,7 @@ func (t rulebook) mayClaim(v *claimVerdict) *objection {
 	s, base := v.step, v.base
 	if base != nil {
 		alreadyCancelled := !base.state.holds() && t.cancellerOf(base) == s.name
-		if alreadyCancelled || v.unfounded(base) {
+		if alreadyCancelled || base.flags.has(flagUnfounded) || v.mends || v.losesNeed && v.dry.changesNeedOf(t, base) {
 			return nil
 		}
 		if o := t.mayChange(s, base, v.leaving() != nil); o != nil && base.state.holds() {
@@ -154,6 +154,9 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 		x.end(s, causeTakenOver, nil)
 	}
 	handed := s.linked(linkRelies)
+	if r.Resumes == "" { // A retry chooses anew, so it owes the imports that no step owns.
+		handed = slices.DeleteFunc(slices.Clone(handed), func(at offset) bool { return x.graph.at(at).unowned != "" })
+	}
 	x.grantAttempt(s, r)
 	if reopens {
 		x.note(s.began, 0, &wire.Note{Reopened: true})

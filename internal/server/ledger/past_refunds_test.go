@@ -68,3 +68,21 @@ func TestALaterReceiptLeavesAListedAmendmentAsItWas(t *testing.T) {
 		t.Errorf("what stands lacks the late receipt: %v", standing)
 	}
 }
+
+func TestALateReportOfAnEndedBaseLeavesAListedAmendmentAsItWas(t *testing.T) {
+	s := newScript(newReplica(t, nil))
+	for line := range strings.Lines(`begin book a
+		claim book/1 H hotel amount=400
+		commit book/1 H
+		claim book/1 Q hotel request=longer amount=600 amends=H
+		report H ENDED
+		commit book/1 Q`) {
+		s.line(strings.Fields(line))
+	}
+	before := s.must(&v1.ListEffectsRequest{Task: key.Name}).GetListEffects().CloneVT()
+	s.line(strings.Fields("report H CONFIRMED amount=380"))
+	after := s.must(&v1.ListEffectsRequest{Task: key.Name}).GetListEffects()
+	if after.Effects = after.Effects[:len(before.Effects)]; !after.EqualVT(before) {
+		t.Errorf("the effects were %v, and are %v", before, after)
+	}
+}

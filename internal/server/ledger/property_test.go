@@ -391,6 +391,7 @@ func checkPromises(t *testing.T, level uint32, rare ...string) {
 				w.flush()
 			}
 		}
+		w.correctBackAndForth()
 		w.checkHistory()
 	}
 	answers := []string{"granted", "exists", "not_found", "FENCED", "BUSY", "UNRESOLVED", "CONFLICT", "DRIFT", "OVER_BUDGET", "KEPT",

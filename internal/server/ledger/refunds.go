@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/wire"
@@ -59,11 +61,21 @@ func (t rulebook) followsPrice(c, base *claim) bool {
 }
 
 // recountRefund follows a change of a claim's amount.
-func (x *call) recountRefund(c *claim) {
-	if !c.flags.has(flagRefunds|flagRefundsUnlessPrice) || x.env.Level < wire.ToolsLevel {
+func (x *call) recountRefund(c *claim, was int64, byHand bool) {
+	if x.graph.amendedBy(c.at) == 0 || x.env.Level < wire.ToolsLevel {
 		return
 	}
-	if refunded := x.refundedWith(c, x.baseOf(c), c.flags); refunded != x.graph.at(c.at).refunded {
+	before := x.graph.at(c.at).refunded
+	refunded := before
+	failed := func(part *claim) bool { return part.at != c.at && part.flags.has(flagEnded) }
+	switch rise := max(c.amount-was, 0); {
+	case byHand && (rise > 0 || c.flags.has(flagDisputed)) && slices.ContainsFunc(x.partsOf(c), failed):
+		// The correction is for the earlier part, and says nothing of what this one gave back.
+		refunded -= min(rise, x.refundsOf(c, failed), before)
+	case c.flags.has(flagRefunds | flagRefundsUnlessPrice):
+		refunded = x.refundedWith(c, x.baseOf(c), c.flags)
+	}
+	if refunded != before {
 		x.note(0, c.at, &wire.Note{Refunded: refunded, Unrefunded: refunded == 0})
 	}
 }
@@ -75,8 +87,12 @@ func (t rulebook) priceAfter(c, base *claim) int64 {
 
 // priceOfNeeds adds up the COMMITTED effects that a claim's needs name now.
 func (t rulebook) priceOfNeeds(c *claim) int64 {
+	return totalOf(oldestOf(take(t.namedByNeeds(c), 2*MaxNeeds), noLimit))
+}
+
+func totalOf(bases []*claim) int64 {
 	var total budgets.Sum
-	for _, base := range oldestOf(take(t.namedByNeeds(c), 2*MaxNeeds), noLimit) {
+	for _, base := range bases {
 		if base.state == committed {
 			total.Add(budgets.SumOf(base.amount))
 		}
@@ -120,12 +136,47 @@ func (t rulebook) refundsOf(effect *claim, counts func(part *claim) bool) (sum i
 // refundOf is what one amendment gave back.
 func (t rulebook) refundOf(part *claim) int64 {
 	n := t.graph.at(part.at)
-	return n.refunded - t.graph.at(n.follows).refunded
+	return max(n.refunded-t.graph.at(n.follows).refunded, 0) // Less after a correction for an earlier part.
 }
 
 // refundedSince is what the amendments of an AMENDED claim have given back.
 func (t rulebook) refundedSince(c *claim) int64 {
 	return t.graph.at(t.heir(c).at).refunded - t.graph.at(c.at).refunded
+}
+
+// refundUnseen is nil unless a charge would take the place of one that has had a refund since its caller's view, and would take that back.
+func (t rulebook) refundUnseen(r *v1.ClaimRequest, v *claimVerdict) *objection {
+	if len(v.needs) == 0 || amends(r) || t.changeLog == nil {
+		return nil
+	}
+	effect := v.base
+	if effect == nil {
+		effect = t.mostRefundedIn(&v.slot)
+	}
+	if effect == nil || r.Amount == totalOf(v.needs)-t.graph.at(effect.at).refunded {
+		return nil
+	}
+	o := objection{kind: viewStale, view: t.viewOf(v.step, r.Seen)}
+	for _, part := range t.partsOf(effect)[1:] {
+		if ch := t.lastChangeOf(t.baseOf(part)); ch != nil && t.refundOf(part) > 0 {
+			o.addIfUnseen(t, v.step, ch, nil)
+		}
+	}
+	return o.ifAny()
+}
+
+// isPricedAgain reports whether a request's amount is what a charge that was claimed for another comes to now. That is less once
+// there has been a refund. It is another once the charge was amended to follow its needs, or a person has accepted it for new ones.
+func (t rulebook) isPricedAgain(c *claim, claimedFor int64, r *v1.ClaimRequest) bool {
+	effect := t.heir(c)
+	if len(r.PricedOn) > 0 && t.wasAcceptedByHand(effect) {
+		return true
+	}
+	if c.state != amended {
+		return false
+	}
+	refunds := t.refundedSince(c)
+	return r.Amount == claimedFor-refunds || len(r.Needs) > 0 && (r.Amount == effect.amount || r.Amount == effect.amount+refunds)
 }
 
 // mostRefundedIn picks among the effects whose place a claim for a slot would take. It is nil if none had a refund.

@@ -152,6 +152,9 @@ func (t rulebook) repeatedBefore(s *step, wanted *slot, r *v1.ClaimRequest) *cla
 // it names does not matter: a retry that looks up what stands finds its own change, and names that.
 func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 	s := v.step
+	if part := t.repeatedImport(r, v); part != nil {
+		return part
+	}
 	if !t.notes() || len(s.claims) == 0 || s.claims[0].at > s.began || t.graph == nil && r.Follows == nil {
 		return nil
 	}
@@ -184,22 +187,27 @@ func (t rulebook) repeatedAmendment(r *v1.ClaimRequest, v *claimVerdict) *claim 
 		return nil
 	}
 	effect := t.asLeftBy(v.step, base)
-	if effect.state != committed {
+	if effect.state != committed || v.dry.removes(effect) {
 		return nil
 	}
 	for _, part := range append(t.carriedAmendments(effect, r, v), t.partsOf(effect)[1:]...) {
 		if !v.step.mayRepeat(part) || v.isPast(part, r) {
 			continue
 		}
-		payload, amount := t.sameRequest(part, r)
-		// With no payload, only the total and the intent can show that it is the same call.
-		same := payload && (len(r.Request) > 0 || amount && part.heldSlot() == v.slot)
+		same, amount := t.sameAmendment(part, r, v)
 		// Another total for other needs is a new amendment, however it is worded.
 		if same && (amount || len(r.Needs) == 0 || !v.mendsOwnChange(effect)) {
 			return part
 		}
 	}
 	return nil
+}
+
+// sameAmendment reports whether a part was made by the amendment that a claim asks for, and whether with its total.
+// With no payload, only the total and the intent can show that it is the same call.
+func (t rulebook) sameAmendment(part *claim, r *v1.ClaimRequest, v *claimVerdict) (same, amount bool) {
+	payload, amount := t.sameRequest(part, r)
+	return payload && (len(r.Request) > 0 || amount && part.heldSlot() == v.slot), amount
 }
 
 // mendsOwnChange reports whether the live attempt itself has left an effect unfounded, and so must change it again.
@@ -242,10 +250,11 @@ func (t rulebook) matchingPart(effect *claim, r *v1.ClaimRequest, v *claimVerdic
 
 // outOfDate reports whether an effect was made for other needs than those that a claim has.
 func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
-	if v.unfounded(effect) {
+	hasNeeds := len(t.graph.at(effect.at).needs) > 0
+	if effect.flags.has(flagUnfounded) || v.mends || v.losesNeed && (hasNeeds || effect.flags.has(flagImported)) {
 		return true
 	}
-	if !t.notes() || len(r.Needs) == 0 || len(t.graph.at(effect.at).needs) == 0 {
+	if !t.notes() || len(r.Needs)+len(v.dry.cancelled) == 0 || !hasNeeds {
 		return false
 	}
 	had := t.standingNeeds(effect)
@@ -330,7 +339,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 	part := v.repeated
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil
-	if part != nil && x.notes() && couldPassForNew && s.mayRepeat(part) && x.repeatedBefore(s, &v.slot, r) == nil {
+	if part != nil && x.notes() && couldPassForNew && (s.mayRepeat(part) || x.mayRepeatImport(s, part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	switch {

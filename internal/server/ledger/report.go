@@ -65,6 +65,9 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
 	}
 	remembers := undone || c.flags.has(flagKept) && x.notes()
+	if !remembers && x.notes() { // It is of a cancellation from before an amendment.
+		x.setFlags(named, named.flags|flagUndoFailed)
+	}
 	if !remembers || c.flags.has(flagUndoFailed) {
 		return nil
 	}
@@ -155,8 +158,17 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 		// It may have overtaken word that the effect exists, or that its cancellation has failed.
 		f := move(c, c.state)
 		f.status.flags = f.status.flags&^flagWatched | flagEnded
+		if x.wasPendingRefund(c) { // The cancellation gave back only the rest.
+			f.status.flags |= flagUnproven
+		}
 		x.record(&f, nil, c)
 	}
+}
+
+// wasPendingRefund reports whether a refund was committed as pending, and no report has confirmed it.
+func (t rulebook) wasPendingRefund(c *claim) bool {
+	unconfirmedRefund := t.committedAmendment(c) && c.amount < t.baseOf(c).amount && !c.flags.has(flagConfirmed)
+	return t.notes() && unconfirmedRefund && t.claimAsOf(t.effectsAfter(c.commitSeq-1, 1)[0]).flags.has(flagPending)
 }
 
 // committedAmendment reports whether a claim stands, or stood, for a whole chain of calls.

@@ -89,6 +89,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 			return x.object(s, o)
 		}
 		x.cancelGone(s, c)
+		x.withdrawIfGoing(s, x.claimAt(c.at), r)
 		x.askToDoWithout(s, x.claimAt(c.at))
 		c = x.claimAt(c.at)
 	}
@@ -96,8 +97,13 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 		x.recordLink(s, linkRival, c)
 	}
 	bases, unmet := x.findNeeds(r.Rebase.GetNeeds(), nil)
-	if unmet != nil && c.stands() && x.holdingUp(c, r) == nil {
-		return x.refuseUnmet(unmet)
+	if c.stands() && x.holdingUp(c, r) == nil {
+		if unmet != nil {
+			return x.refuseUnmet(unmet)
+		}
+		if o := x.needsOutdated(s, r.Seen, r.Rebase.GetNeeds(), bases); o != nil {
+			return x.object(s, o)
+		}
 	}
 	if x.holdingUp(c, r) == nil {
 		x.carryOut(s, c, r, bases)

@@ -42,6 +42,9 @@ func (s *script) addLooseFields(w words, request any) any {
 		r.Intent, r.Request, r.Needs, r.CancelOnLoss, r.Follows = asClaim.Intent, asClaim.Request, asClaim.Needs, asClaim.CancelOnLoss, asClaim.Follows
 		r.AmountUnknown, r.RequestUnknown, r.Observed = w.has("no-amount"), w.has("no-request"), w.has("observed")
 		r.Pending = w.has("pending")
+		if claimed := w.text("claimed"); claimed != "" {
+			r.ClaimedAmount = new(integer(claimed))
+		}
 	}
 	return request
 }

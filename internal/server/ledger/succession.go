@@ -123,7 +123,7 @@ func (t rulebook) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	case how == relAmends && v.dry.removes(base):
 		v.unfit = "it would have been cancelled by then"
 		return claimBaseUnfit
-	case how == relAmends && len(t.unrepeatedAmendments(base, r, v)) > 0 && !v.mendsOwnChange(base):
+	case how == relAmends && (len(t.unrepeatedAmendments(base, r, v)) > 0 || t.owesImportedAmendment(base, v)) && !v.mendsOwnChange(base):
 		return claimDrifts
 	}
 	if !v.dry.cancels(base) {
@@ -155,7 +155,7 @@ func (t rulebook) ruleOnSuccessor(next *claim, r *v1.ClaimRequest, v *claimVerdi
 	switch {
 	case heir.state.pending() && heir.commitSeq == 0:
 		return claimBaseUnsettled
-	case heir.state != committed || heir.heldSlot() != v.slot:
+	case heir.state != committed || heir.heldSlot() != v.slot || v.dry.removes(heir):
 		return claimBaseFollowed
 	case t.notes() && next.stepName != v.step.name && (amends(r) || t.matchingPart(heir, r, v) == nil):
 		// Another step's equal booking meets the need. Its equal amendment does not: two bags are not one.
@@ -285,14 +285,19 @@ func (t presenter) chainOf(c *claim) []*v1.Amended {
 	return t.chainWith(c, func(base, _ offset) *claim { return t.claimAt(base) })
 }
 
-// whenAmended returns a claim as it was when its amendment committed, since a receipt may come for it later.
+// whenAmended returns a claim as it was when its amendment committed, since a receipt or an amount may come for it later.
 func (t presenter) whenAmended(base, amendment offset) *claim {
 	now := t.claimAt(base)
-	if now.receipt < amendment {
+	if now.state == amended && now.receipt < amendment {
 		return now
 	}
-	if seq := t.claimAt(amendment).commitSeq; seq > 2 {
-		if then := t.claimAsOf(t.effectsAfter(seq-2, 1)[0]); then.at == base {
+	// Its entry comes just before the amendment's, unless it ended during that call.
+	for seq := t.claimAt(amendment).commitSeq; seq > 2; seq-- {
+		entry := t.effectsAfter(seq-2, 1)[0]
+		if entry < amendment {
+			break
+		}
+		if then := t.claimAsOf(entry); then.at == base {
 			return then
 		}
 	}

@@ -65,18 +65,17 @@ func (t rulebook) whyUnclear(base *claim, how relation, s slot) string {
 	return ""
 }
 
-// wasClaimedFor reports whether a claim's grant had a request's amount. An import has only the actual
-// one, so an amount that either side leaves out is no difference.
+// wasClaimedFor reports whether a claim's grant had a request's amount. An import may have been made for
+// the one that it came with or for the actual one, and an amount that either side leaves out is no difference.
 func (t rulebook) wasClaimedFor(c *claim, r *v1.ClaimRequest, granted *fact) bool {
 	amount := granted.status.amount
 	if c.flags.has(flagImported) {
-		if c.flags.has(flagAmountUnknown) || r.Amount == 0 && !r.AmountIsZero {
+		if c.flags.has(flagAmountUnknown) || r.Amount == 0 && !r.AmountIsZero || r.Amount == amount && amount != 0 {
 			return true
 		}
 		amount = c.amount
 	}
-	// A charge that is priced from its needs, less its refunds, comes to less once there has been another refund.
-	return r.Amount == amount || c.state == amended && !amends(r) && r.Amount == amount-t.refundedSince(c)
+	return r.Amount == amount || !amends(r) && t.isPricedAgain(c, amount, r)
 }
 
 // stillPending reports whether a finding of EXISTS leaves the result to come. A check that only finds

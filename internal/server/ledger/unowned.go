@@ -52,7 +52,7 @@ func (t rulebook) owedImports(s *step, kind string, dry *dryRun) (owed []*claim)
 		if len(owed) == MaxRefusalClaims {
 			break
 		}
-		if s.hasLink(linkRelies, at) || s.entry(at) != nil {
+		if !t.owesImport(s, at) {
 			continue
 		}
 		if c := t.claimAt(at); c.state == committed && !dry.accountsFor(c) {
@@ -60,6 +60,49 @@ func (t rulebook) owedImports(s *step, kind string, dry *dryRun) (owed []*claim)
 		}
 	}
 	return owed
+}
+
+func (t rulebook) owesImport(s *step, at offset) bool {
+	return t.graph.at(at).unowned != "" && !s.hasLink(linkRelies, at) && s.entry(at) == nil
+}
+
+// owesImportedAmendment reports whether the last part of an effect is an import that a new amendment might do again in other words.
+func (t rulebook) owesImportedAmendment(effect *claim, v *claimVerdict) bool {
+	return t.graph.amendedBy(effect.at) != 0 && t.owesImport(v.step, effect.at) && !v.dry.keeps(effect)
+}
+
+// mayRepeatImport reports whether an attempt's next equal amendment is a repeat of a part that no step owns yet.
+func (t rulebook) mayRepeatImport(s *step, part *claim) bool {
+	repeated := slices.ContainsFunc(s.repeats, func(earlier repeat) bool { return earlier.part == part.at })
+	imported := part.stepName == DefaultImportStep && part.flags.has(flagImported) && !part.flags.has(flagEnded)
+	return imported && !repeated && s.entry(part.at) == nil && t.graph.amendedBy(part.at) != 0 && t.graph.at(t.heir(part).at).unowned != ""
+}
+
+// repeatedImport returns the imported part that an amendment repeats, or nil.
+func (t rulebook) repeatedImport(r *v1.ClaimRequest, v *claimVerdict) *claim {
+	if !amends(r) {
+		return nil
+	}
+	if part := t.repeatedBefore(v.step, &v.slot, r); part != nil {
+		return part
+	}
+	base := t.findClaimByText(r.Follows.Token)
+	if base == nil {
+		return nil
+	}
+	effect := t.heir(base)
+	if effect.state != committed || t.graph.at(effect.at).unowned == "" || v.dry.removes(effect) {
+		return nil
+	}
+	for _, part := range t.partsOf(effect) {
+		if !t.mayRepeatImport(v.step, part) || v.isPast(part, r) {
+			continue
+		}
+		if same, _ := t.sameAmendment(part, r, v); same {
+			return part
+		}
+	}
+	return nil
 }
 
 // lendNeeds gives an import that has no needs those of a claim that is handed it. If they name an effect that

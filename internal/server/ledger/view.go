@@ -185,7 +185,7 @@ func (t rulebook) unfoundedUnseen(c *claim, s *step, v view) bool {
 	case c.state != committed || !c.flags.has(flagUnfounded) || v.has(t.graph.at(c.at).unfoundedAt):
 		return false
 	case c.blamed != 0:
-		return !v.knowsWorkOf(c.blamed, s, t.stepNameOf(c.blamed) == s.name)
+		return !v.knowsWorkOf(c.blamed, s, t.stepNameOf(c.blamed) == s.name) && !t.inheritedSeenLoss(c, v)
 	case !c.flags.has(flagOutgrown):
 		return t.lostUnseenBase(c, s, v)
 	}
@@ -195,6 +195,13 @@ func (t rulebook) unfoundedUnseen(c *claim, s *step, v view) bool {
 		}
 	}
 	return false
+}
+
+// inheritedSeenLoss reports whether an amendment is unfounded only because an earlier part was, as the view shows.
+func (t rulebook) inheritedSeenLoss(c *claim, v view) bool {
+	seen := func(part *claim) bool { at := t.graph.at(part.at).unfoundedAt; return at != 0 && v.has(at) }
+	byBlamed := func(ch *change) bool { return ch.attempt == c.blamed }
+	return t.changeLog != nil && slices.ContainsFunc(t.partsOf(c), seen) && !slices.ContainsFunc(since(t.changeLog.all, v.position), byBlamed)
 }
 
 // lostUnseenBase is for an unfounded claim that blames no step. Its bases are forgotten by then, so any
@@ -246,14 +253,14 @@ func (o *objection) ifAny() *objection {
 	return o
 }
 
-// needsOutdated is nil unless what a claim needs has been changed, or added to, since its caller's view.
+// needsOutdated is nil unless what a claim or a rebase needs has been changed, or added to, since its caller's view.
 // A need by token is left out: it is met only while that very effect stands.
-func (t rulebook) needsOutdated(r *v1.ClaimRequest, v *claimVerdict) *objection {
-	if len(r.Needs) == 0 || !t.notes() {
+func (t rulebook) needsOutdated(s *step, seen string, needs []*v1.Need, bases []*claim) *objection {
+	if len(needs) == 0 || !t.notes() {
 		return nil
 	}
-	o := objection{kind: viewStale, view: t.viewOf(v.step, r.Seen)}
-	for _, need := range r.Needs {
+	o := objection{kind: viewStale, view: t.viewOf(s, seen)}
+	for _, need := range needs {
 		if need.Intent == nil {
 			continue
 		}
@@ -261,11 +268,11 @@ func (t rulebook) needsOutdated(r *v1.ClaimRequest, v *claimVerdict) *objection 
 		if t.changeLog != nil {
 			for _, changes := range t.changesAround(&wanted, o.view.position) {
 				for _, ch := range changes {
-					o.addIfUnseen(t, v.step, ch, &wanted)
+					o.addIfUnseen(t, s, ch, &wanted)
 				}
 			}
 		}
-		o.addAdditions(t, v.step, v.needs, &wanted)
+		o.addAdditions(t, s, bases, &wanted)
 	}
 	return o.ifAny()
 }

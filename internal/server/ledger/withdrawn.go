@@ -14,11 +14,19 @@ func (t rulebook) withdrawal(c *claim, r *v1.ResolveRequest) flags {
 	standsAlone := r.StandsAlone || c.flags.has(flagStandsAlone)
 	everyLeaderEndsIt := t.env.Level >= wire.ToolsLevel // The Finish of 0.3.0 would leave it unpaid for good.
 	n := t.graph.at(c.at)
-	hadNeeds := len(n.needs)+len(n.wants) > 0 || c.flags.has(flagUnfounded)
+	hadNeeds := len(n.needs)+len(n.wants) > 0 || c.flags.has(flagUnfounded|flagCancelOnLoss)
 	if everyLeaderEndsIt && !standsAlone && hadNeeds && c.provider != shadowProvider {
 		return flagWithdrawn
 	}
 	return 0
+}
+
+// withdrawIfGoing is for a step's cancel of a charge that cancel_on_loss has begun to cancel in its name. It counts as if it had come first.
+func (x *call) withdrawIfGoing(s *step, c *claim, r *v1.ResolveRequest) {
+	wentWithItsBase := c.flags.has(flagCancelOnLoss) && c.flags.has(flagUnpaid|flagMoot)
+	if wentWithItsBase && x.cancellerOf(c) == s.name && x.cancellerMayPayAnew(c) {
+		x.setFlags(c, c.flags|x.withdrawal(c, r))
+	}
 }
 
 // askToDoWithout is what a step's cancel does to the listing of an effect as lost or unpaid.
@@ -27,13 +35,16 @@ func (x *call) askToDoWithout(s *step, c *claim) {
 		x.doWithout(c)
 		return
 	}
-	switch own := x.lastChangeOf(c).order == s.order(); {
+	switch {
 	case !c.flags.has(flagUnpaid | flagMoot):
-	case own && c.cancelledBy != s.began:
+	case x.cancellerOf(c) == s.name && c.cancelledBy != s.began:
 		f := x.moveBy(s, c, c.state, causeNoted)
 		f.status.cancelledBy = s.began
 		x.record(&f, nil, c)
-	case !own && (x.cancellerOf(c) == s.name || !x.stepOf(c.cancelledBy).live()):
+		if x.lastChangeOf(c).order != s.order() { // The step was reopened, and its Finish must still find the change.
+			x.note(s.began, c.at, &wire.Note{Change: wire.Change_CHANGE_BY_STEP})
+		}
+	case !x.stepOf(c.cancelledBy).live():
 		x.doWithout(c)
 	}
 }
@@ -54,13 +65,19 @@ func (x *call) doWithoutWithdrawn(s *step) {
 	}
 }
 
-// mootIfWithdrawn returns the flag, if any, of a cancelled charge none of whose needs stands. Its step may yet book anew.
+// mootIfWithdrawn returns the flag, if any, of a cancelled charge none of whose needs stands. They may yet be booked anew.
 func (t rulebook) mootIfWithdrawn(c *claim) flags {
 	wentWithItsBase := c.flags.has(flagCancelOnLoss) && c.flags.has(flagUnpaid) && !c.flags.has(flagStandsAlone)
-	if (c.flags.has(flagWithdrawn) || wentWithItsBase) && t.env.Level >= wire.TermsLevel && t.cancellerMayPayAnew(c) {
+	byStep := c.flags.has(flagWithdrawn) || wentWithItsBase || t.graph.at(c.at).vacated
+	if t.env.Level >= wire.TermsLevel && (byStep && t.cancellerMayPayAnew(c) || wentWithItsBase && t.awaitsRebooking(c)) {
 		return flagMoot
 	}
 	return 0
+}
+
+// awaitsRebooking reports whether no step has cancelled a charge, and something that it needs is listed as lost.
+func (t rulebook) awaitsRebooking(c *claim) bool {
+	return c.cancelledBy == 0 && len(t.lostNeeds(c)) > 0
 }
 
 // cancellerMayPayAnew reports whether a step has cancelled a claim, and has not finished since.

@@ -41,10 +41,10 @@ func (w *witness) owesImport(c *v1.Claim, a *v1.Attempt) bool {
 	return w.unowned[c.Token] && in(c, "COMMITTED") && w.counted[stepAndToken{a.Step, c.Token}] != a.Epoch
 }
 
-// goOnCounting has a step's next epoch count on what its last one was handed.
+// goOnCounting has a step's next epoch count on what its last one was handed. It owes an import with no step anew.
 func (w *witness) goOnCounting(step string, epoch uint64) {
 	for _, c := range w.claims {
-		if key := (stepAndToken{step, c.Token}); c.Step != step && epoch > 1 && w.counted[key] == epoch-1 {
+		if key := (stepAndToken{step, c.Token}); c.Step != step && !w.unowned[c.Token] && epoch > 1 && w.counted[key] == epoch-1 {
 			w.counted[key] = epoch
 		}
 	}
@@ -127,4 +127,18 @@ func (w *witness) learnOfLateWord(cmd *wire.Command, was *v1.Claim, personIsHeed
 	}
 	w.amountIsKnown[c.Token] = w.amountIsKnown[c.Token] || amount != nil
 	w.claims[c.Fence-1] = c
+}
+
+// correctBackAndForth has a person's finding come again after another has overtaken it, which traffic seldom does.
+func (w *witness) correctBackAndForth() {
+	i := slices.IndexFunc(w.claims, func(c *v1.Claim) bool { return in(c, "COMMITTED") && len(c.Receipt) > 0 })
+	if i < 0 || !w.hasRules() {
+		return
+	}
+	c := w.claims[i]
+	for _, amount := range []int64{c.Amount + 1, c.Amount + 2, c.Amount + 1} {
+		w.apply(command(w.tb, &wire.Settlement{Finding: &v1.Finding{
+			Task: key.Name, Token: c.Token, Outcome: v1.Outcome_OUTCOME_EXISTS, Manual: true, Note: "note", Corrects: c.Receipt, Amount: &amount,
+		}}))
+	}
 }

@@ -48,6 +48,7 @@ func ParseSheet(data []byte, defaults map[string]string) (*Sheet, error) {
 	if at := bytes.IndexAny(data, "\ufffd\x00"); at >= 0 {
 		return nil, fmt.Errorf(`line %d is not UTF-8; save the file as "CSV UTF-8"`, 1+bytes.Count(data[:at], []byte("\n")))
 	}
+	data = bytes.ReplaceAll(data, []byte("\ufeff"), nil) // Each of several files that were joined may have had a byte order mark.
 	if !bytes.Contains(data, []byte("\n")) { // Excel's "CSV (Macintosh)".
 		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
 	}
@@ -82,12 +83,18 @@ func (h *header) readRows(defaults map[string]string) (rows []Row, err error) {
 		}
 		var row Row
 		row.Line, _ = h.below.FieldPos(0)
-		if filled(names) > 1 && slices.Contains(names, "task") && checkColumns(names) == nil {
+		if isHeader(names) {
 			return nil, fmt.Errorf("line %d is a second header, with other columns; give each table a file of its own", row.Line)
 		}
 		row.Effect, row.Err = parseRow(cells, h.columns, defaults)
 		rows = append(rows, row)
 	}
+}
+
+// isHeader reports whether most of a row's cells name columns, and one is "task".
+func isHeader(names []string) bool {
+	known := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(Fields, name) })
+	return slices.Contains(names, "task") && len(known) > 1 && 2*len(known) > filled(names)
 }
 
 // A header is the first row with a column "task".

@@ -78,6 +78,9 @@ func TestWhatCouldBeMisreadIsRefused(t *testing.T) {
 		{"task,", "March\n\norder-1,lodging,,,,hotel,,\ntask,", "line 3 looks like an effect"},
 		{"task,", "order-1,lodging,A\"nn,3/3/2027,3/6/2027,hotel,,1.00\ntask,", "line 1 looks like an effect"},
 		{"30000\n", "30000\nkind,task,subject,from,to,provider,receipt,amount\n", "line 3 is a second header"},
+		{"30000\n", "30000\n\ufefftask,kind,receipt,from,to,provider,subject,amount\n", "line 3 is a second header"},
+		{"30000\n", "30000\n\ufeff\"task\",kind,receipt,from,to,provider,subject,amount\n", "line 3 is a second header"},
+		{"30000\n", "30000\ntask,kind,receipt,from,to,provider,guest,amount\n", "line 3 is a second header"},
 		{"trip-1", "", "task: it is needed"},
 	} {
 		rows, err := parseRows([]byte(strings.Replace(sampleRows, c.old, c.new, 1)), nil)

@@ -1,0 +1,11 @@
+# K62: a refund that has failed still counts after its correction
+
+Status: fixed.
+
+A tester (a model) found it in 0.5.0, and 0.4.0 has it too. The first of two refunds failed, and a person corrected the total. The next charge was 450 for 530.
+
+**Cause.** A correction recounted only the last part, which cannot give back less than nothing.
+
+**Fix.** If an earlier part has ended, a person's correction is for that part.
+
+**Test.** `put_right.txt` in `internal/server/ledger/testdata/scenarios`.
