@@ -99,14 +99,15 @@ func (a *Attempt) conclude(s *sending) (*Claim, error) {
 	}
 	unclear := err == nil && claim.State != void && !claim.Ended && (s.callErr != nil || s.ledgerErr != nil)
 	pendingSwap := s.callErr == nil && errors.Is(err, ErrUnresolved)
+	lost := err == nil && claim.State == cancelling // As when what it needs went during the call.
 	switch {
-	case unclear, pendingSwap:
+	case unclear, pendingSwap, lost:
 		w := a.newWait(s.grant.ctx)
 		claim, err = a.resolve(s.grant.ctx, &w, &v1.ResolveRequest{Token: s.grant.token, Resolution: v1.Resolution_RESOLUTION_ADOPT, Seen: s.grant.seen})
 		if claim.GetState() == committed {
 			return claim, nil
 		}
-	case s.callErr == nil && s.ledgerErr == nil:
+	case s.callErr == nil && s.ledgerErr == nil && claim.State != compensated:
 		return claim, nil
 	}
 	return nil, s.failure(err)
@@ -118,7 +119,7 @@ func (s *sending) failure(ledgerErr error) error {
 	case s.callErr == nil && ledgerErr != nil:
 		return ledgerErr
 	case s.callErr == nil:
-		return fmt.Errorf("%w: its provider took the call, and has since said that it failed", ErrNotPerformed)
+		return fmt.Errorf("%w: its provider took the call, and it has since failed or been cancelled", ErrNotPerformed)
 	case s.unsent && ledgerErr == nil:
 		return s.callErr
 	case s.unsent && !s.grant.asked.Load(): // Otherwise a check may still make the call.

@@ -97,6 +97,8 @@ export class Caller {
     try {
       const claim = await this.#commit(flight, granted, accepted, state.chargedFor(granted.claim.token), lastWord);
       this.resolver.note(claim);
+      // As when what it needs went during the call. It stands after all if its provider will not undo it.
+      if (claim.state === "cancelling" || claim.state === "compensated") return () => this.#adopt(flight, granted.claim, (gone) => ended([gone]));
       return () => Promise.resolve(claim);
     } catch (error) {
       if (isCode(error, "invalid")) {
