@@ -16,13 +16,18 @@ type savedView struct {
 	ledger string            // The ledger's own view.
 	calls  []*v1.CallOutcome // In a model's step, how the calls ended from the first failure on.
 	atOdds []string          // The tokens of the inherited effects that calls were refused over.
+
+	missedCancel bool // As in outcomes.
 }
+
+// missedCancelMark stands among a view's tokens, where a release that does not know it finds no such effect.
+const missedCancelMark = "missed"
 
 // View stands for what the attempt has seen of its task. Save it with a paused run or a question to a
 // person, and give it as Step.Resumes to the attempt that carries on. It also holds the refusals and
 // failures that are still to be dealt with, so that a pause does not make them good.
 func (a *Attempt) View() string {
-	view := savedView{calls: a.outcomes.all()}
+	view := savedView{calls: a.outcomes.all(), missedCancel: a.outcomes.missedCancel.Load()}
 	for _, c := range a.inheritedWhere(func(in *inheritance) bool { return in.refusedOver && in.owed() }) {
 		view.atOdds = append(view.atOdds, c.Token)
 	}
@@ -40,6 +45,9 @@ func (a *Attempt) LedgerView() string {
 func (v savedView) String() string {
 	calls, _ := (&v1.FinishRequest{Calls: v.calls}).MarshalVT() // It cannot fail.
 	parts := append([]string{v.ledger, base64.RawURLEncoding.EncodeToString(calls)}, v.atOdds...)
+	if v.missedCancel {
+		parts = append(parts, missedCancelMark)
+	}
 	return strings.TrimSuffix(strings.Join(parts, "~"), "~")
 }
 
@@ -51,13 +59,14 @@ func parseView(text string) (savedView, error) {
 	if err != nil || finish.UnmarshalVT(calls) != nil {
 		return savedView{}, invalidf("Step.Resumes is not a view that an attempt gave")
 	}
-	return savedView{ledger: ledger, calls: finish.Calls, atOdds: parts[1:]}, nil
+	return savedView{ledger: ledger, calls: finish.Calls, atOdds: parts[1:], missedCancel: slices.Contains(parts[1:], missedCancelMark)}, nil
 }
 
 // resume takes up what the run that the attempt carries on had left to be dealt with.
 func (a *Attempt) resume(view savedView) {
-	if len(view.calls) > 0 {
+	if len(view.calls) > 0 || view.missedCancel {
 		a.outcomes.count.Store(true)
+		a.outcomes.missedCancel.Store(view.missedCancel)
 		a.outcomes.ends = view.calls
 	}
 	for _, token := range view.atOdds {

@@ -35,6 +35,28 @@ func TestAPauseDoesNotLiftTheDriftGuard(t *testing.T) {
 	must(tr, a.Finish(tr.ctx, nil))
 }
 
+func TestAPauseDoesNotMakeAMissedCancelGood(t *testing.T) {
+	t.Parallel()
+	tr := newTrip(t, client.Options{Addrs: clustertest.Start(t, 1).Addrs()})
+	step := tr.step("book")
+	step.ByModel = true
+	a := tr.begin(step)
+	room := tr.perform(a, tr.a.stay(1, 4))
+	_, err := a.Cancel(tr.ctx, "AAAAAAAAAAAAAAAAAAAA")
+	wantErr(tr, err, client.ErrNotFound)
+	for range 2 {
+		step.Resumes = a.View()
+		must(tr, a.Release(tr.ctx))
+		a = tr.begin(step)
+	}
+	err = a.Finish(tr.ctx, nil)
+	wantErr(tr, err, client.ErrUnmet)
+
+	_, err = a.Keep(tr.ctx, room.Token)
+	must(tr, err)
+	must(tr, a.Finish(tr.ctx, nil))
+}
+
 func TestAWorkerWaitsForItsProviderToBeSet(t *testing.T) {
 	t.Parallel()
 	addrs := clustertest.Start(t, 1).Addrs()
