@@ -110,11 +110,7 @@ func (a *Attempt) claimAll(f *flight, o order) ([]*v1.ClaimResponse, error) {
 	if err := a.adoptInherited(f.ctx); err != nil {
 		return nil, err
 	}
-	var answers []*v1.ClaimResponse
-	err := a.inOrder(f, o, func() (err error) {
-		answers, err = a.claim(f, o)
-		return err
-	})
+	answers, err := a.claimInOrder(f, o)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +123,15 @@ func (a *Attempt) claimAll(f *flight, o order) ([]*v1.ClaimResponse, error) {
 		return nil, err
 	}
 	return answers, nil
+}
+
+func (a *Attempt) claimInOrder(f *flight, o order) ([]*v1.ClaimResponse, error) {
+	p := a.takePlace(f, position{}, o.effects...)
+	defer a.leavePlace(p)
+	if err := a.inOrder(f, p, o); err != nil {
+		return nil, err
+	}
+	return a.claim(f, o)
 }
 
 // callAll makes the batch call, and sees each item's claim to its end. It fails only if a hook crashes the attempt.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -13,164 +11,138 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// A retry that is refused over an effect which it inherited may start nothing else, such as the
-// charge for that hotel. The ledger sees to that. This file orders parallel calls, so that the
-// refusal reaches the ledger before the charge, whichever was made first.
-
-// rank orders an attempt's parallel calls while it has yet to keep or cancel an inherited effect.
-type rank int
-
-const (
-	accounting rank = iota // A keep, a cancel, or a claim that meets or changes an effect. Charges beside it may need what it makes.
-	lent                   // The guard of such a claim makes it, and it may be granted.
-	changing               // A change that has needs, and so may pay for what another call is refused.
-	refusable              // The ledger refuses it for now, perhaps over an inherited effect.
-	grantable              // The ledger grants it unless another was refused first.
-)
+// inGuard gives a guard's context its place. Its own calls cannot wait for that place, so they share its position.
+type inGuard struct{ attempt *Attempt }
 
 // gatherTime is how long a claim waits for calls that were started along with it to show up.
 const gatherTime = 50 * time.Millisecond
 
-// position is what decides a call's place in that order.
-type position struct {
-	rank  rank
-	kinds []string
-	lends *atomic.Bool // Whether its guard has made a call, which cannot wait for it. It is nil with no guard's place.
-}
-
-func (p position) sharesKind(other position) bool {
-	return slices.ContainsFunc(p.kinds, func(kind string) bool { return slices.Contains(other.kinds, kind) })
-}
-
-// waitsFor goes by rank, with one exception. A change goes before the refusable calls of its own kind, which it may
-// make grantable. But it goes after those that no change could, since their refusal must hold it back.
-func (p position) waitsFor(other position, all []*place) bool {
-	switch {
-	case p.rank == lent && other.rank == accounting:
-		return other.lends == nil || !other.lends.Load()
-	case p.rank == refusable && other.rank == changing:
-		return p.sharesKind(other)
-	case p.rank == changing && other.rank == refusable:
-		return !slices.ContainsFunc(all, func(c *place) bool { return c.rank == changing && c.sharesKind(other) })
+// takePlace holds up later calls until leavePlace.
+func (a *Attempt) takePlace(f *flight, at position, effects ...*Effect) *place {
+	p := &place{position: at}
+	if a.standIn == nil { // Observe-only mode holds back no call for another.
+		p.effects = effects
 	}
-	return other.rank < p.rank
+	p.guard, _ = f.ctx.Value(inGuard{a}).(*place)
+	a.reorder(func() { a.tokens.line.join(p) })
+	return p
 }
 
-// place is held by a call until the ledger has answered it.
-type place struct {
-	position
-	guarded chan struct{} // Closed once its guard has passed. It is nil if there is none.
-	over    chan struct{}
+func (a *Attempt) leavePlace(p *place) { a.reorder(func() { a.tokens.line.leave(p) }) }
+
+// answered ends p's place, unless its base still stands during its call. Calls that need that go on waiting.
+func (a *Attempt) answered(p *place, answer *v1.ClaimResponse) {
+	if how := answer.GetClaim().GetFollows().GetHow(); answer.GetGranted() && (how == swapping || how == amending) {
+		a.reorder(func() { p.position, p.calling = position{}, true })
+	} else {
+		a.leavePlace(p)
+	}
 }
 
-// inGuard gives a guard's context the position of its place. Its own calls cannot wait for that place, so they share it.
-type inGuard struct{ attempt *Attempt }
-
-// takePlace holds up later calls until end is called, which may be done twice.
-func (a *Attempt) takePlace(at position, guarded chan struct{}) (end func()) {
-	p := &place{position: at, guarded: guarded, over: make(chan struct{})}
+// reorder makes a change to the line or to a place in it, and has the waiting calls look again.
+func (a *Attempt) reorder(change func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.tokens.places = append(a.tokens.places, p)
-	return sync.OnceFunc(func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.tokens.places = slices.DeleteFunc(a.tokens.places, func(other *place) bool { return other == p })
-		close(p.over)
-	})
+	change()
+	if a.tokens.reordered != nil {
+		close(a.tokens.reordered)
+		a.tokens.reordered = nil
+	}
 }
 
-// inOrder runs the order's guard, and then claim once it is the order's turn. The place is taken
+// inOrder runs the order's guard, and returns once it is the order's turn to claim. The place is ranked
 // before the guard runs, so that a slow one lets no later call overtake it.
-func (a *Attempt) inOrder(f *flight, o order, claim func() error) error {
-	if !a.owesAny() {
-		if err := approve(f.ctx, o.before); err != nil {
+func (a *Attempt) inOrder(f *flight, p *place, o order) error {
+	var at position
+	if a.owesAny() {
+		a.reorder(func() { p.position = position{rank: accounting} }) // Until its rank is known, it holds up all others.
+		at = a.positionOf(f, o.effects)
+	}
+	a.reorder(func() {
+		if g := p.guard; g != nil && g.rank != grantable && g.rank != unranked && at.rank > accounting {
+			g.lends = true
+			at = position{rank: max(g.rank, lent), kinds: g.kinds}
+		}
+		p.position, p.inGuard = at, o.before != nil
+	})
+	if o.before != nil {
+		if err := approve(context.WithValue(f.ctx, inGuard{a}, p), o.before); err != nil {
 			return err
 		}
-		return claim()
+		a.reorder(func() { p.inGuard = false })
 	}
-	endFirst := a.takePlace(position{rank: accounting}, nil) // Until its rank is known, it holds up all others.
-	at := a.positionOf(f, o.effects)
-	ofGuard, shared := f.ctx.Value(inGuard{a}).(position)
-	if shared && ofGuard.rank != grantable && at.rank != accounting {
-		ofGuard.lends.Store(true)
-		at = position{rank: max(ofGuard.rank, lent), kinds: ofGuard.kinds}
+	if at.rank > accounting {
+		if err := a.client.sleep(f.ctx, gatherTime); err != nil {
+			return err
+		}
 	}
-	at.lends = new(atomic.Bool)
-	guarded := make(chan struct{})
-	passed := sync.OnceFunc(func() { close(guarded) })
-	defer passed()
-	defer a.takePlace(at, guarded)()
-	endFirst()
-	if err := approve(context.WithValue(f.ctx, inGuard{a}, at), o.before); err != nil {
-		return err
-	}
-	passed()
-	if err := a.awaitPlacesBefore(f.ctx, at); err != nil {
-		return err
-	}
-	return claim()
+	return a.awaitPlacesBefore(f.ctx, p)
 }
 
-func (a *Attempt) awaitPlacesBefore(ctx context.Context, at position) error {
-	if at.rank == accounting {
+func (a *Attempt) awaitPlacesBefore(ctx context.Context, p *place) error {
+	reordered, callerAhead := a.lookAhead(p)
+	if reordered == nil {
 		return nil
 	}
-	if err := a.client.sleep(ctx, gatherTime); err != nil {
-		return err
-	}
-	// A guard may itself be waiting for this call.
-	patient, cancel := context.WithTimeoutCause(ctx, max(a.step.Patience, gatherTime), errGuardAhead)
+	// A guard or a tool may itself be waiting for this call.
+	patient, cancel := context.WithTimeoutCause(ctx, max(a.step.Patience, gatherTime), errStillAhead)
 	defer cancel()
-	for ahead := a.placeBefore(at); ahead != nil; ahead = a.placeBefore(at) {
-		if err := waitFor(patient, ahead.guarded); err != nil && (ctx.Err() != nil || !isClosed(ahead.guarded)) {
-			return err
+	for ; reordered != nil; reordered, callerAhead = a.lookAhead(p) {
+		limit := ctx
+		if callerAhead {
+			limit = patient
 		}
-		if err := waitFor(ctx, ahead.over); err != nil {
+		if err := waitFor(limit, reordered); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-var errGuardAhead = &Error{
-	Code: connect.CodeFailedPrecondition, Reason: v1.Reason_REASON_DRIFT,
-	Message: "DRIFT: a parallel call that concerns an inherited effect must go first, and its guard has outlasted the step's patience",
-	details: &v1.Refusal{Advice: "Not done: another action must go first, and still awaits its approval. Ask again once that has its answer."},
-}
-
-func isClosed(event <-chan struct{}) bool {
-	select {
-	case <-event:
-		return true
-	default:
-		return false
-	}
-}
-
-func (a *Attempt) placeBefore(at position) *place {
+// lookAhead returns no channel if it is p's turn. callerAhead says that a call ahead is in its guard or its tool.
+func (a *Attempt) lookAhead(p *place) (reordered <-chan struct{}, callerAhead bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, p := range a.tokens.places {
-		if at.waitsFor(p.position, a.tokens.places) {
-			return p
-		}
+	ahead := a.tokens.line.ahead(p)
+	if len(ahead) == 0 {
+		return nil, false
 	}
-	return nil
+	if a.tokens.reordered == nil {
+		a.tokens.reordered = make(chan struct{})
+	}
+	return a.tokens.reordered, slices.ContainsFunc(ahead, func(other *place) bool { return other.inGuard || other.calling })
 }
 
-// positionOf ranks a batch as its first effect in the order.
+var errStillAhead = &Error{
+	Code: connect.CodeFailedPrecondition, Reason: v1.Reason_REASON_DRIFT,
+	Message: "DRIFT: a parallel call must go first, and has outlasted the step's patience",
+	details: &v1.Refusal{Advice: "Not done: another action must go first, and is still under way or awaits its approval. Ask again once that has its answer."},
+}
+
+// positionOf ranks a batch as its first effect in the order, unless it is mixed.
 func (a *Attempt) positionOf(f *flight, effects []*Effect) position {
-	var at position
-	var ranks []rank
+	at, mayPay := position{rank: grantable}, false
 	for _, e := range effects {
-		at.kinds, ranks = append(at.kinds, strings.ToLower(e.Intent.GetKind())), append(ranks, a.rankOf(f, e))
+		own := a.rankOf(f, e)
+		at.kinds, at.rank = append(at.kinds, strings.ToLower(e.Intent.GetKind())), min(at.rank, own)
+		mayPay = mayPay || own != accounting && len(e.Needs) > 0
 	}
-	at.rank = slices.Min(ranks)
+	if at.rank == accounting && mayPay {
+		at.rank = mixed
+	}
 	return at
 }
 
-// rankOf asks the ledger, which alone compares intents.
+// owesSlot reports whether an effect that is owed has exactly this intent, but for case.
+func (a *Attempt) owesSlot(intent *Intent) bool {
+	return len(a.inheritedWhere(func(in *inheritance) bool {
+		own := in.claim.Intent
+		return in.owed() && strings.EqualFold(own.GetKind(), intent.GetKind()) &&
+			strings.EqualFold(own.GetSubject(), intent.GetSubject()) && own.GetSpan().EqualVT(intent.GetSpan())
+	})) > 0
+}
+
+// rankOf asks the ledger, which alone compares intents. That refuses even a repeat while another effect is being cancelled.
 func (a *Attempt) rankOf(f *flight, e *Effect) rank {
 	ofChange := accounting
 	if len(e.Needs) > 0 {
@@ -180,9 +152,9 @@ func (a *Attempt) rankOf(f *flight, e *Effect) rank {
 		return ofChange
 	}
 	switch answer, err := a.lookInSlot(f.ctx, f, e); {
-	case err != nil:
+	case err != nil && !a.owesSlot(e.Intent):
 		return refusable
-	case answer.Granted:
+	case answer.GetGranted():
 		return grantable
 	case e.displaces():
 		return ofChange

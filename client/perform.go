@@ -172,10 +172,10 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err er
 	}
 	defer a.leave(f)
 	defer func() { a.outcomes.performed(&e, done, err) }()
-	if err := a.adoptInherited(f.ctx); err != nil {
-		return Performed{}, err
-	}
-	answer, err := a.ask(f, &e)
+	p := a.takePlace(f, position{}, &e)
+	defer a.leavePlace(p)
+	answer, err := a.ask(f, p, &e)
+	a.answered(p, answer)
 	if err != nil {
 		return Performed{}, err
 	}
@@ -197,22 +197,21 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err er
 }
 
 // ask prices the effect, has it approved, and claims it.
-func (a *Attempt) ask(f *flight, e *Effect) (*v1.ClaimResponse, error) {
+func (a *Attempt) ask(f *flight, p *place, e *Effect) (*v1.ClaimResponse, error) {
+	if err := a.adoptInherited(f.ctx); err != nil {
+		return nil, err
+	}
 	for {
 		if err := a.price(f, e); err != nil {
 			return nil, err
 		}
-		var answers []*v1.ClaimResponse
-		o, asked := order{effects: []*Effect{e}, before: e.Before}, false
-		err := a.inOrder(f, o, func() (err error) {
-			asked = true
-			answers, err = a.claim(f, o)
-			return err
-		})
+		o := order{effects: []*Effect{e}, before: e.Before}
+		if err := a.inOrder(f, p, o); err != nil {
+			return nil, err
+		}
+		answers, err := a.claim(f, o)
 		if err == nil {
 			return answers[0], nil
-		} else if !asked {
-			return nil, err
 		}
 		refusal := refusalOf(err)
 		pricesMoved := refusal != nil && refusal.Reason == v1.Reason_REASON_STALE && refusal.details.MayPass

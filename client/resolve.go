@@ -51,7 +51,7 @@ func (a *Attempt) resolveNow(ctx context.Context, req *v1.ResolveRequest) (*Clai
 		return nil, err
 	}
 	defer a.leave(f)
-	defer a.takePlace(position{rank: accounting}, nil)()
+	defer a.leavePlace(a.takePlace(f, position{rank: accounting}))
 	req.Seen = f.seen
 	w := a.newWait(ctx)
 	claim, err := a.resolve(f.ctx, &w, req)

@@ -4,6 +4,6 @@ Status: fixed.
 
 A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md), which caused it before any release. A retry gathered a room's replacement, a repeated deposit and a balance. The balance was charged for the old room, whose change was still waiting.
 
-That part of the fix is undone in all three SDKs: a change with no `needs` goes at once again. The balance can still be refused; see E87.
+That part of the fix is undone in all three SDKs: a change with no `needs` goes at once again.
 
-Test: `test_the_change_of_a_room_does_not_wait_for_parallel_calls`.
+Tests: "a change with no needs does not wait for parallel calls" in `at_odds.txt`, and `behind_a_change.txt`.

@@ -1,9 +1,11 @@
 # E66: a charge does not wait for a swap
 
-Status: open.
+Status: fixed.
 
 A tester (a model) found it in 0.4.0. A retry that was refused as Differs asks again with swap, and starts the charge that needs the room beside it. The charge is Drift, and must be asked for again. With replace it waits.
 
-The likely cause is that the old room is accounted for only when the swap commits, and that the drift guard is judged before the needs. There was no time to try a fix.
+**Cause.** The old room is accounted for only when the swap commits, and the ledger judges the drift guard before the needs.
 
-Test: `test/known/run.py E66`.
+**Fix.** That of [E84](E84-charge-overtakes-a-guarded-change.md): the charge waits in the SDK until the swap has ended.
+
+Test: "a new charge waits for the swap of its room" in `behind_a_change.txt`.

@@ -6,4 +6,4 @@ A tester (a model) found it while trying to break the first fix of [E69](E69-cha
 
 That wait is gone.
 
-Test: `test_the_change_of_a_room_does_not_wait_for_parallel_calls`.
+Tests: "a change with no needs does not wait for parallel calls" in `at_odds.txt`, and `behind_a_change.txt`.

@@ -11,7 +11,7 @@ export const ADVICE = {
   swapUnresolved: "The new one was made, and the old one, below, is still being cancelled. Do not book again.",
   withheld: "Not done: another action of this turn was refused. Deal with that first, then ask again if need be.",
   awaitsApproval: "Not done yet: another action of this turn awaits an approval. If that is given, this is done too, and its answer comes with that one's.",
-  guardAhead: "Not done: another action must go first, and still awaits its approval. Ask again once that has its answer.",
+  guardAhead: "Not done: another action must go first, and is still under way or awaits its approval. Ask again once that has its answer.",
   partlyApproved: "Not done: another action of this turn has not been approved along with it. Ask again for all that is still wanted.",
   unknownApproval: "Not done: this approval is not on record, so no action that waited for it was done either. Ask again for all that is still wanted.",
   pending: "The provider has yet to confirm this. Do not repeat it, and do not call it done.",

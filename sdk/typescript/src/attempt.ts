@@ -12,7 +12,8 @@ import type { Flight, Life } from "./life.js";
 import { type EffectRef, type Need, tokenOf, wireNeeds } from "./needs.js";
 import { Outcomes } from "./outcomes.js";
 import { Performer } from "./performer.js";
-import { Precedence, Rank } from "./precedence.js";
+import { Rank } from "./line.js";
+import { Precedence } from "./precedence.js";
 import type { AnyProvider, ProviderKind } from "./provider.js";
 import { type Rebase, Resolver } from "./resolver.js";
 import { ignore, onAbort, type Signal } from "./signals.js";
@@ -233,7 +234,7 @@ export class Attempt {
     return this.#fly(signal, async (flight) => {
       await toolCallOf(this.#life)?.admit({ [how]: token }, flight);
       flight.timeOut = ignore; // A cancel goes on once it is sent.
-      return this.#precedence.inOrder(Promise.resolve({ rank: Rank.Accounting, kinds: [] }), flight, () => this.#resolver.resolve(this.#life.wait(flight), token, how, rebase));
+      return this.#precedence.inOrder(this.#precedence.arrive(), Promise.resolve({ rank: Rank.Accounting, kinds: [] }), flight, () => this.#resolver.resolve(this.#life.wait(flight), token, how, rebase));
     });
   }
 

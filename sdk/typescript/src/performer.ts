@@ -10,9 +10,10 @@ import { CallEnd, IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.
 import { list, oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
+import { isSameSlot, type Place, type Position, Rank } from "./line.js";
 import type { Outcomes } from "./outcomes.js";
 import { type Plan, planOf, type Slot } from "./plan.js";
-import { type Position, type Precedence, Rank } from "./precedence.js";
+import type { Precedence } from "./precedence.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, type Signal, within } from "./signals.js";
@@ -40,9 +41,14 @@ export class Performer {
     span.set({ kind: plan.intent.kind, provider: plan.slot.provider ?? "" });
     let answer: Answer | undefined;
     let halfway: Halfway | undefined;
+    let leave: () => void = ignore;
     try {
-      await this.#prepare(flight, effect, [plan], { plan });
-      answer = await this.#inOrder(flight, [plan], () => this.#claim(flight, plan, kind).catch((error: unknown) => this.#giveUp(flight, plan, error)));
+      const place = await this.#prepare(flight, effect, [plan], { plan });
+      answer = await this.#inOrder(flight, place, [plan], async () => {
+        const given = await this.#claim(flight, plan, kind).catch((error: unknown) => this.#giveUp(flight, plan, error));
+        if (given.granted && given.claim.follows && given.claim.follows.how !== "replace") leave = this.precedence.calling(place);
+        return given;
+      });
       halfway = this.#madeRoom(flight);
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
       const swaps = answer.claim.follows?.how === "swap" && answer.claim.step === this.life.ref.step;
@@ -56,6 +62,8 @@ export class Performer {
       if (halfway && !hasAdvice(error)) toolCallOf(this.life)?.mention(halfway.advice);
       this.failed(plan.intent, (answer?.claim.follows ?? plan.slot.follows)?.token, error);
       throw error;
+    } finally {
+      leave();
     }
   }
 
@@ -64,8 +72,8 @@ export class Performer {
     const plans = list("effects", batch.effects).map((member) => planOf(this.life.bridge.codec, { ...checked(member), provider: batch.provider }));
     if (plans.length === 0) return [];
     try {
-      await this.#prepare(flight, batch, plans, undefined);
-      const answers = await this.#inOrder(flight, plans, () => this.claimer.claimAll(flight, plans.map(({ slot }) => slot), kind));
+      const place = await this.#prepare(flight, batch, plans, undefined);
+      const answers = await this.#inOrder(flight, place, plans, () => this.claimer.claimAll(flight, plans.map(({ slot }) => slot), kind));
       const group = answers.filter(({ granted }) => granted);
       const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
       const call = (grants: Grant[]) => batch.call(grants.map((grant, i) => Object.assign(grant, { index: indexes[i] as number })));
@@ -99,11 +107,14 @@ export class Performer {
   }
 
   /** Does what must come before any claim. */
-  async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: Plan[], ask: Ask | undefined): Promise<void> {
+  async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: Plan[], ask: Ask | undefined): Promise<Place> {
+    // Observe-only mode holds back no call for another.
+    const place = this.precedence.arrive(this.life.observed ? [] : plans.map(({ slot }) => slot));
     await this.resolver.adoptInherited(flight);
     const guard = () => abortable(runGuard(work), flight);
-    if (work.before) await (this.resolver.owed().length === 0 ? guard() : this.precedence.guard(this.#positionOf(flight, plans), guard));
+    if (work.before) await this.precedence.guard(place, this.#positionIfOwed(flight, plans), guard);
     await toolCallOf(this.life)?.admit(ask, flight);
+    return place;
   }
 
   /** Returns a grant, or the effect that the call is handed. */
@@ -153,24 +164,32 @@ export class Performer {
     return effects.flatMap(({ claim }) => claim?.token ?? []);
   }
 
-  #inOrder<T>(flight: Flight, plans: Plan[], claim: () => Promise<T>): Promise<T> {
-    return this.resolver.owed().length === 0 ? claim() : this.precedence.inOrder(this.#positionOf(flight, plans), flight, claim);
+  #inOrder<T>(flight: Flight, place: Place, plans: Plan[], claim: () => Promise<T>): Promise<T> {
+    return this.precedence.inOrder(place, this.#positionIfOwed(flight, plans), flight, claim);
   }
 
-  /** A batch ranks as its first effect in the order. */
+  #positionIfOwed(flight: Flight, plans: Plan[]): Promise<Position> | undefined {
+    return this.resolver.owed().length === 0 ? undefined : this.#positionOf(flight, plans);
+  }
+
+  /** A batch ranks as its first effect in the order, unless it is mixed. */
   async #positionOf(flight: Flight, plans: Plan[]): Promise<Position> {
     const ranks = await Promise.all(plans.map((plan) => this.#rankOf(flight, plan)));
-    return { rank: ranks.reduce((a, b) => (a < b ? a : b)), kinds: plans.map(({ intent }) => intent.kind.toLowerCase()) };
+    const first = ranks.reduce((a, b) => (a < b ? a : b));
+    const mayPay = plans.some(({ slot }, i) => ranks[i] !== Rank.Accounting && slot.needs?.length);
+    return { rank: first === Rank.Accounting && mayPay ? Rank.Mixed : first, kinds: plans.map(({ intent }) => intent.kind.toLowerCase()) };
   }
 
   /** Only the ledger can compare intents, so it is asked what the slot holds. */
-  async #rankOf(flight: Flight, { slot: { intent, provider, follows, ifDiffers, needs } }: Plan): Promise<Rank> {
+  async #rankOf(flight: Flight, { intent: own, slot: { intent, provider, follows, ifDiffers, needs } }: Plan): Promise<Rank> {
     const ofChange = needs?.length ? Rank.Changing : Rank.Accounting;
     if (follows) return ofChange;
     const request = { intent, provider, claimId: randomUUID(), ifDiffers: IfDiffers.UNSPECIFIED, seen: flight.seen, dry: {} };
     const answer = await this.life.send("claim", request, flight);
-    if (answer instanceof LedgerError) return Rank.Refused;
-    if (answer.granted) return Rank.New;
+    if (answer instanceof LedgerError) {
+      // It refuses even a repeat while another effect is being cancelled.
+      if (!this.resolver.owed().some((owed) => isSameSlot(owed.intent, own))) return Rank.Refused;
+    } else if (answer.granted) return Rank.New;
     return ifDiffers === IfDiffers.REFUSE || ifDiffers === IfDiffers.KEEP ? Rank.Accounting : ofChange;
   }
 

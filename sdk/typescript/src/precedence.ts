@@ -1,114 +1,118 @@
 import { AsyncLocalStorage } from "node:async_hooks";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { ADVICE } from "./advice.js";
 import { LedgerError } from "./errors.js";
+import { Line, type Place, type Position, Rank } from "./line.js";
+import type { Slot } from "./plan.js";
 import { abortable, ignore, type Signal, sleep, within } from "./signals.js";
-
-/** Parallel calls go in this order while an inherited effect is owed. */
-export enum Rank {
-  /** A keep, a cancel, or a claim that meets or changes an effect. Charges beside it may need what it makes. */
-  Accounting,
-  /** The guard of such a claim makes it, and it may be granted. */
-  Lent,
-  /** A change that has needs, and so may pay for what another call is refused. */
-  Changing,
-  /** The ledger would refuse it as things stand. */
-  Refused,
-  /** The ledger grants it unless another was refused first. */
-  New,
-}
 
 /** How long a claim waits for calls that were started along with it to show up. */
 const GATHER_MS = 50;
 
-/** What decides a call's place in that order. */
-export interface Position {
-  rank: Rank;
-  kinds: readonly string[];
-  /** Its guard has made a call, which cannot wait for it. */
-  lends?: boolean;
-}
-
-/**
- * It goes by rank, with one exception. A change goes before the refused calls of its own kind, which it may
- * make grantable. But it goes after those that no change could, since their refusal must hold it back.
- */
-function waitsFor(own: Position, other: Position, all: Position[]): boolean {
-  const sharesKind = ({ kinds }: Position) => kinds.some((kind) => other.kinds.includes(kind));
-  if (own.rank === Rank.Lent && other.rank === Rank.Accounting) return other.lends !== true;
-  if (own.rank === Rank.Refused && other.rank === Rank.Changing) return sharesKind(own);
-  if (own.rank === Rank.Changing && other.rank === Rank.Refused) return !all.some((one) => one.rank === Rank.Changing && sharesKind(one));
-  return other.rank < own.rank;
-}
-
-interface Place {
-  position: Promise<Position>;
-  over: Promise<unknown>;
-  isGuard: boolean;
-}
-
-/** Set in a guard that holds a place. Its own calls cannot wait for that, so they share its position. */
+/** Set in a guard. Its own calls cannot wait for its place, so they share its position. */
 const guarding = new AsyncLocalStorage<Place>();
 
-/**
- * A retry that is refused over an effect which it inherited may start nothing else, such as the charge
- * for that hotel. The ledger sees to that. This orders parallel calls, so that the refusal reaches the
- * ledger before the charge, whichever was made first.
- */
+/** Holds an attempt's parallel calls to the order that line.ts gives. */
 export class Precedence {
-  readonly #places = new Set<Place>();
+  readonly #line = new Line();
+  #arrivals = 0;
+  #reordered?: { promise: Promise<unknown>; resolve: (value?: unknown) => void };
 
   constructor(private readonly patienceMs: number) {}
 
-  /** Holds a call's place while its guard runs, so that a slow one lets no later call overtake it. */
-  guard(position: Promise<Position>, guard: () => Promise<void>): Promise<void> {
-    // The place outlasts the guard by a timer's turn, in which the call takes its next one.
-    return this.#hold(this.#withinGuard(position), true, (place) => guarding.run(place, guard), () => sleep(0));
-  }
-
-  /** Runs the work once the calls that must go first are over. */
-  inOrder<T>(position: Promise<Position>, signal: Signal, work: () => Promise<T>): Promise<T> {
-    const own = this.#withinGuard(position);
-    return this.#hold(own, false, () => this.#wait(own, signal).then(work), ignore);
-  }
-
-  async #withinGuard(position: Promise<Position>): Promise<Position> {
+  /** Notes that a call has started. It holds up no other until its guard runs, or it is to be sent. */
+  arrive(slots: readonly Slot[] = []): Place {
     const guard = guarding.getStore();
-    if (!guard || !this.#places.has(guard)) return position;
-    const [own, ofGuard] = await Promise.all([position, guard.position]);
-    if (own.rank === Rank.Accounting || ofGuard.rank === Rank.New) return own;
-    ofGuard.lends = true;
-    return { rank: ofGuard.rank === Rank.Accounting ? Rank.Lent : ofGuard.rank, kinds: ofGuard.kinds };
+    return { arrival: this.#arrivals++, slots, rank: Rank.None, kinds: [], guard: guard && this.#line.places.has(guard) ? guard : undefined };
   }
 
-  async #hold<T>(position: Promise<Position>, isGuard: boolean, work: (place: Place) => Promise<T>, linger: () => unknown): Promise<T> {
-    let end: (value?: unknown) => void = ignore;
-    const place = { position: position.catch(() => ({ rank: Rank.New, kinds: [] })), over: new Promise((resolve) => (end = resolve)), isGuard };
-    this.#places.add(place);
+  /** Holds a call's place while its guard runs, so that a slow one lets no later call overtake it. */
+  async guard(call: Place, position: Promise<Position> | undefined, guard: () => Promise<void>): Promise<void> {
+    const place = { ...call, withCaller: true };
+    this.#take(place, position).catch(ignore);
     try {
-      return await work(place);
+      await guarding.run(place, guard);
     } finally {
-      void Promise.resolve(linger()).then(() => end(this.#places.delete(place)));
+      // The place outlasts the guard by a turn of the event loop, in which the call takes its next one.
+      void setTimeout(0).then(() => this.#leave(place));
     }
   }
 
-  async #wait(position: Promise<Position>, signal: Signal): Promise<void> {
-    const own = await position;
-    if (own.rank === Rank.Accounting) return;
-    await sleep(GATHER_MS, signal);
-    for (let other; (other = await this.#placeBefore(own)); ) await (other.isGuard ? this.#awaitGuard(other, signal) : abortable(other.over, signal));
+  /** Runs the work once the calls that must go first are over. There is no position if nothing is owed. */
+  async inOrder<T>(place: Place, position: Promise<Position> | undefined, signal: Signal, work: () => Promise<T>): Promise<T> {
+    try {
+      await this.#take(place, position);
+      if (place.rank > Rank.Accounting) await sleep(GATHER_MS, signal);
+      await this.#wait(place, signal);
+      return await work();
+    } finally {
+      this.#leave(place);
+    }
   }
 
-  async #placeBefore(own: Position): Promise<Place | undefined> {
-    const places = [...this.#places];
-    const all = await Promise.all(places.map(({ position }) => position));
-    return places[all.findIndex((other) => waitsFor(own, other, all))];
+  /** For a granted change whose base still stands during its call. Calls that need that wait until the result is called. */
+  calling(call: Place): () => void {
+    const place = { ...call, rank: Rank.None, withCaller: true };
+    this.#line.places.add(place);
+    return () => this.#leave(place);
   }
 
-  /** The wait is bounded, since the guard may itself be waiting for this call. */
-  async #awaitGuard({ over }: Place, signal: Signal): Promise<void> {
-    await within(Math.max(this.patienceMs, GATHER_MS), signal, (patient) => abortable(over, patient)).catch(() => {
-      signal.throwIfAborted();
-      throw new LedgerError("drift", "DRIFT: a parallel call that concerns an inherited effect must go first, and its guard has outlasted the step's patience", { advice: ADVICE.guardAhead });
-    });
+  async #take(place: Place, position: Promise<Position> | undefined): Promise<void> {
+    if (position) place.rank = Rank.Accounting; // Until its rank is known, it holds up all others.
+    this.#line.places.add(place);
+    this.#wake();
+    if (!position) return;
+    place.ranked = this.#rank(place, position);
+    await place.ranked;
   }
+
+  async #rank(place: Place, position: Promise<Position>): Promise<void> {
+    const { guard } = place;
+    try {
+      const [own] = await Promise.all([position, guard?.ranked]);
+      const shares = guard && guard.rank !== Rank.New && guard.rank !== Rank.None && own.rank !== Rank.Accounting;
+      if (shares) guard.lends = true;
+      Object.assign(place, shares ? { rank: guard.rank === Rank.Accounting ? Rank.Lent : guard.rank, kinds: guard.kinds } : own);
+    } catch (error) {
+      place.rank = Rank.New;
+      throw error;
+    } finally {
+      this.#wake();
+    }
+  }
+
+  #leave(place: Place): void {
+    this.#line.places.delete(place);
+    this.#wake();
+  }
+
+  /** Has the waiting calls look again. Many changes in a row cost them one look. */
+  #wake(): void {
+    if (this.#reordered) void setImmediate().then(this.#reordered.resolve);
+    this.#reordered = undefined;
+  }
+
+  #nextChange(): Promise<unknown> {
+    if (this.#reordered) return this.#reordered.promise;
+    let resolve: (value?: unknown) => void = ignore;
+    const promise = new Promise((settle) => (resolve = settle));
+    this.#reordered = { promise, resolve };
+    return promise;
+  }
+
+  async #wait(place: Place, signal: Signal): Promise<void> {
+    const limit = performance.now() + Math.max(this.patienceMs, GATHER_MS);
+    for (let ahead; (ahead = this.#line.ahead(place)).length > 0; ) {
+      const changed = this.#nextChange();
+      await (ahead.some(({ withCaller }) => withCaller) ? awaitCaller(changed, limit, signal) : abortable(changed, signal));
+    }
+  }
+}
+
+/** The wait is bounded, since a guard or a tool may itself be waiting for this call. */
+async function awaitCaller(changed: Promise<unknown>, limit: number, signal: Signal): Promise<void> {
+  await within(Math.max(Math.ceil(limit - performance.now()), GATHER_MS), signal, (patient) => abortable(changed, patient)).catch(() => {
+    signal.throwIfAborted();
+    throw new LedgerError("drift", "DRIFT: a parallel call must go first, and has outlasted the step's patience", { advice: ADVICE.guardAhead });
+  });
 }

@@ -176,7 +176,7 @@ def _guarding(attempt: BaseAttempt, intent: Intent, options: EffectOptions, call
     a, place = attempt._state, None
     stale_before, call = a.latest_stale, tool_call_of(a)
     # A turn that has yet to be sent waits for its guards, and has an order of its own.
-    if a.drift.owed and (call is None or call.member.phase is Phase.SENDING):
+    if call is None or call.member.phase is Phase.SENDING:
         place = call_ends.enter_context(a.drift.guarding(attempt._effect(intent, options)))
     try:
         yield

@@ -24,7 +24,7 @@ type command struct {
 	Op, Attempt, Task, Step, Kind, Subject, Budget            string
 	Provider, Request, Receipt, Result, Key, Value            string
 	Token, Outcome, Error, Fail, Requires, Cancel, Corrects   string
-	Needs, Replaces, Amends, Subjects                         string
+	Needs, Replaces, Amends, Subjects, Guard                  string
 	Takeover, Revise, Declined, Wait, Reopen, Pending, Priced bool
 	Rank, Version                                             uint64
 	Amount, Charged                                           *int64
@@ -329,6 +329,12 @@ func (d *driver) effect(c command) client.Effect {
 	}
 	if c.Fail == "guard" {
 		e.Before = func(context.Context) error { return errOwn }
+	}
+	if c.Guard == "wait" {
+		e.Before = func(context.Context) error {
+			_, err := d.ask(object{"ask": "wait", "id": c.ID})
+			return err
+		}
 	}
 	if c.Amount != nil {
 		e.Amount = *c.Amount

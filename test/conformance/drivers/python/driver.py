@@ -186,10 +186,23 @@ async def arefuse(grant):
     refuse(grant)
 
 
+def guard_of(c):
+    def blocking():
+        ask(ask="wait", id=c["id"]).result()
+
+    async def awaiting():
+        await asyncio.wrap_future(ask(ask="wait", id=c["id"]))
+
+    return blocking if BLOCKING else awaiting
+
+
 def perform(attempt, c):
     intent = intent_of(c, "kind", "subject", "check_in", "check_out")
     if c.get("fail") == "guard":
         return guarded(attempt, il.protect(provider=c["provider"], intent=intent, before=refuse)(call_of(c)))
+    if c.get("guard") == "wait":
+        terms = terms_of(c) | options(c, "provider", "replaces", "amends") | {"request": lambda: c["request"]}
+        return guarded(attempt, il.protect(intent=intent, before=guard_of(c), **terms)(call_of(c)))
     call = (refuse if BLOCKING else arefuse) if c.get("fail") == "unread" else call_of(c)
     return attempt.perform(intent, call, **terms_of(c), **options(c, "provider", "replaces", "amends"))
 
@@ -271,6 +284,8 @@ async def do(c):
             return {"epoch": a.epoch}
         case "perform":
             p = await (abortable(c, perform, a, c) if BLOCKING else perform(a, c))
+            if "guard" in c:
+                return {"receipt": p}
             reply = {
                 "provider": p.claim.provider,
                 "receipt": p.receipt,

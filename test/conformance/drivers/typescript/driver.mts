@@ -7,7 +7,7 @@ import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type 
 
 type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome" | "subjects";
 type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out" | "cancel" | "corrects";
-type TripText = "needs" | "needs_kind" | "replaces" | "amends";
+type TripText = "needs" | "needs_kind" | "replaces" | "amends" | "guard";
 type OptionalNumber = "pending_check_ms" | "charged" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit" | "calls", number> &
@@ -66,8 +66,9 @@ function effectOf(c: Command): Effect<string> {
     needs: [...(c.needs ? [c.needs] : []), ...(c.needs_kind ? [{ kind: c.needs_kind }] : [])],
     onLoss: c.on_loss,
     signal: abort.signal,
-    before() {
+    async before() {
       if (c.fail === "guard") throw new OwnError();
+      if (c.guard === "wait") await ask({ ask: "wait", id });
     },
     async call(grant) {
       if (c.fail === "unread") {

@@ -3,7 +3,7 @@
 import asyncio
 import copy
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim, Needs, Performed
@@ -24,11 +24,14 @@ _STILL_CANCELLING = "The new one was made, and the old one, below, is still bein
 
 
 async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, guard: Place | None) -> Performed:
-    with a.flight(scope):
+    with a.flight(scope), ExitStack() as call_ends:
         effect.request.seen = a.seen
         await adopt_inherited(a, scope)
-        async with a.drift.claiming(scope, guard, effect):
+        async with a.drift.claiming(scope, guard, effect) as place:
             answer = await _claim(a, scope, await _priced(a, scope, effect))
+            follows = Claim(answer.claim).follows if answer.granted else None
+            if follows is not None and follows.how != "replace":
+                call_ends.enter_context(a.drift.calling(place))
         performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
         await _await_swapped(a, scope, performed.claim)
         return performed
