@@ -4,6 +4,10 @@ Status: open.
 
 It is what the fix of [J34](J34-refusals-quote-other-requests.md) leaves, as its author (a model) saw. Advice quotes the start of a request, and masks only card numbers and fields with well-known names.
 
-Nothing was built. `"door_code": "4711"` cannot be told from `"room": "4711"`, and a long random string may be the booking's reference, which the model needs. What is left to try is a setting that names a provider's secret fields, which is a new feature.
+**Tried.** The mask now also covers names with a secret word anywhere in them, more names (`door_code` among them), query and form fields, JSON inside a string,
+and bearer tokens, JSON Web Tokens and Stripe keys under any name. `TestSecretsInAPayloadAreNotShown` has each. The script passed then, so it now uses a name that no list would have.
+
+**No rule can cover the rest.** `"magic_words": "open sesame"` cannot be told from `"hotel": "Harbour Inn"`, and a long random string may be the booking's reference, which the model needs.
+That takes a setting that names a provider's secret fields, which is a new feature.
 
 Test: `test/known/run.py P31`.

@@ -122,15 +122,21 @@ func TestThereIsNoBriefingWithNothingToTell(t *testing.T) {
 
 func TestSecretsInAPayloadAreNotShown(t *testing.T) {
 	for stored, want := range map[string]string{
-		`{"card_number":"4242424242424242","hotel":"Harbour"}`:       `{"card_number":"***","hotel":"Harbour"}`,
-		`{"guest": {"Password": "a \"b\" c"}, "cvc": 123, "pin":7}`:  `{"guest": {"Password": "***"}, "cvc": "***", "pin":"***"}`,
-		`{"accessToken":"t","x-api-key":"k","token":"T","spin":"s"}`: `{"accessToken":"***","x-api-key":"***","token":"T","spin":"s"}`,
-		`{"secret":{"a":"}","b":["c"]},"n":1}`:                       `{"secret":"***","n":1}`,
-		"paid by 4242 4242 4242 4242, and 5555-5555-5555-4444.":      "paid by ***4242, and ***4444.",
-		`{"pan_of":4242424242424242}`:                                `{"pan_of":***4242}`,
-		"ticket 2204242424242, order 4242424242424241":               "ticket 2204242424242, order 4242424242424241",
-		strings.Repeat("x", 150) + " 4242424242424242":               strings.Repeat("x", 150) + " ***4242",
-		`{"secret":"` + strings.Repeat("s", 5000) + `","n":1}`:       `{"secret":"***","n":1}`,
+		`{"card_number":"4242424242424242","hotel":"Harbour"}`:          `{"card_number":"***","hotel":"Harbour"}`,
+		`{"guest": {"Password": "a \"b\" c"}, "cvc": 123, "pin":7}`:     `{"guest": {"Password": "***"}, "cvc": "***", "pin":"***"}`,
+		`{"accessToken":"t","x-api-key":"k","token":"T","spin":"s"}`:    `{"accessToken":"***","x-api-key":"***","token":"T","spin":"s"}`,
+		`{"secret":{"a":"}","b":["c"]},"n":1}`:                          `{"secret":"***","n":1}`,
+		"paid by 4242 4242 4242 4242, and 5555-5555-5555-4444.":         "paid by ***4242, and ***4444.",
+		`{"password_again":"p","cardPin":1,"OTP":"2","pinned":3}`:       `{"password_again":"***","cardPin":"***","OTP":"***","pinned":3}`,
+		`{"door_code":"4711","api_token":"t","airport_code":"LIS"}`:     `{"door_code":"***","api_token":"***","airport_code":"LIS"}`,
+		`{"text":"{\"n\":1,\"password\":\"a \\\"b\"}","m":2}`:           `{"text":"{\"n\":1,\"password\":***","m":2}`,
+		`{"url":"/pay?api_key=k%20k&room=7","b":"pin=12"}`:              `{"url":"/pay?api_key=***&room=7","b":"pin=***"}`,
+		`{"a":"Bearer abcdefgh.1","b":"sk_live_abcdefgh"}`:              `{"a":"***","b":"***"}`,
+		`{"c":"eyJhbGciOiJIUzI1NiJ9.eyJhIjoxfQ.c2ln","d":"Bearer Inn"}`: `{"c":"***","d":"Bearer Inn"}`,
+		`{"pan_of":4242424242424242}`:                                   `{"pan_of":***4242}`,
+		"ticket 2204242424242, order 4242424242424241":                  "ticket 2204242424242, order 4242424242424241",
+		strings.Repeat("x", 150) + " 4242424242424242":                  strings.Repeat("x", 150) + " ***4242",
+		`{"secret":"` + strings.Repeat("s", 5000) + `","n":1}`:          `{"secret":"***","n":1}`,
 	} {
 		c := claim("T", "COMMITTED")
 		c.Request, c.Receipt = []byte(stored), []byte(stored)

@@ -14,7 +14,7 @@ import rig
 def scenario(control):
     with rig.cluster() as (_nodes, api):
         attempt = api.begin(rig.new_id(), "book")
-        request = json.dumps({"password" if control else "door_code": "open sesame"}).encode()
+        request = json.dumps({"password" if control else "magic_words": "open sesame"}).encode()
         api.book(attempt, "lodging", request=rig.b64(request))
         advice = api.claim(attempt, "lodging", request=rig.b64(b"another"), if_differs="IF_DIFFERS_KEEP")["advice"]
         return "open sesame" in advice, advice.replace("\n", " ")
