@@ -1,9 +1,9 @@
 import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
-import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { create, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import type { Codec } from "./codec.js";
 import { isCode, LedgerError, messageOf } from "./errors.js";
-import type { ImportRequest } from "./gen/intentledger/v1/review_pb.js";
-import { OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import { type ImportRequest, Review } from "./gen/intentledger/v1/review_pb.js";
+import { ErrorSchema, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
 import type { Probe } from "./probe.js";
 import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
@@ -13,6 +13,7 @@ type OpInit = Extract<NonNullable<MessageInitShape<typeof OpSchema>["request"]>,
 export type Method = OpInit["case"];
 export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
 export type ResponseOf<M extends Method> = Extract<Result["response"], { case: M }>["value"];
+type Reviews = typeof Review.method;
 
 export interface SendOptions {
   signal?: Signal;
@@ -74,6 +75,13 @@ export class Bridge {
     return errorOf(this.codec, result.response.value, named.attempt ?? named);
   }
 
+  /** Is `send` for the Review service. */
+  async review<M extends keyof Reviews>(method: M, task: string, value: MessageInitShape<Reviews[M]["input"]>, signal?: Signal): Promise<MessageShape<Reviews[M]["output"]> | LedgerError> {
+    const request = create<Reviews[M]["input"]>(Review.method[method].input, value);
+    const { answer } = await this.#ask({ kind: "review", id: ++this.#lastId, method, task, request }, { signal });
+    return isMessage(answer, ErrorSchema) ? errorOf(this.codec, answer, { task }) : (answer as never);
+  }
+
   /** Records an effect that was made unprotected, in the background. It returns the verdict, if the ledger gave one. */
   async import(effect: ImportRequest): Promise<string | undefined> {
     return (await this.#ask({ kind: "import", id: ++this.#lastId, effect }, { idle: true })).verdict;
@@ -131,7 +139,7 @@ export class Bridge {
     await this.#thread.terminate();
   }
 
-  async #ask(request: Extract<Request, { kind: "send" | "confirm" | "import" }>, { signal, idle }: SendOptions): Promise<Reply> {
+  async #ask(request: Extract<Request, { kind: "send" | "confirm" | "import" | "review" }>, { signal, idle }: SendOptions): Promise<Reply> {
     this.closed.throwIfAborted();
     signal?.throwIfAborted();
     const replied = new Promise<Reply>((resolve) => this.#waiting.set(request.id, resolve));
@@ -139,7 +147,7 @@ export class Bridge {
     const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id: request.id }));
     const reply = await (idle ? replied : this.holding(replied));
     unwatch();
-    if ((reply.result ?? reply.freshMs ?? reply.verdict) !== undefined) return reply;
+    if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer) !== undefined) return reply;
     // A caller whose time ran out during an outage is better told of the outage.
     if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
     throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});

@@ -47,15 +47,34 @@ async function sendByHand(bridge: Bridge, { task, token }: About, stated: Messag
 export async function settleByHand(bridge: Bridge, about: About, finding: Finding, note: string, signal?: AbortSignal): Promise<Claim> {
   const stated = wireFinding(bridge.codec, finding, Object.keys(AGREEING_STATES) as Finding["outcome"][]);
   // To keep an effect that has gone is to accept its loss, which only takes it off the list.
-  const wasListed = finding.outcome === "kept" && (await readTask(bridge, about.task, signal)).open.some(({ token }) => token === about.token);
+  const listed = finding.outcome === "kept" ? (await readTask(bridge, about.task, signal)).open.find(({ token }) => token === about.token) : undefined;
   const recorded = await sendByHand(bridge, about, stated, note, signal);
   const claim = claimOf(bridge.codec, recorded);
   const conflict = (why: string) => new LedgerError("conflict", `CONFLICT: ${about.token} ${why}`, { claims: [claim] });
-  const lossAccepted = wasListed && claim.looseEnds.length === 0 && (claim.state === "compensated" || claim.state === "void");
+  const lossAccepted = listed !== undefined && claim.looseEnds.length === 0 && (claim.state === "compensated" || claim.state === "void");
   if (!lossAccepted && !AGREEING_STATES[finding.outcome]?.includes(claim.state)) throw conflict(`is ${claim.state}, which ${finding.outcome} does not change`);
   // Compared as values, since the same receipt may have been typed as plain text.
   const otherReceipt = stated.receipt.length > 0 && !isDeepStrictEqual(bridge.codec.decode(stated.receipt), claim.receipt);
   const otherAmount = stated.amount !== undefined && stated.amount !== recorded.amount;
   if (finding.outcome === "exists" && (otherReceipt || otherAmount)) throw conflict("is already on record with another receipt or amount, which stands until it is corrected");
+  if (claim.looseEnds.length > 0 && listed?.state === claim.state && isDeepStrictEqual(listed.looseEnds, claim.looseEnds)) {
+    throw conflict("is still listed: kept does not clear that, or its note was used before");
+  }
+  if (finding.outcome === "cancelled" && stated.amount !== undefined) {
+    const fee = await feeOf(bridge, claim, signal);
+    if (fee !== stated.amount) throw conflict(`is already on record with a fee of ${fee}`);
+  }
   return claim;
+}
+
+/** The latest fee on record for a claim's cancellation, or 0. Only the history shows it. */
+async function feeOf(bridge: Bridge, { task, token }: About, signal?: AbortSignal): Promise<bigint> {
+  let cursor = 0n;
+  do {
+    const page = must(await bridge.review("getHistory", task, { task, cursor, newestFirst: true }, signal));
+    const event = page.events.find(({ fee, claim }) => fee !== 0n && claim?.token === token);
+    if (event) return event.fee;
+    cursor = page.nextCursor;
+  } while (cursor !== 0n);
+  return 0n;
 }

@@ -5,10 +5,10 @@ import { LedgerError } from "../errors.js";
 import type { Result } from "../gen/intentledger/v1/stream_pb.js";
 import { Moment, type Signal, Stop, within } from "../signals.js";
 import { Cluster } from "./cluster.js";
-import { importEffect } from "./import.js";
 import { batching, type Reply, type Request, type Start } from "./messages.js";
 import { persist } from "./persist.js";
 import { Renewer } from "./renewer.js";
+import { callReview, importEffect } from "./review.js";
 
 type Outcome = Omit<Reply, "kind" | "id">;
 
@@ -27,12 +27,13 @@ port.on("message", (requests: Request[]) => {
   }
 });
 
-async function answer(request: Extract<Request, { kind: "send" | "confirm" | "import" }>): Promise<void> {
+async function answer(request: Extract<Request, { kind: "send" | "confirm" | "import" | "review" }>): Promise<void> {
   const abandon = new Stop();
   running.set(request.id, abandon);
   let outcome;
   if (request.kind === "send") outcome = await send(request, abandon);
   else if (request.kind === "confirm") outcome = await confirm(request, abandon);
+  else if (request.kind === "review") outcome = await callReview(cluster, settings, request, abandon);
   else outcome = await importEffect(cluster, settings, request.effect);
   running.delete(request.id);
   post({ kind: "reply", id: request.id, ...outcome });

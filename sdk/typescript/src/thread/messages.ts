@@ -1,7 +1,8 @@
 // What passes between the caller's thread and the network thread. Times are on the clock of now().
 import type { MessagePort } from "node:worker_threads";
+import type { Message } from "@bufbuild/protobuf";
 import type { ErrorCode } from "../errors.js";
-import type { ImportRequest } from "../gen/intentledger/v1/review_pb.js";
+import type { ImportRequest, Review } from "../gen/intentledger/v1/review_pb.js";
 import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
 
 /** The gRPC status codes. */
@@ -28,11 +29,18 @@ export interface LeaseOrder {
   until: number;
 }
 
-/** Each `send`, `confirm` and `import` gets exactly one Reply, even if it is abandoned. */
+export interface ReviewCall {
+  method: keyof typeof Review.method;
+  task: string;
+  request: Message;
+}
+
+/** Each `send`, `confirm`, `import` and `review` gets exactly one Reply, even if it is abandoned. */
 export type Request =
   | { kind: "send"; id: number; op: Op; lease?: LeaseOrder; elsewhere?: boolean }
   | { kind: "confirm"; id: number; lease: number; leastMs: number }
   | { kind: "import"; id: number; effect: ImportRequest }
+  | ({ kind: "review"; id: number } & ReviewCall)
   | { kind: "abandon"; id: number }
   | { kind: "drop"; lease: number };
 
@@ -45,6 +53,8 @@ export interface Reply {
   freshMs?: number;
   /** The answer to an `import`. It is empty from a leader of an earlier release. */
   verdict?: string;
+  /** The final answer to a `review`, which may be an error. */
+  answer?: Message;
   /** Why there is no answer. An abandoned request may have no failure either. */
   failure?: { code: ErrorCode; message: string };
 }

@@ -30,6 +30,19 @@ async def history(cluster: Cluster, task: str) -> list[Event]:
             return events
 
 
+async def fee_of(cluster: Cluster, task: str, token: str) -> int:
+    """The latest that is on record for a claim's cancellation, or 0. Only the history shows it."""
+    request = pb.GetHistoryRequest(task=task, newest_first=True)
+    while True:
+        page = await cluster.do(request, pb.GetHistoryResponse)
+        for event in page.events:
+            if event.fee and event.claim is not None and event.claim.token == token:
+                return event.fee
+        if not page.next_cursor:
+            return 0
+        request.cursor = page.next_cursor
+
+
 def _event(message: pb.Event) -> Event:
     return Event(
         at=message.at_ms / 1000,

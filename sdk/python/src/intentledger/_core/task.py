@@ -12,6 +12,7 @@ from .._provider import Finding, Provider, finding_message, provider_message, re
 from .._values import decode
 from ..errors import Conflict, Invalid, Unavailable
 from .cluster import Cluster
+from .review import fee_of
 
 _log = logging.getLogger("intentledger")
 
@@ -160,4 +161,13 @@ async def settle(cluster: Cluster, task: str, token: str, finding: Finding, note
         raise Conflict(
             f"CONFLICT: claim {token} is already on record with another receipt or amount; see corrects", [claim]
         )
+    if claim.loose_ends and any(
+        (c.token, c.state, c.loose_ends) == (token, claim.state, claim.loose_ends) for c in listed
+    ):
+        raise Conflict(
+            f"CONFLICT: claim {token} is still listed: 'kept' does not clear that, or its note was used before", [claim]
+        )
+    states_fee = finding.outcome == "cancelled" and finding.amount is not None
+    if states_fee and (fee := await fee_of(cluster, task, claim.token)) != finding.amount:
+        raise Conflict(f"CONFLICT: claim {token} is already on record with a fee of {fee}", [claim])
     return claim
