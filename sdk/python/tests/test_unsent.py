@@ -278,6 +278,10 @@ def test_a_tool_that_returns_with_its_token_unread_is_listed(ledger, task, bank,
 
 
 def test_a_batch_that_a_node_could_not_read_is_invalid(task, bank):
-    with il.Ledger(timeout=10) as client, client.begin(task, "pay") as attempt, pytest.raises(il.Invalid, match="far"):
-        payouts = [il.Item(il.Intent("payout", str(i))) for i in range(50_000)]
+    payouts = [il.Item(il.Intent("payout", str(i))) for i in range(50_000)]
+    with (
+        il.Ledger(timeout=10) as client,
+        client.begin(task, "pay", lease=600) as attempt,  # Encoding the batch holds renewals up for seconds.
+        pytest.raises(il.Invalid, match="far"),
+    ):
         attempt.perform_all(payouts, pytest.fail, provider=bank.provider)
