@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"intentledger/client"
+	"intentledger/internal/tools/apiclient"
 	"intentledger/internal/tools/localcluster"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
@@ -21,7 +22,8 @@ type Ledger struct {
 	// Client is touched by no fault. It is for setting up, and for looking at the outcome.
 	Client *client.Client
 
-	t testing.TB
+	t        testing.TB
+	operator *apiclient.Client
 }
 
 // Start runs $INTENTLEDGER_BIN, or else intentledger from the PATH, until the test ends.
@@ -37,6 +39,10 @@ func Start(t testing.TB) *Ledger {
 	cluster := clustertest.StartWith(t, localcluster.Options{Binary: binary, Nodes: 1})
 	l := &Ledger{Addr: cluster.Addrs()[0], t: t}
 	l.Client = l.connect(client.Options{})
+	if l.operator, err = apiclient.New(l.Addr, apiclient.Credentials{}); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.operator.Close)
 	return l
 }
 

@@ -291,3 +291,46 @@ func TestACrashedRunDoesNoMoreChecks(t *testing.T) {
 		t.Errorf("the retry's error is %v, and the crashed run did its check: %v", err, checked)
 	}
 }
+
+func TestAStepThatIsNeverRetriedIsListedAsDead(t *testing.T) {
+	eachFault(t, func(t *testing.T, local *ledgertest.Ledger, fault ledgertest.Fault) {
+		hotels := local.FakeProvider("hotels")
+		fault.At = ledgertest.AfterCommit
+		err := ledgertest.Retry(local, fault, func(ctx context.Context, c *client.Client, task string) error {
+			return book(ctx, c, task, room("hotels", hotels, "lodging", "Harbour"))
+		}, "first", "second")
+		expect(t, hotels, err, nil, "Harbour", "Harbour")
+		task, err := local.Client.GetTask(t.Context(), "first")
+		if open := task.GetOpen(); len(open) != 1 || !slices.Equal(open[0].LooseEnds, []v1.LooseEnd{v1.LooseEnd_LOOSE_END_STEP_DIED}) {
+			t.Errorf("listed %v, with error %v", open, err)
+		}
+	})
+}
+
+func TestARetryWithALowerRankIsFenced(t *testing.T) {
+	eachFault(t, func(t *testing.T, local *ledgertest.Ledger, fault ledgertest.Fault) {
+		hotels := local.FakeProvider("hotels")
+		err := ledgertest.Retry(local, fault, func(ctx context.Context, c *client.Client, rank uint64) error {
+			_, err := c.Run(ctx, client.Step{Task: "trip", Name: "hotel", Rank: rank}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+				_, err := a.Perform(ctx, room("hotels", hotels, "lodging", "Harbour"))
+				return nil, err
+			})
+			return err
+		}, 2, 1)
+		expect(t, hotels, err, client.ErrFenced, "Harbour")
+	})
+}
+
+func TestARunMayHaveMetAFinishedStepAndClosedATask(t *testing.T) {
+	eachFault(t, func(t *testing.T, local *ledgertest.Ledger, fault ledgertest.Fault) {
+		hotels := local.FakeProvider("hotels")
+		fault.Call = 2
+		err := ledgertest.Retry(local, fault, func(ctx context.Context, c *client.Client, hotel string) error {
+			earlier := room("hotels", hotels, "lodging", "Quay")
+			err := errors.Join(book(ctx, c, hotel, earlier), book(ctx, c, hotel, earlier))
+			_, closing := c.CloseTask(ctx, hotel, client.Closing{})
+			return errors.Join(err, closing, book(ctx, c, "trip", room("hotels", hotels, "lodging", hotel)))
+		}, "Harbour", "Station")
+		expect(t, hotels, err, nil, "Quay", "Harbour", "Quay")
+	})
+}

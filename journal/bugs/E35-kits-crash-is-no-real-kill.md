@@ -1,11 +1,12 @@
 # E35: the testing kits' crash is no real kill
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in 0.4.0. After `after_commit` a real kill lists the orphan as STEP_DIED, and the kits list nothing. And if a Python tool runs on a thread, the crashed run's other threads go on.
+A tester (a model) found it in 0.4.0. After `after_commit` a real kill lists the orphan as STEP_DIED, and the kits listed nothing. And if an async Python agent ran its tool on a thread, its timeouts and `finally` blocks ran during the retry.
 
-**Cause.** The kits end a lease with a Release. And they halt a run only where it calls the SDK.
+**Cause.** The kits ended a lease with a Release. And Python's halted only the thread that made the call.
 
-Nothing was built. An operator's fence would list the orphan, but it also forgets the step's ranks, so it would hide another mistake. Python cannot stop a thread from outside: that takes a kit that runs the agent in a child process.
+**Fix.** All three kits fence the attempt as an operator would, which counts as a death. Python's also blocks the agent's event loop, between two of its callbacks.
+[P40](P40-kits-crash-differs-for-ranks-and-threads.md) is what that leaves.
 
-Test: `test/known/run.py E35`.
+**Tests.** In each kit, that a step which is never retried is listed as dead, and that a retry with a lower rank is still fenced. `test_a_run_that_halts_on_a_thread_halts_its_event_loop`.

@@ -7,6 +7,7 @@ import re
 import socket
 import subprocess
 import sys
+import threading
 import uuid
 
 import pytest
@@ -14,6 +15,7 @@ from conftest import ROOT
 
 import intentledger as il
 from intentledger._core.leases import Lease
+from intentledger._core.link import Link
 from intentledger.testing import LocalLedger
 
 FAULTS = ["crash_and_retry", "freeze_and_retry"]
@@ -169,8 +171,9 @@ def test_a_crashed_run_is_not_unwound_until_the_ledger_closes(local, task, at):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-def test_a_halted_run_that_serves_its_provider_takes_no_check(local, task, fault):
+def test_a_halted_run_that_serves_its_provider_takes_no_check(local, task, fault, monkeypatch):
     rooms, checked_by = {}, []
+    monkeypatch.setattr(Link, "_abandon", lambda *_: None)  # As if the node heard of that only after the halt.
 
     def agent(ledger, hotel):
         def find(claim):
@@ -198,6 +201,39 @@ def test_parallel_steps_halt_together(local, hotels, task, fault):
     results = getattr(local, fault)(agent, "Harbour", "Station")
     assert "Harbour" in results
     assert sorted(hotels.standing()) == sorted(results)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_step_that_is_never_retried_is_listed_as_dead(local, hotels, task, fault):
+    agent = blocking_agent(hotels, lambda hotel: (task, hotel, il.Intent(hotel)))
+    getattr(local, fault)(agent, "Harbour", "Station", at="after_commit")
+    assert [claim.loose_ends for claim in local.ledger.get_task(task).open] == [["step_died"]]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_retry_with_a_lower_rank_is_fenced(local, hotels, task, fault):
+    book = il.protect(provider=hotels.provider, intent=LODGING)(lambda grant: hotels.act(grant.token, "a room"))
+    with pytest.raises(il.Fenced):
+        getattr(local, fault)(lambda ledger, rank: ledger.run(task, "hotel", lambda _: book(), rank=rank), 2, 1)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_run_that_halts_on_a_thread_halts_its_event_loop(local, hotels, task, fault):
+    book = il.protect(provider=hotels.provider, intent=LODGING)(lambda grant: hotels.act(grant.token, "a room"))
+    loops, ran = [], threading.Event()
+
+    async def book_on_a_thread():
+        loops.append(asyncio.get_running_loop())
+        return await asyncio.to_thread(book)
+
+    def agent(ledger, is_retry):
+        if is_retry:
+            loops[0].call_soon_threadsafe(ran.set)
+            return ran.wait(0.5)
+        return ledger.run(task, "hotel", lambda _: asyncio.run(book_on_a_thread()))
+
+    assert getattr(local, fault)(agent, False, True) is False
+    assert ran.is_set() == (fault == "freeze_and_retry")
 
 
 def test_a_batch_is_one_call(local, hotels, task):

@@ -106,7 +106,7 @@ export class Life {
       if (!(answer instanceof LedgerError)) {
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
         this.seen = answer.view;
-        if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
+        if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref, rank > 0n);
         return answer;
       }
       if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {

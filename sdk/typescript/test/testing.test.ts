@@ -93,3 +93,17 @@ test("a commit that finishes its step does so in the first run too", async () =>
     });
   assert.equal(await local.crashAndRetry(agent, "harbour", "station", { at: "after_commit" }), "booked harbour");
 });
+
+test("a step that is never retried is listed as dead", async () => {
+  const { agent, task } = await agency(true);
+  await local.crashAndRetry(agent, "harbour", "station", { at: "after_commit" });
+  assert.deepEqual((await local.ledger.getTask(task)).open.map(({ looseEnds }) => looseEnds), [["step_died"]]);
+});
+
+test("a retry with a lower rank is fenced", async () => {
+  const { hotels, task } = await agency();
+  const call = async ({ readToken }: Grant) => hotels.act(await readToken(), "a room");
+  const agent = (ledger: Ledger, rank: number) =>
+    ledger.run({ task, step: "hotel", rank }, async (attempt) => (await attempt.perform({ intent: { kind: "lodging" }, provider: hotels.name, call })).receipt);
+  await assert.rejects(local.crashAndRetry(agent, 2, 1), { code: "fenced" });
+});

@@ -2,10 +2,12 @@ import type { Ledger } from "../ledger.js";
 import type { PassPoint, Point, Probe } from "../probe.js";
 import { ignore } from "../signals.js";
 
+type Attempt = Parameters<Probe["begun"]>[0];
+
 /** Halts a client at a point of one of its provider calls, as if its process had stopped there. */
 export class Halt implements Probe {
   /** All that the client has begun. */
-  readonly attempts: Parameters<Probe["begun"]>[0][] = [];
+  readonly attempts: { attempt: Attempt; isRanked: boolean }[] = [];
   /** Resolves once the client is halted. */
   readonly reached: Promise<void>;
   #onReached: () => void = ignore;
@@ -23,8 +25,8 @@ export class Halt implements Probe {
     client.parts.bridge.probe = this;
   }
 
-  begun(attempt: Halt["attempts"][number]): void {
-    this.attempts.push(attempt);
+  begun(attempt: Attempt, isRanked: boolean): void {
+    this.attempts.push({ attempt, isRanked });
   }
 
   calling(): PassPoint {

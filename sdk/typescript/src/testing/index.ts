@@ -117,10 +117,14 @@ export class LocalLedger {
     }
   }
 
-  /** A release does what the end of the lease would, without the wait. */
+  /**
+   * A fence does what the end of the lease would, without the wait. But it would forget a rank, so such an attempt is
+   * released, which does not list its step as dead.
+   */
   async #expire(attempts: Halt["attempts"]): Promise<void> {
-    for (const attempt of attempts) {
-      const answer = await this.ledger.parts.bridge.send("release", { attempt });
+    const { bridge } = this.ledger.parts;
+    for (const { attempt, isRanked } of attempts) {
+      const answer = await (isRanked ? bridge.send("release", { attempt }) : bridge.review("fenceAttempt", attempt.task, { attempt, note: "the test has halted its run" }));
       if (!isCode(answer, "fenced")) must(answer);
     }
   }

@@ -8,6 +8,7 @@ from .._base import cluster_job
 from .._blocking import Ledger
 from .._core.cluster import Cluster
 from .._gen.intentledger.v1 import ledger_pb as pb
+from .._gen.intentledger.v1 import review_pb
 from .._provider import Provider
 from ..errors import Fenced, TaskClosed
 from ._fake import FakeProvider
@@ -72,14 +73,23 @@ class LocalLedger:
                 f"the first run ended before {halt.point} of call {halt.call}, so nothing was tested: "
                 f"{halt.passes} calls got there through the client that the agent was given"
             ) from run.exception()
+        futures.wait(halt.polls.copy())
         return run
 
     def _end_leases(self, halt: Halt) -> None:
-        """A Release fences an attempt just as the end of its lease does, and spares the test that wait."""
-        for attempt in list(halt.attempts):
+        """A fence does what the end of a lease would, and spares the test that wait.
+
+        But it would forget a rank, so such an attempt is released, which does not list its step as dead.
+        """
+        for attempt, is_ranked in list(halt.attempts):
             with suppress(Fenced, TaskClosed):
-                release = cluster_job(Cluster.do, pb.ReleaseRequest(attempt=attempt), pb.ReleaseResponse)
-                self.ledger._engine.run(release)
+                if is_ranked:
+                    self.ledger._engine.run(
+                        cluster_job(Cluster.do, pb.ReleaseRequest(attempt=attempt), pb.ReleaseResponse)
+                    )
+                else:
+                    fence = review_pb.FenceAttemptRequest(attempt=attempt, note="the test has halted its run")
+                    self.ledger._engine.run(cluster_job(Cluster.do, fence, review_pb.FenceAttemptResponse))
 
     def close(self) -> None:
         """Stops the node, and deletes its data."""

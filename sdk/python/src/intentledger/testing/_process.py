@@ -2,7 +2,9 @@
 
 import asyncio
 import contextvars
+import copy
 import inspect
+import sys
 import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
@@ -14,6 +16,7 @@ from protobuf import Message
 from .._asyncio import AsyncLedger
 from .._blocking import Ledger
 from .._core.cluster import Cluster, R
+from .._core.inbox import soon
 from .._core.leases import Renewer
 from .._core.link import TICK, Link
 from .._engine import Engine, Job, Work
@@ -27,6 +30,8 @@ Client = TypeVar("Client", Ledger, AsyncLedger)
 Agent = Callable[[Any, Any], Any]
 Point = Literal["before_call", "after_call", "after_commit"]
 
+_LONGEST_POLL_MS = 50
+
 
 class Crashed(BaseException):
     """Unwinds a crashed run once its test is over. It is no Exception, so that the agent's handlers do not go on."""
@@ -38,8 +43,12 @@ class Halt:
     def __init__(self, point: Point, call: int) -> None:
         self.point, self.call = point, call
         self.passes = 0
-        self.attempts: list[pb.Attempt] = []
-        """All that the run has begun."""
+        self.attempts: list[tuple[pb.Attempt, bool]] = []
+        """All that the run has begun, and whether each has a rank."""
+        self.polls: set[Future[None]] = set()
+        """Those for chores that the node has yet to answer."""
+        self.thread = 0
+        """The id of the one on which the agent was called."""
         self.reached: Future[None] = Future()
         self._lock = threading.Lock()
         self._resumed = threading.Event()
@@ -54,17 +63,26 @@ class Halt:
         self._resumed.set()
 
     def arrive(self, point: Point, grant: Grant | None = None) -> None:
-        """Blocks the caller, and so its event loop, while the run is halted."""
+        """Blocks the caller and the agent's event loop while the run is halted."""
         with self._lock:
             self.passes += point == self.point
             if point == self.point and self.passes == self.call:
                 if grant is not None:
                     grant._read()  # The worst case: nothing that the SDK does can hold this call back any more.
+                self._halt_event_loop()
                 self.reached.set_result(None)
         if self.reached.done():
             self._resumed.wait()
         if self.crashed:
             raise Crashed
+
+    def _halt_event_loop(self) -> None:
+        """It would go on if the call is on another thread. Only its thread's stack shows which loop that is."""
+        frame = sys._current_frames().get(self.thread)
+        while frame is not None and frame.f_code is not asyncio.BaseEventLoop.run_forever.__code__:
+            frame = frame.f_back
+        if frame is not None:
+            soon(frame.f_locals["self"], self._resumed.wait)
 
 
 class _GatedCluster:
@@ -73,7 +91,6 @@ class _GatedCluster:
     def __init__(self, cluster: Cluster, halt: Halt) -> None:
         self._cluster, self._halt = cluster, halt
         self.nodes, self.timeout = cluster.nodes, cluster.timeout
-        self._reached = asyncio.wrap_future(halt.reached)
         self.pick, self.doubt, self.hurry = cluster.nodes.pick, cluster.nodes.doubt, cluster.nodes.hurry
 
     def links(self) -> list[Link]:
@@ -84,21 +101,24 @@ class _GatedCluster:
         if isinstance(request, pb.PollChoresRequest) and not self._halt.reached.done():
             return await self._poll(request, response)
         answer = await self._cluster.do(request, response, elsewhere=elsewhere)
-        if isinstance(answer, pb.BeginResponse) and answer.attempt is not None:
-            self._halt.attempts.append(answer.attempt)
+        if isinstance(request, pb.BeginRequest) and isinstance(answer, pb.BeginResponse) and answer.attempt is not None:
+            self._halt.attempts.append((answer.attempt, request.rank != 0))
         await self._awake()
         return answer
 
     async def _poll(self, request: pb.PollChoresRequest, response: type[R]) -> R:
-        """Ends at the halt. Otherwise the run would be handed the retry's check, and sit on it."""
-        poll = asyncio.ensure_future(self._cluster.do(request, response))
+        """It is short, so that the kit can wait it out. The run would be handed the retry's check, and sit on it."""
+        request = copy.copy(request)
+        request.wait_ms = min(request.wait_ms, _LONGEST_POLL_MS)
+        answered: Future[None] = Future()
+        self._halt.polls.add(answered)
         try:
-            either: list[asyncio.Future[Any]] = [poll, self._reached]
-            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            answer = response() if self._halt.silent else await self._cluster.do(request, response)
         finally:
-            abandoned = poll.cancel()
+            self._halt.polls.discard(answered)
+            answered.set_result(None)
         await self._awake()
-        return response() if abandoned else poll.result()
+        return answer
 
     async def _awake(self) -> None:
         while self._halt.silent:
@@ -184,6 +204,8 @@ def start(agent: Agent, choice: Any, address: str, halt: Halt | None = None) -> 
             return agent(ledger, choice)
 
     def run() -> None:
+        if halt is not None:
+            halt.thread = threading.get_ident()
         try:
             outcome.set_result(asyncio.run(run_async()) if inspect.iscoroutinefunction(agent) else run_blocking())
         except BaseException as error:

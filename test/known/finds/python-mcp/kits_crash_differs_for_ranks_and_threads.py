@@ -1,17 +1,17 @@
 """Python testing kit: two ways in which its crash does not end as a real kill does. Each agent runs under both.
 
-listed    The agent names its step after its choice, and dies after the commit. After a real kill the orphaned room
-          is listed as STEP_DIED. The kit sends a Release, after which it is not.
-thread    An async agent calls its blocking tool on a thread, under a timeout, and saves its progress in a `finally`.
+listed    The agent names its step after its choice, gives it a rank, and dies after the commit. After a real kill
+          the orphaned room is listed as STEP_DIED. The kit sends a Release, after which it is not.
+thread    A blocking agent calls its tool on a thread, under a timeout, and saves its progress in a `finally`.
           The kit halts only that thread, so the `finally` runs during the retry.
 
 Right: equal outcomes. In the control both sides are real kills."""
 
-import asyncio
 import os
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent / "lib"))
@@ -32,22 +32,21 @@ def listed(ledger, choice, folder):
         if DIES:
             os.kill(os.getpid(), signal.SIGKILL)
 
-    ledger.run("trip", choice, work, lease=1)
+    ledger.run("trip", choice, work, lease=1, rank=1)
 
 
 def thread(ledger, choice, folder):
     def call(grant):
         return os.kill(os.getpid(), signal.SIGKILL) if grant.token and DIES else "a room"
 
-    async def run(attempt):
+    def run(attempt):
         try:
-            async with asyncio.timeout(0.5):
-                await asyncio.to_thread(attempt.perform, il.Intent("lodging"), call, provider="shop")
+            ThreadPoolExecutor().submit(attempt.perform, il.Intent("lodging"), call, provider="shop").result(0.5)
         finally:
             (folder / f"saved-by-{choice}").touch()
 
     time.sleep(1 if choice == "second" else 0)  # Its model thinks.
-    ledger.run("trip", "book", lambda attempt: asyncio.run(run(attempt)), lease=1)
+    ledger.run("trip", "book", run, lease=1)
 
 
 def outcome(cluster, agent, point, real):
