@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,20 +135,52 @@ func TestOfTwoSoleVotersOnlyOneServes(t *testing.T) {
 	}
 }
 
-// The directory would have to take the node back before it can elect. test/known runs this, as I43.
-func TestADirectoryThatWasMovingFromARemovedSoleVoterElects(t *testing.T) {
+// copyAmidMoveAndRemove copies the leaver of a sole replica, its joiner or both at a step of the directory's move. It then removes one
+// of the two, and returns that. The directory cannot take the node back before it has elected, and may need it to elect.
+func (r *rewind) copyAmidMoveAndRemove(reached step, copied, removed string) *machine {
+	s, movers := scene{r.actor}, map[string]*machine{}
+	for _, m := range r.machines[1:] {
+		s.drainWholly(m)
+	}
+	r.copyAll(r.machines...)
+	movers["leaver"], movers["joiner"] = r.beginMove()
+	r.awaitStep(reached, directory.Group, r.machines...)
+	for role := range strings.SplitSeq(copied, " and ") {
+		movers[role].takeBackup()
+	}
+	r.insist(drainCommand(r.machines[2], true))
+	s.drainWholly(movers["leaver"])
+	s.drainWholly(movers["joiner"])
+	r.removeWholly(movers[removed])
+	r.copyAll(r.machines[3]) // It holds nothing, and knows of the removal.
+	return movers[removed]
+}
+
+func TestADirectoryThatWasMovingFromOrToARemovedNodeElects(t *testing.T) {
+	for name, reached := range map[string]step{"learning": learning, "joining": joining, "joint": joint, "switched": switched} {
+		for _, removed := range []string{"leaver", "joiner"} {
+			for _, copied := range []string{"leaver", "joiner", "leaver and joiner"} {
+				t.Run(sprintf("%s, with the %s copied and the %s removed", name, copied, removed), func(t *testing.T) {
+					play(t, set(4, 1, 1), func(s scene) {
+						s.afterwards(func(r *rewind) {
+							r.copyAmidMoveAndRemove(reached, copied, removed)
+							r.recoverUnaided()
+						})
+					})
+				})
+			}
+		}
+	}
+}
+
+// test/known runs this, as I43.
+func TestADirectoryThatWasMovingToANodeThatIsGoneElects(t *testing.T) {
 	if !*openBugs {
 		t.Skip("a known issue")
 	}
-	play(t, set(3, 1, 1), func(s scene) {
+	play(t, set(4, 1, 1), func(s scene) {
 		s.afterwards(func(r *rewind) {
-			keeper := r.holders(directory.Group)[0]
-			r.copyAll(r.machines...)
-			r.insist(drainCommand(keeper, false))
-			r.awaitStep(joint, directory.Group, keeper)
-			keeper.takeBackup()
-			r.removeWholly(keeper)
-			r.copyAll(r.others(keeper, r.holders(directory.Group)[0])...)
+			r.copyAmidMoveAndRemove(joint, "leaver", "joiner").retired = true
 			r.recoverUnaided()
 		})
 	})

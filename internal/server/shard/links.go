@@ -125,8 +125,7 @@ func (s *Shard) FromMember(addr string, e *wire.Envelope) bool {
 	if e.Cluster != s.dir.Cluster || e.From == s.id || misdelivered {
 		return false
 	}
-	sender := s.dir.Member(e.From)
-	return sender.GetPeerAddr() == addr && !sender.Removed
+	return s.dir.Member(e.From).GetPeerAddr() == addr && !s.isUnheeded(e.From)
 }
 
 // Receive handles those parts of an envelope that are this shard's. Other loops may be reading the rest.

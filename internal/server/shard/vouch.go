@@ -28,7 +28,7 @@ func (s *Shard) Vouch(accept bool) (risks []string) {
 // vouchIfStranded takes --restored for the operator's word, once every voter that is still a member has answered.
 // A copy may be from a time when its node did not hold the group, or when a node that has since been removed did.
 func (s *Shard) vouchIfStranded(r *replica.Replica) {
-	if s.restored && r.Stranded(s.isRemoved) {
+	if s.restored && r.Stranded(s.isUnheeded) {
 		s.Log.Warn("some of this group's voters are empty or removed, so it goes on from the restored copies that are left", "group", r.Group())
 		r.Vouch()
 	}
@@ -38,3 +38,7 @@ func (s *Shard) vouchIfStranded(r *replica.Replica) {
 }
 
 func (s *Shard) isRemoved(member uint64) bool { return s.dir.Member(member).GetRemoved() }
+
+func (s *Shard) isUnheeded(member uint64) bool {
+	return s.isRemoved(member) && !s.needsAsKeeper(member)
+}

@@ -295,6 +295,14 @@ func (s *Shard) answerSummons(found *wire.Relist) {
 	}
 }
 
+// needsAsKeeper reports whether a removed member must be heeded, because a directory of one replica has been found in
+// the middle of a move from or to it. Only the directory can take it back. With more replicas it is excused instead.
+func (s *Shard) needsAsKeeper(member uint64) bool {
+	return s.foundDirectory != nil && s.hasOneReplica() && slices.Contains(s.placement(directory.Group).Holders(), member)
+}
+
+func (s *Shard) hasOneReplica() bool { return len(s.dir.Placements[directory.Group].Target) == 1 }
+
 // noteReport takes a member's answer, if that is to a search.
 func (s *Shard) noteReport(from uint64, m *wire.GroupMessage) {
 	if q, report := s.searches[m.Group], m.GetReport(); q != nil && report != nil && report.Nonce == q.nonce {
@@ -324,6 +332,8 @@ func (s *Shard) AnswerRemoved(addr string, e *wire.Envelope) {
 	for _, m := range e.Messages {
 		switch {
 		case m.Group >= s.dir.Groups() || s.IndexOf(m.Group) != s.index:
+		case m.Group == directory.Group && m.GetFound() != nil && s.restored && s.hasOneReplica():
+			s.answerSummons(m.GetFound())
 		case len(m.GetFound().GetVoters()) == 1:
 			s.askToRelist(m.GetFound().CloneVT())
 		case m.GetAsk() != nil && s.groups[m.Group].replica != nil:

@@ -1,4 +1,4 @@
-"""With one replica, the directory's newest copy is from the middle of its move, and from a node that has been removed.
+"""With one replica, the directory's newest copy is from the middle of its move to a node that is removed and gone.
 
 That moment is too short to catch on real nodes, so this runs the simulator's scenario.
 
@@ -7,7 +7,7 @@ Right: the directory elects after --restored, and every partition is held. Wrong
 import subprocess
 import sys
 
-TEST = "TestADirectoryThatWasMovingFromARemovedSoleVoterElects"
+TEST = "TestADirectoryThatWasMovingToANodeThatIsGoneElects"
 
 command = ["go", "test", "-count=1", "-v", "./internal/rigs/sim", "-run", f"^{TEST}$", "-open-bugs"]
 done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
