@@ -34,6 +34,13 @@ func TestAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 	})
 }
 
+func TestKeepAsIsCoversOnlyWhatItsRefusalShowed(t *testing.T) {
+	runWithCards(t, map[string]func(*world, *cards){
+		"in one session":             keepAfterUnseenChange(false, `error: Not done: .*has changed since you last looked`),
+		"with a proxy for each call": keepAfterUnseenChange(true, `error: Not done: you already have this, but.*total of 90000`),
+	})
+}
+
 var ofBo = object{"guest": "bo"}
 
 // addFlights adds a third kind, with no needs.
@@ -253,4 +260,30 @@ func chargeAfterOtherFailures(w *world, c *cards) {
 	w.start().expect(harbour("Bo's", ofBo), oneMore)
 	w.start().expect(pay(), "ok")
 	c.hold(w, 30100)
+}
+
+func keepAfterUnseenChange(restarts bool, refusal string) func(*world, *cards) {
+	return func(w *world, c *cards) {
+		const offer = `error: Not done: you already have this, but.*What stands now.*"keep_as_is": "(\w+)"`
+		w.addRegrade(c)
+		a := w.bookAndPay()
+		session := func() *agent {
+			if restarts {
+				return w.start()
+			}
+			return a
+		}
+		a.expect(cancelBooking("B1"), "ok")
+		a.expect(harbour("Dockside"), "ok")
+		outdated := object{"keep_as_is": session().expect(pay(), offer)}
+		w.start().expect(regrade("B2", 90000), "ok")
+		session().expect(pay(outdated), refusal)
+		if len(w.listed()) != 1 {
+			w.Fatalf("listed: %v", w.listed())
+		}
+		session().expect(pay(object{"keep_as_is": session().expect(pay(), offer)}), "ok: .*already made")
+		if len(w.listed()) != 0 {
+			w.Fatalf("listed: %v", w.listed())
+		}
+	}
 }

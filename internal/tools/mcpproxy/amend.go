@@ -123,7 +123,7 @@ func (c *call) changedAlready(now *client.Claim) *mcp.CallToolResult {
 }
 
 // refuseAmendment is nil unless the refusal concerns the effect that the call would change.
-func (c *call) refuseAmendment(err error) *mcp.CallToolResult {
+func (c *call) refuseAmendment(ctx context.Context, err error) *mcp.CallToolResult {
 	overEffect := errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrDiffers) || errors.Is(err, client.ErrDrift)
 	isTarget := func(holder *client.Claim) bool { return holder.Token == c.target.Token }
 	switch now := c.target; {
@@ -132,7 +132,7 @@ func (c *call) refuseAmendment(err error) *mcp.CallToolResult {
 	case now.Pending:
 		return notDone("it cannot be changed while its provider has yet to confirm it. Repeat this call later, or tell the user.")
 	case now.Unfounded && c.repeats(now) && c.missedLastChange():
-		return c.refuseUnfounded(now)
+		return c.refuseUnfounded(ctx, now)
 	case c.missedLastChange():
 		return c.changedAlready(now)
 	case slices.ContainsFunc(client.InTheWay(err), isTarget):

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -25,27 +26,48 @@ func (c *call) repeats(claim *client.Claim) bool {
 }
 
 // keepOnNewNeeds gives the unfounded effect that keep_as_is names the call's needs, if the call repeats it.
+// The token is for the needs as they were shown. The ledger judges that by the view of the session that showed them.
+// Any other session has no such view, so there they must be just as they were.
 func (c *call) keepOnNewNeeds(ctx context.Context, a *client.Attempt) error {
 	token := c.added[keepAsIs]
 	if token == "" {
 		return nil
 	}
 	claims, err := c.claims(ctx, c.step.Task)
-	i := slices.IndexFunc(claims, func(claim *client.Claim) bool { return claim.Token == token })
+	i := slices.IndexFunc(claims, func(claim *client.Claim) bool { return strings.HasPrefix(token, claim.Token) })
 	if i < 0 || !claims[i].Unfounded || !c.repeats(claims[i]) {
 		return err
 	}
-	_, err = a.KeepOn(ctx, token, c.effect.Needs...)
+	hasUnread := slices.ContainsFunc(c.session.failures(c.step.Task), func(f failedCall) bool { return slices.ContainsFunc(f.unread, c.isNeed) })
+	if token == c.keepToken(claims[i], claims) || c.session.hasOffered(c.step.Task, token) && !hasUnread {
+		_, err = a.KeepOn(ctx, claims[i].Token, c.effect.Needs...)
+	}
 	return err
 }
 
-func (c *call) refuseUnfounded(effect *client.Claim) *mcp.CallToolResult {
-	keep := ""
+func (c *call) keepToken(effect *client.Claim, all []*client.Claim) string {
+	return effect.Token + tokenFor(c.standingNeeds(all))
+}
+
+func (c *call) standingNeeds(all []*client.Claim) []*client.Claim {
+	return where(all, func(claim *client.Claim) bool { return stands(claim) && c.isNeed(claim) })
+}
+
+func (c *call) refuseUnfounded(ctx context.Context, effect *client.Claim) *mcp.CallToolResult {
+	text := c.config.describe([]*client.Claim{effect}, c.taskArguments()) + "\n" + putItRight
 	if c.tool.Needs != nil && c.repeats(effect) {
-		keep = fmt.Sprintf(" If it is exactly right for what stands now, repeat this call with %q: %q, which sends nothing.", keepAsIs, effect.Token)
+		claims, err := c.claims(ctx, c.step.Task)
+		if err != nil {
+			return unreadLedger(err)
+		}
+		if needs := c.standingNeeds(claims); len(needs) > 0 {
+			text += "\nWhat stands now:\n" + c.config.describe(needs, c.taskArguments())
+		}
+		token := c.keepToken(effect, claims)
+		c.session.noteOffered(c.step.Task, token)
+		text += fmt.Sprintf("\nIf it is exactly right for what stands now, repeat this call with %q: %q, which sends nothing.", keepAsIs, token)
 	}
-	return notDone("you already have this, but what it was for has since been cancelled or changed:\n%s\n%s%s",
-		c.config.describe([]*client.Claim{effect}, c.taskArguments()), putItRight, keep)
+	return notDone("you already have this, but what it was for has since been cancelled or changed:\n%s", text)
 }
 
 // refuseUnmet takes the effects that are needed and not final, if the ledger named any.

@@ -39,7 +39,7 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	if own, ok := errors.AsType[correction](err); ok {
 		return own.result
 	}
-	if refusal := c.refuseAmendment(err); refusal != nil {
+	if refusal := c.refuseAmendment(ctx, err); refusal != nil {
 		return refusal
 	}
 	holders := client.InTheWay(err)
@@ -62,7 +62,7 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	case errors.Is(err, client.ErrUnmet):
 		return c.refuseUnmet(ctx, holders)
 	case errors.Is(err, client.ErrDiffers) && holders[0].Unfounded:
-		return c.refuseUnfounded(holders[0])
+		return c.refuseUnfounded(ctx, holders[0])
 	case errors.Is(err, client.ErrDiffers), errors.Is(err, client.ErrConflict):
 		list := c.config.describe(c.whole(ctx, holders), c.taskArguments())
 		return notDone("you already have this instead:\n%s\nUse it, or if you really want a change, cancel it first and then call again.", list)

@@ -28,6 +28,7 @@ type knowledge struct {
 	changed   map[string]bool // The tokens of the effects that the model asked to cancel, or that went with those.
 	shown     map[string]bool // Those of the effects that it was given, or was told had changed.
 	given     map[string]bool // Those of the effects that its calls got as asked.
+	offered   map[string]bool // The keep_as_is tokens that it was given.
 	confirmed map[uint64]bool // The events of failed calls, from any session, that it has confirmed.
 	failed    []failedCall    // The calls that it has neither made good nor confirmed that it knows of, oldest first.
 }
@@ -39,7 +40,10 @@ func (s *session) update(task string, change func(*knowledge)) {
 		if s.tasks == nil || len(s.tasks) == maxRemembered {
 			s.tasks = map[string]*knowledge{}
 		}
-		s.tasks[task] = &knowledge{changed: map[string]bool{}, shown: map[string]bool{}, given: map[string]bool{}, confirmed: map[uint64]bool{}}
+		s.tasks[task] = &knowledge{
+			changed: map[string]bool{}, shown: map[string]bool{}, given: map[string]bool{},
+			offered: map[string]bool{}, confirmed: map[uint64]bool{},
+		}
 	}
 	change(s.tasks[task])
 }
@@ -94,6 +98,15 @@ func (s *session) noteGiven(task string, effect *client.Claim) {
 func (s *session) wasGiven(task string, effect *client.Claim) (given bool) {
 	s.update(task, func(k *knowledge) { given = k.given[effect.Token] })
 	return given
+}
+
+func (s *session) noteOffered(task, token string) {
+	s.update(task, func(k *knowledge) { k.offered[token] = true })
+}
+
+func (s *session) hasOffered(task, token string) (offered bool) {
+	s.update(task, func(k *knowledge) { offered = k.offered[token] })
+	return offered
 }
 
 func (s *session) noteConfirmed(task string, events []uint64) {

@@ -47,7 +47,7 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 	failed := slices.DeleteFunc(c.session.failures(c.step.Task), func(f failedCall) bool { return !c.isDoubtedBy(f) })
 	switch {
 	case c.doubtsNeeds(needs, failed):
-		token = c.tokenFor(slices.Concat(needs, revived), failed)
+		token = c.needsToken(slices.Concat(needs, revived), failed)
 		refusal = notDone("this call is for the following, which may not be what you asked for or last saw:\n%s\nCheck its amount against that, and correct it if need be. Then call again with %q: %q.",
 			c.config.describe(needs, c.taskArguments()), despite, token)
 		if len(gone) > 0 {
@@ -68,19 +68,24 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 	return c.refuseAfterFailure()
 }
 
-// tokenFor gives another token once any of the effects has gone or changed, or there is one more, or another call has failed.
-func (c *call) tokenFor(effects []*client.Claim, failed []failedCall) string {
-	digest := sha256.New()
-	for _, effect := range effects {
-		fmt.Fprintln(digest, effect.Token, effect.Amount, isCancelled(effect))
-	}
+// needsToken is also another once a further call has failed. Asking for the token does not change it.
+func (c *call) needsToken(effects []*client.Claim, failed []failedCall) string {
+	more := []any{c.elsewhere}
 	for _, f := range failed {
-		if !f.held && !c.wish.retries(f.wish) { // Asking for the token must not change it.
-			fmt.Fprintln(digest, f.token)
+		if !f.held && !c.wish.retries(f.wish) {
+			more = append(more, f.token)
 		}
 	}
-	fmt.Fprintln(digest, c.elsewhere)
-	return base32.StdEncoding.EncodeToString(digest.Sum(nil))[:len(tokenStandIn)]
+	return tokenFor(effects, more...)
+}
+
+// tokenFor gives another token once any of the effects has gone or changed, or there is one more.
+func tokenFor(effects []*client.Claim, more ...any) string {
+	for _, effect := range effects {
+		more = append(more, effect.Token, effect.Amount, isCancelled(effect))
+	}
+	digest := sha256.Sum256(fmt.Appendln(nil, more...))
+	return base32.StdEncoding.EncodeToString(digest[:])[:len(tokenStandIn)]
 }
 
 func (c *call) refuseAfterFailure() *mcp.CallToolResult {
