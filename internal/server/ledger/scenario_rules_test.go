@@ -87,7 +87,11 @@ func (s *script) turnRequest(w words) *v1.CheckTurnRequest {
 }
 
 func (s *script) noteView(r *v1.Result) {
-	for _, view := range []string{r.GetBegin().GetView(), r.GetCheckTurn().GetView(), r.GetError().GetRefusal().GetView()} {
+	views := []string{r.GetBegin().GetView(), r.GetCheckTurn().GetView(), r.GetError().GetRefusal().GetView()}
+	for _, verdict := range r.GetCheckTurn().GetVerdicts() {
+		views = append(views, verdict.GetRefusal().GetView())
+	}
+	for _, view := range views {
 		if view != "" {
 			s.lastView = view
 		}

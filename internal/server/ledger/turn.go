@@ -253,6 +253,40 @@ func (u *turn) books(need *v1.Need) bool {
 	return slices.ContainsFunc(u.planned, func(c *turnCall) bool { return c.meets(need) })
 }
 
+// refuseOldPrices objects to each new claim that needs an overtaken effect, until a refusal has shown that effect. Its model
+// has priced it on the call that the turn repeats. This changes only the answer, so replicas of any release agree.
+func (u *turn) refuseOldPrices() {
+	for i := range u.calls {
+		c := &u.calls[i]
+		if c.request == nil || c.Unpriced || c.verdict.ruling != claimGranted {
+			continue
+		}
+		o := objection{kind: viewStale, view: u.viewOf(u.step, u.seen)}
+		for _, need := range c.verdict.needs {
+			if part := u.overtakenPart(need); part != nil && !slices.Contains(o.view.known, need.at) && len(o.claims) < MaxRefusalClaims {
+				o.claims, o.shown = append(o.claims, part), append(o.shown, need.at)
+			}
+		}
+		if c.verdict.objection = o.ifAny(); c.verdict.objection != nil {
+			c.verdict.ruling = claimObjected
+		}
+	}
+}
+
+// overtakenPart returns the last part of an effect that the turn repeats, if the effect now has another amount or slot.
+func (u *turn) overtakenPart(effect *claim) (last *claim) {
+	for i := range u.calls {
+		v := &u.calls[i].verdict
+		if v.ruling == claimExists && v.repeated != nil && v.claim.at == effect.at && (last == nil || v.repeated.at > last.at) {
+			last = v.repeated
+		}
+	}
+	if last == nil || last.amount == effect.amount && last.heldSlot() == effect.heldSlot() {
+		return nil
+	}
+	return last
+}
+
 // waitable reports whether the turn is refused, and every refusal may pass.
 func (u *turn) waitable() bool {
 	waits := false
@@ -308,6 +342,9 @@ func (x *call) checkTurn(r *v1.CheckTurnRequest) *v1.Result {
 		return x.answerClaim(c.request, &c.verdict)
 	}
 	waitable := u.waitable()
+	if !waitable {
+		u.refuseOldPrices()
+	}
 	response := &v1.CheckTurnResponse{Passes: true, View: x.viewText(x.with(x.viewOf(s, r.Seen), s.began))}
 	for i := range u.calls {
 		c := &u.calls[i]
