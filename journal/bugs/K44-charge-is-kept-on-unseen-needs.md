@@ -9,3 +9,6 @@ A tester (a model) found it in 0.5.0, and 0.4.0 has it too. Between a refusal an
 **Fix.** A `rebase` is STALE as a claim with those needs would be.
 
 **Test.** `put_right.txt` in `internal/server/ledger/testdata/scenarios`. `test/model` predicts it.
+
+**The proxy.** One that has just started has no view for the ledger to judge, and the token was the charge's own. It now also holds a digest of the needs that the refusal shows.
+A process that did not offer the token accepts it only while those are unchanged. `TestKeepAsIsCoversOnlyWhatItsRefusalShowed` in `test/mcp/unread_test.go` tests both kinds of host.
