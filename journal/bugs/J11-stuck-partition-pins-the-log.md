@@ -11,7 +11,7 @@ with a reset and a summary then gives them their places. No entry is given up, a
 The log's model test found that my first version could lose entries. If damage took that one frame, later summaries were taken for older than the last compaction, and the carried entries vanished unnoticed. A summary names
 the oldest segment, so recovery now looks. A node that is rolled back to an earlier release does not, which matters only if that frame and its outline are lost too.
 
-It costs a copy of the partition's entries at each erasure. Its own erased payloads stay in them until it is mended, which owes another erasure, and meanwhile `erasure_owed_seconds` does not show them.
+It costs a copy of the partition's entries at each erasure. Its own erased payloads stay in them until it is mended; see [K1](K1-fetched-entry-leaves-an-erased-payload.md).
 A partition that only lacks a majority is not carried.
 
 Tests: `TestAStuckGroupHoldsUpNoErasure`, `TestAStuckGroupDoesNotMakeTheLogGrow`, `TestCarriedEntriesOutlastCrashes` and `TestCarriedEntriesOutlastDamageAndRepair` in `internal/server/storage`, and

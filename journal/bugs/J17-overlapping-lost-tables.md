@@ -8,5 +8,7 @@ The suggestion was to merge what the replicas' other files hold. Those are true 
 the same times, so a task may have been in all three lost tables and nowhere else. It would pass for new, and book again. So a merge needs an operator's word and a hold, which is the second cure
 of [J18](J18-one-lost-record-stops-its-partition.md).
 
+So no cure without an operator is possible, and the one with an operator was not attempted. A restore from a backup gives the same hold today.
+
 Shown on real nodes by [lost_tables_with_overlapping_keys.py](../../test/known/finds/admitted/lost_tables_with_overlapping_keys.py). Three small tables are enough if
 their parities go too. With one damaged node it passes.

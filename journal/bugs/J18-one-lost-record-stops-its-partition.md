@@ -14,5 +14,7 @@ A replica with a hole neither loads its machine nor folds entries. I worked thro
 
 The first is the better one. It would also narrow [J16](J16-bad-keys-in-an-upgrade-stop-a-partition.md) and [J17](J17-overlapping-lost-tables.md) a little, though their holes are wide.
 
+It was weighed again and left, with no attempt. Neither cure is small, and one scan that passed over a hole in silence would turn this outage into a wrong answer.
+
 Shown on real nodes by [one_lost_record_stops_its_partition.py](../../test/known/finds/admitted/one_lost_record_stops_its_partition.py). It passes if one node keeps its
 copy.

@@ -2,6 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -123,5 +126,30 @@ func TestAMajorityThatHasLostItsLogsBringsTheHold(t *testing.T) {
 		s.expect(status.GetServing() && status.GetHeld(), "the status is %v", status)
 		s.ended = true // The usual audit knows no such loss.
 		s.sleep(time.Second)
+	})
+}
+
+// A round of erasure passes while the replica waits for its peers, and carries its entries.
+func TestAReplicaThatHasFetchedALostEntryErasesWhatItCarried(t *testing.T) {
+	play(t, set(3, 3, 1).withOneSegment(), func(s scene) {
+		const payload = "a passport"
+		leader, m, _ := s.trio()
+		inLog := func() bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(m.disk.Files())), func(file []byte) bool { return bytes.Contains(file, []byte(payload)) })
+		}
+		s.via(leader, patience, &v1.SetTaskRequest{Task: payload})
+		s.sleep(5 * time.Second)
+		s.writes(leader, 1, patience)
+		s.sleep(50 * ms)
+		_, err := m.process.store.State.Erasure.Plan()
+		s.expect(errors.Join(err, m.process.store.State.Flush()) == nil, "no erasure is owed")
+		each(s.others(m), (*machine).kill)
+		s.loseNewestEntry(m)
+		m.eraseWithin = time.Second
+		m.start()
+		s.sleep(5 * time.Second)
+		s.expect(inLog() && m.process.view(1).Damaged(), "the replica does not wait with its entries")
+		s.restart(s.machines...)
+		s.within(20*time.Second, "the entry is erased", func() bool { return !inLog() })
 	})
 }

@@ -31,6 +31,8 @@ type fileEraser interface {
 	// It rests between steps as far as it can and still finish within spread.
 	eraseFiles(spread time.Duration) (done <-chan struct{})
 	fileBytes() int64
+	// failure is why done will never be closed, or nil.
+	failure() error
 }
 
 // unknownTime dates a debt from before the first Advance, which gives it its own time.
@@ -97,6 +99,14 @@ func (e *Erasure) Begin(spread time.Duration) (erased func() bool) {
 			return false
 		}
 	}
+}
+
+// Failure is the error that has stopped the state's background work, if any. Otherwise only the next write would meet it.
+func (e *Erasure) Failure() error {
+	if files, hasFiles := e.kv.(fileEraser); hasFiles {
+		return files.failure()
+	}
+	return nil
 }
 
 // Finish settles the debt that Begin covered, once both the state and the log are erased. LANE.

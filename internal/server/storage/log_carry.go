@@ -1,5 +1,7 @@
 package storage
 
+import "slices"
+
 // A group whose replica applies nothing would pin the oldest segment, and with it every other group's entries from
 // there on. So its entries are carried to the end of the log, in records that a repair writes too:
 //
@@ -26,6 +28,13 @@ func (g *GroupLog) SetStuck(stuck bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stuck = stuck
+}
+
+// CarriedPast reports whether some group's entries have been copied to a later segment than one that EndSegment returned.
+func (l *Log) CarriedPast(through uint32) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.usedGroups(), func(id uint32) bool { return l.groups[id].carriedTo > through })
 }
 
 // carry goes on with a stuck group's entries, and reports whether it has none left in the oldest segment.

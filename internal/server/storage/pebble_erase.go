@@ -52,6 +52,8 @@ func (p *pebbleKV) eraseFiles(spread time.Duration) <-chan struct{} {
 	return done
 }
 
+func (p *pebbleKV) failure() error { return context.Cause(p.failed) }
+
 func (r erasureRound) run(snapshots []any) error {
 	isOpen := func(s any) bool { _, open := r.kv.snapshots.Load(s); return open }
 	for slices.ContainsFunc(snapshots, isOpen) {

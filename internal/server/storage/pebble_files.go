@@ -92,6 +92,10 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
 		if fs.rewriting != "" {
+			// A check that fails is slow, and repeating it would keep a damaged store open for longer than Close waits.
+			if err := fs.failed.Err(); err != nil {
+				return nil, err
+			}
 			if err := fs.checkBlocks(fs.rewriting); err != nil {
 				return nil, err
 			}

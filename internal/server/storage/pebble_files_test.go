@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -40,4 +41,25 @@ func TestDamageEndsTheCompactionThatIsUnderWay(t *testing.T) {
 	d, err = OpenOn(fs, "data", Options{})
 	check(t, err)
 	check(t, d.Close())
+}
+
+// Pebble retries a flush without end, and a check of a bad block takes so long that Close would give up.
+func TestADamagedBlobFileIsCheckedOnlyOnce(t *testing.T) {
+	failed, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	checks := 0
+	fs := &guardedFS{FS: vfs.NewMem(), failed: failed, suspect: func(_ string, damage error) error {
+		checks++
+		fail(damage)
+		return damage
+	}}
+	fs.setRewriting("000001.blob") // It is missing.
+	for range 3 {
+		if _, err := fs.Create("000002.blob", compactionWrites); err == nil {
+			t.Error("a rewrite may go on to read the file")
+		}
+	}
+	if checks != 1 {
+		t.Errorf("the file was checked %d times", checks)
+	}
 }

@@ -63,6 +63,9 @@ func (u *Upkeep) tickErasure() {
 		u.planErasure()
 	case e.phase == erasureWaiting && (age >= e.wait || u.now >= e.beginBy):
 		u.beginErasure()
+	case e.phase == erasureRunning && u.Disk.State.Erasure.Failure() != nil:
+		e.phase = erasureOnLane
+		u.Disk.EndNode(u.Disk.State.Erasure.Failure())
 	case e.phase == erasureRunning && u.now >= e.expireAt:
 		u.Disk.Log.Expire(e.lastSegment)
 		if u.Disk.Log.Erased(e.lastSegment) && e.stateErased() {
@@ -111,8 +114,16 @@ func (u *Upkeep) beginErasure() {
 func (u *Upkeep) finishErasure() {
 	e := &u.erasure
 	e.phase = erasureOnLane
-	age := e.age
-	u.Disk.Work(u.Disk.State.Erasure.Finish, func() {
+	age, carried := e.age, u.Disk.Log.CarriedPast(e.lastSegment)
+	u.Disk.Work(func() error {
+		// The copies of a damaged replica's entries may hold deleted payloads, so another round is owed.
+		if carried {
+			if _, err := u.Disk.State.Erasure.Plan(); err != nil {
+				return err
+			}
+		}
+		return u.Disk.State.Erasure.Finish()
+	}, func() {
 		e.phase = noErasureOwed
 		level := slog.LevelInfo
 		if age > u.EraseWithin {
