@@ -83,14 +83,14 @@ type claim struct {
 	claimedAt          int
 	goneAt             int
 	livesOnAs          *v1.Intent // The slot of what took its place, or was to, when it went.
-	unfoundedAt        int    // When it last became so, or lost a base.
-	wasUnfounded       bool   // After the last request.
-	basesGone          int    // The same.
-	finishedOnBy       int    // The rank of the latest step that has finished on it.
-	refund             int64  // What this amendment gave back, while its needs stood.
-	refunded           int64  // That, and all the refunds before it.
-	countRefund        func() // Works both out, for an amendment.
-	leftBehind         bool   // It had gone when its finished step was reopened.
+	unfoundedAt        int        // When it last became so, or lost a base.
+	wasUnfounded       bool       // After the last request.
+	basesGone          int        // The same.
+	finishedOnBy       int        // The rank of the latest step that has finished on it.
+	refund             int64      // What this amendment gave back, while its needs stood.
+	refunded           int64      // That, and all the refunds before it.
+	countRefund        func()     // Works both out, for an amendment.
+	leftBehind         bool       // It had gone when its finished step was reopened.
 	committedAt        int
 	imported           bool
 	hasReceipt         bool // Only a Commit or an import gives one.

@@ -159,7 +159,7 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
-			right = d.sale.ended && len(d.sale.deals) > 1
+			right = (d.sale.ended || d.failed) && len(d.sale.deals) > 1 // A pending refund may fail after the cancellation.
 		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED:
 			right = true // auditNeeds and auditBooks judge these.
 		}
@@ -207,7 +207,30 @@ func (t *tour) rebased(d *deal) bool {
 	return slices.ContainsFunc(d.sale.deals, func(part *deal) bool { return len(t.token(part.token).bases) > 1 })
 }
 
-// needsStand reports whether a sale stands that a deal was made for, or that its needs match.
+// needsStand reports whether a sale stands that a deal was made for, or that its needs match. A need by token
+// goes on to the slot of what was to take its effect's place.
 func (t *tour) needsStand(d *deal) bool {
-	return slices.ContainsFunc(t.wantedBy(d), (*sale).stands) || t.anyBase(d, func(base *deal) bool { return base.sale.stands() })
+	wanted := t.wantedBy(d)
+	return slices.ContainsFunc(wanted, (*sale).stands) || t.anyBase(d, func(base *deal) bool {
+		byToken := !slices.Contains(wanted, base.sale) || t.rebased(d)
+		return base.sale.stands() || byToken && t.placeIsFilled(base.sale)
+	})
+}
+
+// placeIsFilled reports whether a sale stands in the slot that another was amended or swapped to, or was to be replaced in.
+func (t *tour) placeIsFilled(old *sale) bool {
+	for _, change := range t.wishes {
+		i := slices.IndexFunc(old.deals, func(part *deal) bool { return part.token == change.base })
+		if i < 0 {
+			continue
+		}
+		place := change.slot
+		if change.how == v1.Succession_SUCCESSION_REPLACE {
+			place = old.deals[i].slot
+		}
+		if slices.ContainsFunc(t.sales, func(s *sale) bool { return s.stands() && s.current().slot.overlaps(place) }) {
+			return true
+		}
+	}
+	return false
 }

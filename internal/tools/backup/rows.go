@@ -49,7 +49,7 @@ func ParseSheet(data []byte, defaults map[string]string) (*Sheet, error) {
 		return nil, fmt.Errorf(`line %d is not UTF-8; save the file as "CSV UTF-8"`, 1+bytes.Count(data[:at], []byte("\n")))
 	}
 	data = bytes.ReplaceAll(data, []byte("\ufeff"), nil) // Each of several files that were joined may have had a byte order mark.
-	if !bytes.Contains(data, []byte("\n")) { // Excel's "CSV (Macintosh)".
+	if !bytes.Contains(data, []byte("\n")) {             // Excel's "CSV (Macintosh)".
 		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
 	}
 	h, err := findHeader(data)
