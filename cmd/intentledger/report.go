@@ -28,7 +28,7 @@ func runReport(ctx context.Context, args []string) error {
 	node := addNamespacedFlags(f, reviewTimeout)
 	outcome := f.String("outcome", "", "`OUTCOME`: confirmed, ended or undo-failed")
 	receipt := f.String("receipt", "", "with confirmed: a new receipt, as `TEXT`")
-	amount := f.Int64("amount", 0, "with confirmed: the actual amount in minor units, `N`")
+	amount := f.Int64("amount", 0, "with confirmed: the actual amount in minor units, `N`; for an amendment the new total")
 	task := f.String("task", "", "the `TASK`; needed only for a token that was imported, or that the first release granted")
 	asTyped := f.Bool("as-typed", false, asTypedUsage)
 	asJSON := f.Bool("json", false, "print JSON")

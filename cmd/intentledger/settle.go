@@ -58,7 +58,7 @@ func runSettle(ctx context.Context, args []string) error {
 	outcome := f.String("outcome", "", "`OUTCOME`: exists, barred, ended, cancelled or kept")
 	f.StringVar(&finding.Note, "note", "", "`TEXT` for the history: how you know")
 	receipt := f.String("receipt", "", "the provider's receipt, as `TEXT`")
-	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists, or the fee if it is cancelled")
+	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists (for an amendment the new total), or the fee if it is cancelled")
 	wrongReceipt := f.String("correct", "", "the receipt on record, as `TEXT`, which --receipt and --amount replace")
 	wrongAmount := f.Int64("correct-amount", 0, "with --correct: the amount on record, `N`, which --amount replaces")
 	seen := f.String("state", "", "the `STATE` in which you saw the claim, such as found or duplicate")

@@ -11,7 +11,7 @@ const Level = 4
 // FirstLevel is that of a cluster which was made before there were levels.
 const FirstLevel = 1
 
-const number = "0.5.0"
+const number = "0.6.0"
 
 // Version is the release's number, with the commit that it was built from if that is known.
 func Version() string {
