@@ -8,6 +8,8 @@ Its price was then charged for the room that stood, though the charge had `needs
 Only the process that gave a refusal remembered it. A call that fails in its attempt now journals its intent as a decision. A call that needs an effect which its own session was not given
 reads the task's history back to that effect. It wants `despite` if a call for that kind and subject has failed since, and its slot was not got afterwards.
 
+The first form of the fix also refused a model that had read the refusal, kept its room and paid that price, as the MCP example's test showed. A charge for exactly what stands now goes.
+
 Cost: one write for each failed call, and a read of the history for such a charge. A call that never begins an attempt, as with bad arguments, leaves no note, nor does one that cannot reach the ledger.
 Those still stop only their own process's calls. Older proxies write and read no notes.
 

@@ -30,6 +30,7 @@ func TestAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 		"or as one more":                                     chargeAfterFailureElsewhere(harbour("Palace", nextStay), oneMore),
 		"or was a declined amendment":                        chargeAfterFailureElsewhere(regrade("B1", soldOut), "error: sold out"),
 		"each time, with a proxy for each server":            chargesThroughTheirOwnProxy,
+		"but not if it is for just what stands":              chargeOfWhatStands,
 		"but not if it is another guest's, or was made good": chargeAfterOtherFailures,
 	})
 }
@@ -250,6 +251,13 @@ func chargesThroughTheirOwnProxy(w *world, c *cards) {
 		payments.expect(pay(part, object{"despite": payments.expect(pay(part), isThePriceRight)}), "ok")
 	}
 	payments.expect(pay(object{"reason": "tip"}), "ok")
+}
+
+func chargeOfWhatStands(w *world, c *cards) {
+	w.start().expect(harbour("Quayside"), "ok")
+	w.start().expect(harbour("Palace", object{"price": 900}), instead)
+	w.start().expect(pay(object{"cents": 42050}), "ok")
+	c.hold(w, 42150)
 }
 
 func chargeAfterOtherFailures(w *world, c *cards) {

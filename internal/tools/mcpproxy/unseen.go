@@ -122,13 +122,22 @@ func (c *call) doubtsNeeds(needs []*client.Claim, failed []failedCall) bool {
 	if len(c.effect.Needs) == 0 || len(needs) == 0 { // A grant that is resent shows none that have gone.
 		return false
 	}
-	return len(failed)+len(c.elsewhere) > 0 || slices.ContainsFunc(where(c.history, c.isChangedNeed), func(old *client.Claim) bool {
+	return len(failed) > 0 || len(c.elsewhere) > 0 && !c.paysExactlyFor(needs) || slices.ContainsFunc(where(c.history, c.isChangedNeed), func(old *client.Claim) bool {
 		successors := where(needs, func(e *client.Claim) bool { return e.Fence > old.Fence && isAbout(e, old.Intent) })
 		if len(successors) > 0 {
 			return !c.session.knows(c.step.Task, successors...)
 		}
 		return !c.session.knows(c.step.Task, old)
 	})
+}
+
+// paysExactlyFor reports that a call's amount is the total of what stands, as when the model has read a refusal and keeps its room.
+func (c *call) paysExactlyFor(needs []*client.Claim) bool {
+	left := c.effect.Amount
+	for _, need := range needs {
+		left -= need.Amount
+	}
+	return c.effect.Amount > 0 && left == 0
 }
 
 // isDoubtedBy reports that a failed call was for something that this one needs, or was refused over a change of that.
