@@ -107,12 +107,17 @@ func (l *line) yields(p, other *place) bool {
 		return false
 	case p.rank == lent && other.rank == accounting:
 		return !other.lends
-	case p.rank == refusable && other.accountsAndPays():
+	case p.rank == refusable && (other.accountsAndPays() || l.repeatsAfterChange(other)):
 		return p.sharesKind(other.position)
 	case p.accountsAndPays() && other.rank == refusable:
 		return !slices.ContainsFunc(*l, func(c *place) bool { return c.accountsAndPays() && c.sharesKind(other.position) })
 	}
 	return other.rank < p.rank
+}
+
+// repeatsAfterChange reports whether p only accounts for an effect, and waits for a change that may itself wait for a refusal.
+func (l *line) repeatsAfterChange(p *place) bool {
+	return p.rank == accounting && p.kinds != nil && slices.ContainsFunc(*l, func(c *place) bool { return c.accountsAndPays() && p.follows(c) })
 }
 
 // ahead returns the places that p must wait for.

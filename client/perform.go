@@ -201,6 +201,11 @@ func (a *Attempt) ask(f *flight, p *place, e *Effect) (*v1.ClaimResponse, error)
 	if err := a.adoptInherited(f.ctx); err != nil {
 		return nil, err
 	}
+	if e.Price != nil && !a.owesAny() { // What it needs may be booked by then. A retry's call must take its rank first.
+		if err := a.awaitPlacesBefore(f.ctx, p); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		if err := a.price(f, e); err != nil {
 			return nil, err

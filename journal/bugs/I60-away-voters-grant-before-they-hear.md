@@ -9,7 +9,7 @@ A tester (a model) found it while trying to break the fix of [I41](I41-two-sole-
 **Fix.** After any restart, a replica does not campaign until its node has asked every member for its directory, and has any later generation merged. Lost and removed members are asked too:
 the restored nodes may be just those. A voter whose Config is from before the generation must also search, and leads only if no holder's log has a later term. That covers a node that the directory still lists, as a joiner.
 
-**Cost.** A restarted node pings every member once or more. A group with no leader elects up to 2 s later if a member is silent, 0.3 s later if a removed one is, and no later if its port refuses.
+**Cost.** A restarted node pings every member once or more. A group with no leader elects up to 2 s later if a member is silent, even a removed one, and no later if its port refuses.
 
 It left [I71](I71-away-voters-that-hear-nobody.md).
 

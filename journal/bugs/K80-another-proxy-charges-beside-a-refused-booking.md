@@ -6,7 +6,7 @@ A tester (a model) suspected it in 5cb80ac, and a developer (a model) staged it.
 Its price was then charged for the room that stood, though the charge had `needs`.
 
 Only the process that gave a refusal remembered it. A call that fails in its attempt now journals its intent as a decision. A call that needs an effect which its own session was not given
-reads the task's history back to that effect. It wants `despite` if a call for that kind and subject has failed since, and its slot was not got afterwards.
+reads the task's history. It wants `despite` if a call for that kind and subject has failed, and its slot was not got afterwards.
 
 The first form of the fix also refused a model that had read the refusal, kept its room and paid that price, as the MCP example's test showed. A charge for exactly what stands now goes.
 

@@ -8,19 +8,21 @@ import (
 
 func TestAFailureCountsUntilTheModelHasReadIt(t *testing.T) {
 	runWithCards(t, map[string]func(*world, *cards){
-		"a withheld call does not wipe it":                   lateCallAfterWithheld,
-		"but the repeat of a withheld call does":             repeatOfWithheld,
-		"a withheld call does not stop the turn's next try":  turnTriedAgain,
-		"a call that got no turn is a failure":               callWithNoTurn,
-		"so is one that awaits a confirmation":               unconfirmedBooking,
-		"and one that was refused after another":             refusedAfterAnother,
-		"another guest's change does not make it good":       otherGuestsChange,
-		"nor another guest's cancel":                         otherGuestsCancel,
-		"a corrected change of the only effect does":         correctedChanges,
-		"a stale refusal stops the turn's other charges":     secondChargeAfterStale,
-		"a confirmation is for all that it was shown":        confirmationAfterLaterCancel,
-		"and not for a call that failed after it was issued": confirmationAfterLaterFailure,
-		"two confirmations do not ask for each other":        twoConfirmations,
+		"a withheld call does not wipe it":                              lateCallAfterWithheld,
+		"but the repeat of a withheld call does":                        repeatOfWithheld,
+		"a withheld call does not stop the turn's next try":             turnTriedAgain,
+		"nor does its own retry, if that is held back":                  heldRetry,
+		"a held call stops a charge, though another guest's has failed": heldBehindOtherGuest,
+		"a call that got no turn is a failure":                          callWithNoTurn,
+		"so is one that awaits a confirmation":                          unconfirmedBooking,
+		"and one that was refused after another":                        refusedAfterAnother,
+		"another guest's change does not make it good":                  otherGuestsChange,
+		"nor another guest's cancel":                                    otherGuestsCancel,
+		"a corrected change of the only effect does":                    correctedChanges,
+		"a stale refusal stops the turn's other charges":                secondChargeAfterStale,
+		"a confirmation is for all that it was shown":                   confirmationAfterLaterCancel,
+		"and not for a call that failed after it was issued":            confirmationAfterLaterFailure,
+		"two confirmations do not ask for each other":                   twoConfirmations,
 	})
 }
 
@@ -30,6 +32,8 @@ func TestAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 		"or as one more":                                     chargeAfterFailureElsewhere(harbour("Palace", nextStay), oneMore),
 		"or was a declined amendment":                        chargeAfterFailureElsewhere(regrade("B1", soldOut), "error: sold out"),
 		"each time, with a proxy for each server":            chargesThroughTheirOwnProxy,
+		"or came before the first booking":                   chargeAfterFirstFailure,
+		"or was held back":                                   chargeAfterHeldChange,
 		"but not if it is for just what stands":              chargeOfWhatStands,
 		"but not if it is another guest's, or was made good": chargeAfterOtherFailures,
 	})
@@ -90,6 +94,45 @@ func turnTriedAgain(w *world, c *cards) {
 	w.match(turn(harbour("Full", object{"price": 1}), fly(), pay()), "error: sold out", withheld, withheld)
 	w.match(turn(summit("Alpine"), fly(object{"seat": "1A"}), pay(object{"cents": 39000})), "ok", "ok", "ok")
 	c.hold(w, 39100)
+}
+
+func heldRetry(w *world, c *cards) {
+	w.set("tools.pay.needs", "")
+	a := w.start()
+	a.expect(harbour("Full"), "error: sold out")
+	a.expect(pay(object{"cents": "many"}), "error: ")
+	a.expect(harbour("Quayside"), afterAFailure)
+	a.expect(pay(), afterAFailure)
+	c.hold(w, 0)
+}
+
+func heldBehindOtherGuest(w *world, c *cards) {
+	w.set("tools.pay.needs", "")
+	w.set("tools.pay.subject", `"{args.guest}"`)
+	w.set("budgets", `{"card": 100000, "travel": 1000000}`)
+	w.set("tools.pay.budget", `"card"`)
+	a := w.start()
+	a.expect(pay(ofBo, object{"cents": 1 << 40}), "error: .*budget")
+	a.expect(harbour("Quayside"), afterAFailure)
+	a.expect(pay(), afterAFailure)
+	c.hold(w, 0)
+}
+
+func chargeAfterFirstFailure(w *world, c *cards) {
+	w.start().expect(harbour("Full", nextStay), "error: sold out")
+	w.start().expect(harbour("Quayside"), "ok")
+	w.start().expect(pay(object{"cents": 84100}), isThePriceRight)
+	c.hold(w, 0)
+}
+
+func chargeAfterHeldChange(w *world, c *cards) {
+	w.addRegrade(c)
+	hotels := w.start()
+	hotels.expect(harbour("Quayside"), "ok")
+	hotels.expect(pay(object{"cents": "many"}), "error: ")
+	hotels.expect(regrade("B1", 90000), afterAFailure)
+	w.start().expect(pay(object{"cents": 90000}), isThePriceRight)
+	c.hold(w, 0)
 }
 
 func callWithNoTurn(w *world, c *cards) {

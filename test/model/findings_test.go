@@ -88,7 +88,6 @@ func (m *record) compensate(c *claim) {
 	if !c.in(cancelling) {
 		c.withdrawnBy = nil
 	}
-	m.noteSuccessor(c)
 	c.goneAt = cmp.Or(c.goneAt, m.clock)
 	c.state, c.pending, c.disputed = compensated, false, false
 	delete(c.loose, cancelRefused)
@@ -103,7 +102,6 @@ func (m *record) cancelIsRefused(c *claim) {
 	c.kept, c.loose[cancelRefused] = true, true
 	delete(c.loose, stepDied)
 	if c.in(stray) || c.stateBefore == duplicate {
-		m.noteSuccessor(c)
 		c.state, c.goneAt = duplicate, m.clock
 		return
 	}

@@ -25,24 +25,13 @@ func (m *record) namedBy(need *v1.Need) []*claim {
 	return m.where(func(c *claim) bool { return c.blocks(need.Intent) })
 }
 
-// noteSuccessor is for an effect that is about to go.
-func (m *record) noteSuccessor(c *claim) {
-	switch next := filter(m.followers(c), func(o *claim) bool { return o.in(committed) }); {
-	case c.goneAt != 0:
-	case next != nil:
-		c.livesOnAs = next[0].intent()
-	case c.makesRoom:
-		c.livesOnAs = c.intent()
-	}
-}
-
-// needsOf returns a claim's needs, and the slots of what took the places of the bases that it names only by token.
+// needsOf returns a claim's needs, and the slots of the amendments of the bases that it names only by token.
 func (m *record) needsOf(c *claim) []*v1.Need {
 	needs := slices.Clone(c.needs)
 	for _, b := range m.goneBases(c) {
 		byIntent := func(need *v1.Need) bool { return need.Intent != nil && overlap(need.Intent, b.intent()) }
-		if b.livesOnAs != nil && !slices.ContainsFunc(c.needs, byIntent) {
-			needs = append(needs, &v1.Need{Intent: b.livesOnAs})
+		if b.amendedTo != nil && !slices.ContainsFunc(c.needs, byIntent) {
+			needs = append(needs, &v1.Need{Intent: b.amendedTo})
 		}
 	}
 	return needs
@@ -168,8 +157,8 @@ func (m *record) unfoundedUnseen(s *step, v view) []*claim {
 			for part := c; part.how == amend; part = part.base {
 				knewOfIt = knewOfIt || part.base.unfoundedAt != 0 && part.base.unfoundedAt <= max(v.at, v.toldUnfounded[part.base.n])
 			}
-			actedSince := slices.ContainsFunc(m.everChanged, func(ch *change) bool { return ch.by == by && ch.at > v.at })
-			return !slices.Contains(v.authors, by.beganAt) && (!knewOfIt || actedSince)
+			changedSince := slices.ContainsFunc(m.everChanged, func(ch *change) bool { return ch.at <= c.unfoundedAt && !v.knows(ch.effect, ch.at, ch.by) })
+			return !slices.Contains(v.authors, by.beganAt) && (!knewOfIt || changedSince)
 		}
 		return slices.ContainsFunc(m.everChanged, func(ch *change) bool {
 			v := v

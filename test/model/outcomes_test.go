@@ -104,7 +104,7 @@ func (m *record) makeEffect(c *claim) {
 		b.state, b.disputed, b.canceller = amended, false, nil
 		clear(b.loose)
 		if c.alters() {
-			b.livesOnAs = c.intent()
+			b.amendedTo = c.intent()
 			m.noteChange(b, c.by, false)
 		}
 	}

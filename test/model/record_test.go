@@ -82,7 +82,7 @@ type claim struct {
 	amount             int64
 	claimedAt          int
 	goneAt             int
-	livesOnAs          *v1.Intent // The slot of what took its place, or was to, when it went.
+	amendedTo          *v1.Intent // The slot of the amendment that altered it.
 	unfoundedAt        int        // When it last became so, or lost a base.
 	wasUnfounded       bool       // After the last request.
 	basesGone          int        // The same.

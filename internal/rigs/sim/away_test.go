@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +74,57 @@ func TestNodesThatMissedARecoveryServeNothingOfTheirOwnHistory(t *testing.T) {
 	}
 }
 
+// The removed nodes are the restored ones, and their first answers come late.
+func TestNodesThatMissedARecoveryWaitForRemovedMembersToo(t *testing.T) {
+	play(t, set(2, 1, 2), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			s, old, away := scene{r.actor}, r.machines[0], r.machines[1]
+			s.drainWholly(away)
+			r.copyAll(old)
+			r.insist(drainCommand(away, true))
+			s.drainWholly(old)
+			r.insist(removeCommand(old))
+			r.recoverWithout(away)
+			r.after(time.Second, r.cut([]*machine{old}, []*machine{away}))
+			r.comeBack(away)
+		})
+	})
+}
+
+func TestADeafVoterDoesNotStopAGroupThatMissedARecovery(t *testing.T) {
+	play(t, set(6, 3, 8), func(s scene) {
+		s.afterwards(func(r *rewind) {
+			s := scene{r.actor}
+			r.sleep(5 * time.Second) // until the partitions are spread
+			keepers := s.holders(0)
+			away, task := s.others(keepers...), s.tripIn(s.groupApartFrom(keepers)).task
+			r.copyAll(keepers...)
+			r.sleep(2 * time.Second)
+			r.restoring, r.restoredReplies = true, map[*wire.Reply]bool{}
+			for _, m := range r.machines {
+				m.kill()
+			}
+			for _, m := range keepers {
+				m.restore()
+				m.restored = true
+				m.start()
+				m.restored = false
+			}
+			r.sleep(20 * time.Second)
+			mend := r.cut(s.others(away[0]), away[:1])
+			for _, m := range away {
+				m.start()
+			}
+			r.sleep(10 * time.Second)
+			read := s.via(away[1], 2*time.Second, &v1.GetTaskRequest{Task: task})
+			s.expect(read.GetGetTask() != nil, "the two others answer %v", read)
+			mend()
+			r.sleep(20 * time.Second)
+			r.resume()
+		})
+	})
+}
+
 // The directory lists the node that was away, so only the group's other holder can show that it has gone on.
 func TestAJoinerThatMissedARecoveryDoesNotFinishItsMoveAlone(t *testing.T) {
 	play(t, set(2, 1, 1), func(s scene) {
@@ -105,6 +157,22 @@ func TestARestartedNodeServesThoughAMemberNeverAnswers(t *testing.T) {
 			m.start()
 		}
 		s.recovers(3*time.Second, 1, s.others(dark)...)
+	})
+}
+
+func TestARestartLeavesAloneAnEmptyNodeAtARemovedMembersAddress(t *testing.T) {
+	play(t, set(4, 3, 1), func(s scene) {
+		freed := pick(s.dice, s.machines...)
+		s.remove(freed)
+		freed.kill()
+		s.sleep(10 * time.Second) // until nobody has anything left to tell it
+		freed.join = []string{freed.member.PeerAddr}
+		freed.wipe()
+		freed.start()
+		s.restart(pick(s.dice, s.others(freed)...))
+		s.sleep(3 * time.Second)
+		warnings := s.try(freed, statusCommand(), time.Second).GetStatus().GetWarnings()
+		s.expect(len(warnings) == 1 && strings.Contains(warnings[0], "waits for `intentledger init`"), "the empty node says %q", warnings)
 	})
 }
 

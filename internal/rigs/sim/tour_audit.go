@@ -159,7 +159,8 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
-			right = (d.sale.ended || d.failed) && len(d.sale.deals) > 1 // A pending refund may fail after the cancellation.
+			failedRefund := d.failed && d.sale.cancelled && d.base != "" && d.price < t.deal(d.base).price
+			right = (d.sale.ended || failedRefund) && len(d.sale.deals) > 1
 		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED:
 			right = true // auditNeeds and auditBooks judge these.
 		}
@@ -208,29 +209,18 @@ func (t *tour) rebased(d *deal) bool {
 }
 
 // needsStand reports whether a sale stands that a deal was made for, or that its needs match. A need by token
-// goes on to the slot of what was to take its effect's place.
+// goes on to the slot of its effect's amendment.
 func (t *tour) needsStand(d *deal) bool {
 	wanted := t.wantedBy(d)
 	return slices.ContainsFunc(wanted, (*sale).stands) || t.anyBase(d, func(base *deal) bool {
 		byToken := !slices.Contains(wanted, base.sale) || t.rebased(d)
-		return base.sale.stands() || byToken && t.placeIsFilled(base.sale)
+		return base.sale.stands() || byToken && t.amendedSlotIsFilled(base.sale)
 	})
 }
 
-// placeIsFilled reports whether a sale stands in the slot that another was amended or swapped to, or was to be replaced in.
-func (t *tour) placeIsFilled(old *sale) bool {
-	for _, change := range t.wishes {
-		i := slices.IndexFunc(old.deals, func(part *deal) bool { return part.token == change.base })
-		if i < 0 {
-			continue
-		}
-		place := change.slot
-		if change.how == v1.Succession_SUCCESSION_REPLACE {
-			place = old.deals[i].slot
-		}
-		if slices.ContainsFunc(t.sales, func(s *sale) bool { return s.stands() && s.current().slot.overlaps(place) }) {
-			return true
-		}
-	}
-	return false
+// amendedSlotIsFilled reports whether a sale stands in a slot that another was amended to.
+func (t *tour) amendedSlotIsFilled(old *sale) bool {
+	return slices.ContainsFunc(old.deals[1:], func(part *deal) bool {
+		return slices.ContainsFunc(t.sales, func(s *sale) bool { return s.stands() && s.current().slot.overlaps(part.slot) })
+	})
 }

@@ -232,5 +232,6 @@ func (x *call) accountFor(s *step, c *claim) {
 		x.record(&fact{kind: factAccounted, attempt: s.began, claim: c.at}, s, nil)
 	case e == nil && c.state == committed:
 		x.link(s, linkRelies, c)
+		x.accountForImport(s, c)
 	}
 }

@@ -53,12 +53,15 @@ func (t rulebook) wasAcceptedByHand(effect *claim) bool {
 		if since == 0 {
 			continue
 		}
-		if part.byHand < since {
-			return false
+		for at, n := part.byHand, 0; at > since && n < findingsRemembered; n++ {
+			var word fact
+			t.readKind(at, factMoved, &word)
+			if word.cause == causeFinding+cause(v1.Outcome_OUTCOME_KEPT) && !word.status.flags.has(flagUnfounded) {
+				return true
+			}
+			at = word.other
 		}
-		var word fact
-		t.readKind(part.byHand, factMoved, &word)
-		return !word.status.flags.has(flagUnfounded)
+		break
 	}
 	return false
 }

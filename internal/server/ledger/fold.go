@@ -38,7 +38,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 		x.noteChange(c, &was, f)
 		x.noteUnfounded(c, &was, f.cause)
 		if c.amount != was.amount {
-			x.recountRefund(c, was.amount, c.byHand != was.byHand)
+			x.recountRefund(c)
 		}
 	}
 }

@@ -203,7 +203,7 @@ func (x *call) loseIfGone(c *claim) {
 func (x *call) tellDependent(l loss) {
 	dependents := x.graph.at(l.base).dependents
 	c := x.claimAt(dependents[len(dependents)-1])
-	x.wantChangedBases(c)
+	x.wantAmendedBases(c)
 	f := x.move(c, c.state, causeBaseLost)
 	// This one fact deals with all of its lost bases, so a step that ended a later one must not be let off.
 	for _, other := range x.graph.losses {
@@ -219,9 +219,9 @@ func (x *call) tellDependent(l loss) {
 	x.record(&f, nil, c)
 }
 
-// wantChangedBases is for a claim that is about to lose bases. One that named a booking by token, or is from before level 2, has no
-// want for it, and would forget that it still stands in another form. So it is given that slot.
-func (x *call) wantChangedBases(c *claim) {
+// wantAmendedBases is for a claim that is about to lose bases. One that named a booking by token, or is from before level 2, has no
+// want for it, and would forget that it still stands as amended. So it is given that slot.
+func (x *call) wantAmendedBases(c *claim) {
 	if !x.notes() {
 		return
 	}
@@ -232,15 +232,8 @@ func (x *call) wantChangedBases(c *claim) {
 			continue
 		}
 		base := x.unchangedHeir(x.claimAt(at))
-		switch next := x.successorOf(base); {
-		case slices.ContainsFunc(had, func(wanted slot) bool { return base.overlaps(&wanted) }):
-		case base.state == amended:
+		if base.state == amended && !slices.ContainsFunc(had, func(wanted slot) bool { return base.overlaps(&wanted) }) {
 			wants = append(wants, x.heir(base).heldSlot())
-		case !c.spelled && !c.flags.has(flagImported): // With a want it would no longer be listed for just any added booking.
-		case next != nil && next.state == committed:
-			wants = append(wants, next.heldSlot())
-		case x.graph.at(base.at).vacated:
-			wants = append(wants, base.heldSlot())
 		}
 	}
 	x.noteWantedSlots(c, wants)

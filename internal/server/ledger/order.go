@@ -154,14 +154,11 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 		x.end(s, causeTakenOver, nil)
 	}
 	handed := s.linked(linkRelies)
-	if r.Resumes == "" { // A retry chooses anew, so it owes the imports that no step owns.
-		handed = slices.DeleteFunc(slices.Clone(handed), func(at offset) bool { return x.graph.at(at).unowned != "" })
-	}
 	x.grantAttempt(s, r)
 	if reopens {
 		x.note(s.began, 0, &wire.Note{Reopened: true})
 	} else if x.notes() {
-		x.goOnCounting(s, handed)
+		x.goOnCounting(s, handed, r.Resumes != "")
 	}
 	x.oweHeirs(s)
 	return x.beginResult(s, r)
@@ -169,13 +166,17 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 
 // goOnCounting has a new attempt count on the effects that earlier ones were handed. One that has ended, or that
 // the step itself has changed, is among them, since a resumed run may not know that yet.
-func (x *call) goOnCounting(s *step, handed []offset) {
+// Only a resumed run has also accounted for the imports among them.
+func (x *call) goOnCounting(s *step, handed []offset, resumes bool) {
 	for _, at := range handed {
 		c := x.claimAt(at)
 		last := x.lastChangeOf(c)
 		ownChange := last != nil && last.order == s.order()
 		if s.entry(at) == nil && (!c.gone() || x.endedAtProvider(c) || ownChange) {
 			x.recordLink(s, linkRelies, c)
+		}
+		if resumes {
+			x.accountForImport(s, c)
 		}
 	}
 }

@@ -86,3 +86,27 @@ func TestALateReportOfAnEndedBaseLeavesAListedAmendmentAsItWas(t *testing.T) {
 		t.Errorf("the effects were %v, and are %v", before, after)
 	}
 }
+
+func TestACorrectionForAFailedRefundLeavesTheListedEffectsAsTheyWere(t *testing.T) {
+	s := newScript(newReplica(t, nil))
+	for line := range strings.Lines(`begin book a
+		claim book/1 H hotel amount=500
+		commit book/1 H
+		claim book/1 P charge needs=@hotel amount=500
+		commit book/1 P
+		claim book/1 R charge request=r amount=400 amends=P
+		commit book/1 R
+		claim book/1 N hotel request=night amount=600 amends=H
+		commit book/1 N
+		claim book/1 Q charge request=night needs=@hotel amount=500 amends=R
+		commit book/1 Q receipt=r
+		report R ENDED`) {
+		s.line(strings.Fields(line))
+	}
+	before := s.must(&v1.ListEffectsRequest{Task: key.Name}).GetListEffects().CloneVT()
+	s.line(strings.Fields("finding Q EXISTS manual note=n corrects=r amount=600"))
+	after := s.must(&v1.ListEffectsRequest{Task: key.Name}).GetListEffects()
+	if after.Effects = after.Effects[:len(before.Effects)]; !after.EqualVT(before) {
+		t.Errorf("the effects were %v, and are %v", before, after)
+	}
+}

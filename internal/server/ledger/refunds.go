@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/wire"
@@ -61,23 +59,27 @@ func (t rulebook) followsPrice(c, base *claim) bool {
 }
 
 // recountRefund follows a change of a claim's amount.
-func (x *call) recountRefund(c *claim, was int64, byHand bool) {
-	if x.graph.amendedBy(c.at) == 0 || x.env.Level < wire.ToolsLevel {
+func (x *call) recountRefund(c *claim) {
+	if !c.flags.has(flagRefunds|flagRefundsUnlessPrice) || x.env.Level < wire.ToolsLevel {
 		return
 	}
-	before := x.graph.at(c.at).refunded
-	refunded := before
-	failed := func(part *claim) bool { return part.at != c.at && part.flags.has(flagEnded) }
-	switch rise := max(c.amount-was, 0); {
-	case byHand && (rise > 0 || c.flags.has(flagDisputed)) && slices.ContainsFunc(x.partsOf(c), failed):
-		// The correction is for the earlier part, and says nothing of what this one gave back.
-		refunded -= min(rise, x.refundsOf(c, failed), before)
-	case c.flags.has(flagRefunds | flagRefundsUnlessPrice):
-		refunded = x.refundedWith(c, x.baseOf(c), c.flags)
-	}
-	if refunded != before {
+	own, forFailed := *c, x.correctionForFailedParts(c)
+	own.amount -= forFailed
+	refunded := max(x.refundedWith(&own, x.baseOf(c), c.flags)-max(forFailed, 0), 0)
+	if refunded != x.graph.at(c.at).refunded {
 		x.note(0, c.at, &wire.Note{Refunded: refunded, Unrefunded: refunded == 0})
 	}
+}
+
+// correctionForFailedParts is how much of the change in an amendment's total is due to earlier parts that have ended since its grant.
+func (t rulebook) correctionForFailedParts(c *claim) int64 {
+	var refunds, additions int64
+	for _, part := range t.partsOf(t.baseOf(c))[1:] {
+		if part.flags.has(flagEnded) && part.last > c.at {
+			refunds, additions = refunds+t.refundOf(part), additions+max(part.amount-t.baseOf(part).amount, 0)
+		}
+	}
+	return min(max(c.amount-t.claimAsOf(c.at).amount, -additions), refunds)
 }
 
 // priceAfter is the price of an amendment's needs, less its base's refunds.
@@ -146,7 +148,7 @@ func (t rulebook) refundedSince(c *claim) int64 {
 
 // refundUnseen is nil unless a charge would take the place of one that has had a refund since its caller's view, and would take that back.
 func (t rulebook) refundUnseen(r *v1.ClaimRequest, v *claimVerdict) *objection {
-	if len(v.needs) == 0 || amends(r) || t.changeLog == nil {
+	if len(v.needs) == 0 || amends(r) || v.unpriced || t.changeLog == nil {
 		return nil
 	}
 	effect := v.base

@@ -339,7 +339,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 	part := v.repeated
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil
-	if part != nil && x.notes() && couldPassForNew && (s.mayRepeat(part) || x.mayRepeatImport(s, part)) && x.repeatedBefore(s, &v.slot, r) == nil {
+	if part != nil && x.notes() && couldPassForNew && (s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	switch {

@@ -254,11 +254,11 @@ func (u *turn) books(need *v1.Need) bool {
 }
 
 // refuseOldPrices objects to each new claim that needs an overtaken effect, until a refusal has shown that effect. Its model
-// has priced it on the call that the turn repeats. This changes only the answer, so replicas of any release agree.
+// may have priced it on the call that the turn repeats, unless it has no amount or that of its needs. This changes only the answer, so replicas of any release agree.
 func (u *turn) refuseOldPrices() {
 	for i := range u.calls {
 		c := &u.calls[i]
-		if c.request == nil || c.Unpriced || c.verdict.ruling != claimGranted {
+		if c.request == nil || c.Unpriced || c.verdict.ruling != claimGranted || c.request.Amount == 0 || c.request.Amount == totalOf(c.verdict.needs) {
 			continue
 		}
 		o := objection{kind: viewStale, view: u.viewOf(u.step, u.seen)}

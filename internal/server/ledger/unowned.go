@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // An import that names no step may be the work of any. So every step that claims its kind must
@@ -62,8 +63,17 @@ func (t rulebook) owedImports(s *step, kind string, dry *dryRun) (owed []*claim)
 	return owed
 }
 
+// owesImport goes by the attempt's repeats, which end with it. Its step goes on counting on the import, but a retry chooses anew.
 func (t rulebook) owesImport(s *step, at offset) bool {
-	return t.graph.at(at).unowned != "" && !s.hasLink(linkRelies, at) && s.entry(at) == nil
+	accounted := slices.ContainsFunc(s.repeats, func(earlier repeat) bool { return earlier.part == at })
+	return t.graph.at(at).unowned != "" && !accounted && s.entry(at) == nil
+}
+
+// accountForImport does nothing for any other effect.
+func (x *call) accountForImport(s *step, c *claim) {
+	if x.owesImport(s, c.at) {
+		x.note(s.began, c.at, &wire.Note{Repeatable: true})
+	}
 }
 
 // owesImportedAmendment reports whether the last part of an effect is an import that a new amendment might do again in other words.
@@ -71,11 +81,22 @@ func (t rulebook) owesImportedAmendment(effect *claim, v *claimVerdict) bool {
 	return t.graph.amendedBy(effect.at) != 0 && t.owesImport(v.step, effect.at) && !v.dry.keeps(effect)
 }
 
-// mayRepeatImport reports whether an attempt's next equal amendment is a repeat of a part that no step owns yet.
-func (t rulebook) mayRepeatImport(s *step, part *claim) bool {
-	repeated := slices.ContainsFunc(s.repeats, func(earlier repeat) bool { return earlier.part == part.at })
-	imported := part.stepName == DefaultImportStep && part.flags.has(flagImported) && !part.flags.has(flagEnded)
-	return imported && !repeated && s.entry(part.at) == nil && t.graph.amendedBy(part.at) != 0 && t.graph.at(t.heir(part).at).unowned != ""
+// repeatableImports returns the imported amendments of an effect that an attempt has yet to repeat. There are none once a
+// step has finished on the effect, or another step has amended it.
+func (t rulebook) repeatableImports(s *step, effect *claim) []*claim {
+	ofNoStep := func(part *claim) bool { return part.stepName == DefaultImportStep && part.flags.has(flagImported) }
+	isOpen := func(part *claim) bool {
+		amendedByStep := s.hasLink(linkRelies, part.at) && s.entry(t.graph.amendmentOf(part.at)) != nil
+		return ofNoStep(part) && (t.graph.at(part.at).unowned != "" || amendedByStep)
+	}
+	parts := t.partsOf(effect)[1:]
+	if !slices.ContainsFunc(parts, isOpen) {
+		return nil
+	}
+	return slices.DeleteFunc(parts, func(part *claim) bool {
+		repeated := slices.ContainsFunc(s.repeats, func(earlier repeat) bool { return earlier.part == part.at && earlier.claimID != 0 })
+		return !ofNoStep(part) || repeated || part.flags.has(flagEnded) || s.entry(part.at) != nil
+	})
 }
 
 // repeatedImport returns the imported part that an amendment repeats, or nil.
@@ -91,14 +112,11 @@ func (t rulebook) repeatedImport(r *v1.ClaimRequest, v *claimVerdict) *claim {
 		return nil
 	}
 	effect := t.heir(base)
-	if effect.state != committed || t.graph.at(effect.at).unowned == "" || v.dry.removes(effect) {
+	if effect.state != committed || v.dry.removes(effect) {
 		return nil
 	}
-	for _, part := range t.partsOf(effect) {
-		if !t.mayRepeatImport(v.step, part) || v.isPast(part, r) {
-			continue
-		}
-		if same, _ := t.sameAmendment(part, r, v); same {
+	for _, part := range t.repeatableImports(v.step, effect) {
+		if same, _ := t.sameAmendment(part, r, v); same && !v.isPast(part, r) {
 			return part
 		}
 	}

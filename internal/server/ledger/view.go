@@ -185,7 +185,7 @@ func (t rulebook) unfoundedUnseen(c *claim, s *step, v view) bool {
 	case c.state != committed || !c.flags.has(flagUnfounded) || v.has(t.graph.at(c.at).unfoundedAt):
 		return false
 	case c.blamed != 0:
-		return !v.knowsWorkOf(c.blamed, s, t.stepNameOf(c.blamed) == s.name) && !t.inheritedSeenLoss(c, v)
+		return !v.knowsWorkOf(c.blamed, s, t.stepNameOf(c.blamed) == s.name) && !t.inheritedSeenLoss(c, s, v)
 	case !c.flags.has(flagOutgrown):
 		return t.lostUnseenBase(c, s, v)
 	}
@@ -198,10 +198,10 @@ func (t rulebook) unfoundedUnseen(c *claim, s *step, v view) bool {
 }
 
 // inheritedSeenLoss reports whether an amendment is unfounded only because an earlier part was, as the view shows.
-func (t rulebook) inheritedSeenLoss(c *claim, v view) bool {
+func (t rulebook) inheritedSeenLoss(c *claim, s *step, v view) bool {
 	seen := func(part *claim) bool { at := t.graph.at(part.at).unfoundedAt; return at != 0 && v.has(at) }
-	byBlamed := func(ch *change) bool { return ch.attempt == c.blamed }
-	return t.changeLog != nil && slices.ContainsFunc(t.partsOf(c), seen) && !slices.ContainsFunc(since(t.changeLog.all, v.position), byBlamed)
+	mayBeCause := func(ch *change) bool { return ch.at < t.graph.at(c.at).unfoundedAt && !v.knows(ch, s) }
+	return t.changeLog != nil && slices.ContainsFunc(t.partsOf(c), seen) && !slices.ContainsFunc(since(t.changeLog.all, v.position), mayBeCause)
 }
 
 // lostUnseenBase is for an unfounded claim that blames no step. Its bases are forgotten by then, so any

@@ -24,7 +24,7 @@ func (t rulebook) withdrawal(c *claim, r *v1.ResolveRequest) flags {
 // withdrawIfGoing is for a step's cancel of a charge that cancel_on_loss has begun to cancel in its name. It counts as if it had come first.
 func (x *call) withdrawIfGoing(s *step, c *claim, r *v1.ResolveRequest) {
 	wentWithItsBase := c.flags.has(flagCancelOnLoss) && c.flags.has(flagUnpaid|flagMoot)
-	if wentWithItsBase && x.cancellerOf(c) == s.name && x.cancellerMayPayAnew(c) {
+	if wentWithItsBase && x.cancellerOf(c) == s.name {
 		x.setFlags(c, c.flags|x.withdrawal(c, r))
 	}
 }

@@ -36,15 +36,15 @@ func (w *witness) overruled(a *v1.Attempt, r *v1.Result) bool {
 	return overruled
 }
 
-// owesImport reports whether a step has yet to account for an import that named no step.
+// owesImport reports whether an attempt has yet to account for an import that named no step.
 func (w *witness) owesImport(c *v1.Claim, a *v1.Attempt) bool {
-	return w.unowned[c.Token] && in(c, "COMMITTED") && w.counted[stepAndToken{a.Step, c.Token}] != a.Epoch
+	return w.unowned[c.Token] && in(c, "COMMITTED") && w.accounted[stepAndToken{a.Step, c.Token}] != a.Epoch
 }
 
-// goOnCounting has a step's next epoch count on what its last one was handed. It owes an import with no step anew.
+// goOnCounting has a step's next epoch count on what its last one was handed.
 func (w *witness) goOnCounting(step string, epoch uint64) {
 	for _, c := range w.claims {
-		if key := (stepAndToken{step, c.Token}); c.Step != step && !w.unowned[c.Token] && epoch > 1 && w.counted[key] == epoch-1 {
+		if key := (stepAndToken{step, c.Token}); c.Step != step && epoch > 1 && w.counted[key] == epoch-1 {
 			w.counted[key] = epoch
 		}
 	}

@@ -174,7 +174,7 @@ func (n *control) survey() {
 // receiveOutside handles an envelope while this node belongs to no cluster.
 func (n *control) receiveOutside(from string, e *wire.Envelope) {
 	switch g := e.Greeting; {
-	case n.adopting:
+	case n.adopting, e.ToRemoved:
 	case e.Directory != nil && (n.outdated(e.Directory) || !n.Knows(directory.LevelOf(e.Directory))):
 	case e.Directory != nil:
 		if m := directory.NewMap(e.Directory).Named(n.config.Self.Name); m.GetPeerAddr() == n.config.Self.PeerAddr {

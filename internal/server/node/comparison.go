@@ -68,12 +68,11 @@ func (n *control) awaitMembers() {
 	}
 }
 
-// heardAllMembers asks the lost and the removed members too, since a recovery may have brought those back. The addresses
-// of removed ones are mostly dead for good, so each gets only the time of one ping.
+// heardAllMembers asks the lost and the removed members too, since a recovery may have brought those back.
 func (n *control) heardAllMembers() bool {
 	all := true
 	for _, m := range n.dir.Members {
-		heard := n.isSelf(m) || n.caughtUpWith(m.Id, 0) || n.Peers.Of(m.Id).Down() || m.Removed && n.Silent(m.Id)
+		heard := n.isSelf(m) || n.caughtUpWith(m.Id, 0) || n.Peers.Of(m.Id).Down()
 		all = all && heard
 	}
 	return all

@@ -85,7 +85,7 @@ func (s *Shard) sendEnvelopes() {
 func (s *Shard) send(l *link) {
 	member := s.dir.Member(l.ID) // A Raft group may know a member before this node's directory does.
 	if l.out != nil && member != nil {
-		l.out.To = l.ID
+		l.out.To, l.out.ToRemoved = l.ID, member.Removed
 		s.SendTo(member.PeerAddr, l.out)
 	}
 	l.out, l.outBytes = nil, 0

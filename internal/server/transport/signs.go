@@ -40,7 +40,7 @@ func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
 // headerOf copies what every envelope says of its sender.
 func headerOf(e *wire.Envelope) *wire.Envelope {
 	return &wire.Envelope{
-		Cluster: e.Cluster, From: e.From, To: e.To, Run: e.Run, DirectoryVersion: e.DirectoryVersion, WallMs: e.WallMs,
+		Cluster: e.Cluster, From: e.From, To: e.To, ToRemoved: e.ToRemoved, Run: e.Run, DirectoryVersion: e.DirectoryVersion, WallMs: e.WallMs,
 		Load: e.Load, Leaving: e.Leaving, WriteUs: e.WriteUs, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: e.GrowthPerS,
 	}
 }

@@ -30,10 +30,11 @@ type Envelope struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Cluster          string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // Empty until the sender belongs to one.
 	From             uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To               uint64                 `protobuf:"varint,11,opt,name=to,proto3" json:"to,omitempty"`     // 0 if it is for whichever node has the address, and then it has no messages or calls.
-	Run              uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`   // Random, and new each time that the sender starts.
-	Ping             bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`  // Asks for an envelope in return.
-	Pong             bool                   `protobuf:"varint,25,opt,name=pong,proto3" json:"pong,omitempty"` // It is that envelope.
+	To               uint64                 `protobuf:"varint,11,opt,name=to,proto3" json:"to,omitempty"`                                // 0 if it is for whichever node has the address, and then it has no messages or calls.
+	ToRemoved        bool                   `protobuf:"varint,51,opt,name=to_removed,json=toRemoved,proto3" json:"to_removed,omitempty"` // That member has been removed, so an empty node at its address is not the one that is meant. Nodes before 0.6.0 ignore this.
+	Run              uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`                              // Random, and new each time that the sender starts.
+	Ping             bool                   `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`                             // Asks for an envelope in return.
+	Pong             bool                   `protobuf:"varint,25,opt,name=pong,proto3" json:"pong,omitempty"`                            // It is that envelope.
 	DirectoryVersion uint64                 `protobuf:"varint,5,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	Directory        *Directory             `protobuf:"bytes,6,opt,name=directory,proto3" json:"directory,omitempty"` // For a node whose version is behind.
 	Greeting         *Greeting              `protobuf:"bytes,7,opt,name=greeting,proto3" json:"greeting,omitempty"`
@@ -106,6 +107,13 @@ func (x *Envelope) GetTo() uint64 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *Envelope) GetToRemoved() bool {
+	if x != nil {
+		return x.ToRemoved
+	}
+	return false
 }
 
 func (x *Envelope) GetRun() uint64 {
@@ -1900,11 +1908,13 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xe8\x06\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x87\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\v \x01(\x04R\x02to\x12\x10\n" +
+	"\x02to\x18\v \x01(\x04R\x02to\x12\x1d\n" +
+	"\n" +
+	"to_removed\x183 \x01(\bR\ttoRemoved\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x12\x12\n" +
 	"\x04pong\x18\x19 \x01(\bR\x04pong\x12+\n" +

@@ -113,7 +113,7 @@ func (p *Proxy) callProtected(ctx context.Context, params *mcp.CallToolParamsRaw
 		stops := func(f failedCall) bool { return f.tool != params.Name && !f.blocked }
 		cited := scalar(in.args[despite])
 		delete(in.args, despite)
-		result = p.session.refuseAfterFailure(in.place.task, cited, stops)
+		result = p.session.refuseAfterFailure(in.place.task, cited, &client.Intent{Kind: params.Name}, stops)
 		if failed.held = result != nil; !failed.held {
 			result, onlyChoice = p.cancelEffect(ctx, params.Name, in.args, cited)
 		}

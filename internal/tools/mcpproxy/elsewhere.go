@@ -27,8 +27,8 @@ func (c *call) journalFailure(ctx context.Context, a *client.Attempt) {
 	}
 }
 
-// failuresElsewhere returns the events of the failed calls for what this one needs, back to the oldest such effect that
-// the session was not given. It leaves out those whose slot was got afterwards, and those that the model has confirmed.
+// failuresElsewhere returns the events of the failed calls for what this one needs, if the session was not given all such
+// effects. It leaves out those whose slot was got afterwards, and those that the model has confirmed.
 func (c *call) failuresElsewhere(ctx context.Context) (events []uint64, _ error) {
 	foreign := map[string]bool{}
 	for _, effect := range c.history {
@@ -45,9 +45,6 @@ func (c *call) failuresElsewhere(ctx context.Context) (events []uint64, _ error)
 		}
 		for _, e := range page.Events {
 			switch failed := new(client.Intent); {
-			case len(foreign) == 0:
-			case e.Kind == v1.EventKind_EVENT_KIND_GRANTED:
-				delete(foreign, e.Claim.Token)
 			case e.Kind == v1.EventKind_EVENT_KIND_MOVED && stands(e.Claim) && (e.Cause == v1.Cause_CAUSE_COMMIT || e.Cause == v1.Cause_CAUSE_ADOPT):
 				got = append(got, e.Claim.Intent)
 			case e.Key == failureKey && protojson.Unmarshal(e.Payload, failed) == nil && isNeeded(failed, c.effect.Needs):

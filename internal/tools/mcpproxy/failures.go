@@ -96,9 +96,9 @@ func sameTopic(a, b *client.Intent) bool {
 
 func sameName(a, b string) bool { return ledger.Normalize(a) == ledger.Normalize(b) }
 
-// noteFailure puts a failure in the place of those that it tried again.
+// noteFailure puts a failure in the place of those that it tried again. A call that was held back has tried nothing.
 func (s *session) noteFailure(task string, f failedCall) {
-	s.dropFailures(task, func(old failedCall) bool { return f.retries(old.wish) })
+	s.dropFailures(task, func(old failedCall) bool { return f.retries(old.wish) && (old.held || !f.held) })
 	f.token = rand.Text()[:len(tokenStandIn)]
 	if f.held {
 		for _, earlier := range s.failures(task) {
@@ -152,10 +152,14 @@ func (s *session) failures(task string) (all []failedCall) {
 
 // refuseAfterFailure is nil if no failure stops a call, or the call has cited the latest that does. A call
 // that was held back does not stop another try at one that it was behind.
-func (s *session) refuseAfterFailure(task, cited string, stops func(failedCall) bool) *mcp.CallToolResult {
+func (s *session) refuseAfterFailure(task, cited string, intent *client.Intent, stops func(failedCall) bool) *mcp.CallToolResult {
 	failures := s.failures(task)
+	triesAgain := func(earlier failedCall) bool {
+		anotherGuests := sameName(earlier.intent.Kind, intent.Kind) && !sameTopic(earlier.intent, intent)
+		return !stops(earlier) && !anotherGuests
+	}
 	for _, f := range slices.Backward(failures) {
-		if !stops(f) || slices.ContainsFunc(f.behind, func(earlier failedCall) bool { return !stops(earlier) }) {
+		if !stops(f) || slices.ContainsFunc(f.behind, triesAgain) {
 			continue
 		}
 		if cited != f.token {

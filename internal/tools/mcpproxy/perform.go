@@ -79,7 +79,8 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	var done client.Performed
 	err = p.attempt(ctx, c.step, c.mayReopen, func(a *client.Attempt) (err error) {
 		done, err = c.run(ctx, a)
-		if err != nil && c.unseen == nil && !errors.Is(err, client.ErrUndone) {
+		overtaken := done.AmendedTo != nil && done.AmendedTo.Amount != c.effect.Amount && c.tool.Amends != nil
+		if overtaken || err != nil && !errors.Is(err, client.ErrUndone) {
 			c.journalFailure(ctx, a)
 		}
 		return err

@@ -89,7 +89,7 @@ func tokenFor(effects []*client.Claim, more ...any) string {
 }
 
 func (c *call) refuseAfterFailure() *mcp.CallToolResult {
-	return c.session.refuseAfterFailure(c.step.Task, c.added[despite], func(f failedCall) bool { return f.stops(&c.effect) })
+	return c.session.refuseAfterFailure(c.step.Task, c.added[despite], c.effect.Intent, func(f failedCall) bool { return f.stops(&c.effect) })
 }
 
 func (c *call) refuseChanged(effects []*client.Claim, standing, token string) *mcp.CallToolResult {

@@ -71,9 +71,14 @@ export class Line {
     const sharesKind = ({ kinds }: Position) => kinds.some((kind) => other.kinds.includes(kind));
     if (other.rank === Rank.None) return false;
     if (own.rank === Rank.Lent && other.rank === Rank.Accounting) return other.lends !== true;
-    if (own.rank === Rank.Refused && accountsAndPays(other)) return sharesKind(own);
+    if (own.rank === Rank.Refused && (accountsAndPays(other) || this.#repeatsAfterChange(other))) return sharesKind(own);
     if (accountsAndPays(own) && other.rank === Rank.Refused) return ![...this.places].some((one) => accountsAndPays(one) && sharesKind(one));
     return other.rank < own.rank;
+  }
+
+  /** Whether a call only accounts for an effect, and waits for a change that may itself wait for a refusal. */
+  #repeatsAfterChange(own: Place): boolean {
+    return own.rank === Rank.Accounting && own.kinds.length > 0 && [...this.places].some((one) => accountsAndPays(one) && follows(own, one));
   }
 
   /**

@@ -140,7 +140,8 @@ class DriftGuard:
         if own.rank in (Rank.NONE, Rank.ACCOUNTS):
             return [change for change in own.after if change in self._places]
         places = list(self._places)
-        changing = {kind for place in places if place.rank in (Rank.MIXED, Rank.CHANGES) for kind in place.kinds}
+        paying = [place for place in places if place.rank in (Rank.MIXED, Rank.CHANGES)]
+        changing = {kind for place in paying for kind in place.kinds}
 
         def yields(one: Place, other: Place) -> bool:
             match one.rank, other.rank:
@@ -149,6 +150,9 @@ class DriftGuard:
                 case Rank.LENT, Rank.ACCOUNTS:
                     return not other.lends
                 case Rank.SAME_KIND, Rank.MIXED | Rank.CHANGES:
+                    return not one.kinds.isdisjoint(other.kinds)
+                case Rank.SAME_KIND, Rank.ACCOUNTS if not other.after.isdisjoint(paying):
+                    # That repeat waits for a change, which may itself wait for this call's refusal.
                     return not one.kinds.isdisjoint(other.kinds)
                 case Rank.MIXED | Rank.CHANGES, Rank.SAME_KIND:
                     return changing.isdisjoint(other.kinds)
