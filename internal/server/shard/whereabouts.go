@@ -146,7 +146,9 @@ func (s *Shard) votesAlone(c *wire.Config) bool {
 
 // confirms reports whether a search whose newest Config suits the placement lets a replica campaign.
 func (s *Shard) confirms(r *replica.Replica, q *search, newest *wire.Config) bool {
-	awaited := func(id uint64) bool { return s.restored && s.clock.Now < AwaitCopiesFor || !s.Silent(id) && !(replicaHost{s}).Deaf(id) }
+	awaited := func(id uint64) bool {
+		return s.restored && s.clock.Now < AwaitCopiesFor || !s.Silent(id) && !(replicaHost{s}).Deaf(id)
+	}
 	if slices.ContainsFunc(slices.DeleteFunc(q.Unheard(q.Placement.Holders()), s.isRemoved), awaited) || !r.Suits(q.Placement) {
 		return false
 	}

@@ -1,10 +1,11 @@
 """A charge that went with its room is forgotten, if nothing ties it to the next room.
 
-In the first trip the charge needs its room by token. A step swaps the room, and finishes without paying. In the second the hotel
-ends a room whose charge had a refund of 50. A step gives that room up, books another for 500, and prices its charge.
+In the first trip the charge needs its room by token. A step swaps the room, and finishes without paying. In the
+second the hotel ends a room whose charge had a refund of 50. A step gives that room up, books another for 500, and
+prices its charge.
 
-Right: the first charge is listed as unpaid, and the second price is 450. In the control the first charge needs lodging, and the
-lost room is replaced."""
+Right: the first charge is listed as unpaid, and the second price is 450. In the control the first charge needs
+lodging, and the lost room is replaced."""
 
 import sys
 from pathlib import Path
