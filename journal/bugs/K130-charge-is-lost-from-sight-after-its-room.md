@@ -8,6 +8,9 @@ A tester (a model) found it with random changes of hotel, in about one trip of f
 - A step gives up a room that its hotel has ended, and then books another. The next charge lacks the old one's refunds.
 - A refund fails, and the charge's last amendment only followed a new price. The correction leaves that refund in `refunded`.
 
+A later tester saw three more, all with `cancel_on_loss` and none with a script. A need by token loses the refund if the hotel has ended the room, or a retry changes the new room again.
+And a retry that repeats its cancels, books anew and finishes with `leave_unfounded` left the trip unpaid and unlisted.
+
 **Cause.** A token names one effect, and a cancel of a lost room says that the trip does without it. In the third case the ledger keeps no earlier values of `refunded` for that part.
 
 **Tried.** Following the token to the new room was built for [K21](K21-charge-forgets-its-changed-room.md), and undone: it listed rooms that had their own charge as unpaid ([K122](K122-paid-swap-is-listed-as-unpaid.md)). Recounting every part was built for [K62](K62-failed-refund-still-counts.md), and undone, since it rewrote

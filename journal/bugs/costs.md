@@ -1,5 +1,21 @@
 # What the fixes cost
 
+## 0.6.0
+
+The two headline workloads ran on 5cb80ac (0.5.0) and on 9e69418 in turn, three times each, on 32 cores. Each cell is the median, with the range. All six audits of the fleet were clean.
+
+| | Before the fixes | After |
+| --- | --- | --- |
+| p99 wait before a rack's loss, ms | 34 (32 to 37) | 37 (29 to 39) |
+| p99 wait after it, ms | 111 (109 to 134) | 117 (110 to 156) |
+| p99.9 after it, ms | 209 (200 to 254) | 219 (188 to 254) |
+| Server CPU an effect, µs | 615 (609 to 634) | 625 (596 to 633) |
+| 99% of orphans resolved, s | 10.3 (9.5 to 10.4) | 10.9 (9.8 to 11.0) |
+| Batched within a p99 of 50 ms, effects/s | 70,000 (50,000 to 70,000) | 70,000 (60,000 to 80,000) |
+| Batched peak, effects/s | 85,800 (80,900 to 94,500) | 91,300 (80,600 to 92,200) |
+
+Every range overlaps, so no cost is shown. Neither workload has refunds or the MCP proxy, and neither restarts a node, which is where these fixes cost most.
+
 ## 0.4.0 and 0.5.0 together
 
 The two headline workloads ran on c2fb198 (0.3.0) and on 910a96f (0.5.0, before its last fixes) in turn, three times each, on 32 cores.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -79,6 +80,9 @@ func TestASettleLeavesOutTheReceiptsOfAmendedPartsToo(t *testing.T) {
 func untilAnswered[Request, Response any](t *testing.T, api *apiclient.Client, method func(context.Context, Request) (Response, error), r Request) Response {
 	for tries := 1; ; tries++ {
 		response, err := method(t.Context(), r)
+		if _, releases := any(r).(*v1.ReleaseRequest); releases && tries > 1 && strings.Contains(fmt.Sprint(err), "FENCED") {
+			return response // An earlier copy has landed.
+		}
 		if connect.CodeOf(err) != connect.CodeUnavailable || tries == 5 {
 			return must(response, err)
 		}

@@ -65,12 +65,20 @@ export class Caller {
     this.key = key;
   }
 
-  /** @param {string} method @param {object} body @returns {Promise<any>} */
+  /**
+   * As an SDK does, it sends a request again after a change of leader. A Release that had landed is then FENCED.
+   * @param {string} method @param {object} body @returns {Promise<any>}
+   */
   async call(method, body) {
     const headers = { "Content-Type": "application/json", Authorization: `Bearer ${this.key}` };
-    const response = await fetch(`${origin}/intentledger.v1.${method}`, { method: "POST", headers, body: JSON.stringify(body) });
-    if (!response.ok) throw new Error(`${method}: ${await response.text()}`);
-    return response.json();
+    for (let tries = 1; ; tries++) {
+      const response = await fetch(`${origin}/intentledger.v1.${method}`, { method: "POST", headers, body: JSON.stringify(body) });
+      if (response.ok) return response.json();
+      const refusal = await response.text();
+      if (tries > 1 && method === "Ledger/Release" && refusal.includes("FENCED")) return {};
+      if (response.status !== 503 || tries === 10) throw new Error(`${method}: ${refusal}`);
+      await new Promise((resolve) => setTimeout(resolve, 500));
+    }
   }
 
   /** @param {string} task @param {string} step @param {object} [more] @returns {Promise<Attempt>} */
