@@ -117,9 +117,14 @@ func (s *site) backUp(dir string) {
 	s.start("backup", "--to", dir).want(0, "has all that cluster")
 }
 
+// releaseHold does as the command advises if a partition has logged its hold meanwhile, as one may just after its node starts.
 func (s *site) releaseHold() {
 	s.t.Helper()
-	s.start("release-hold", "--accept-data-loss").want(0)
+	release := s.start("release-hold", "--accept-data-loss")
+	for tries := 1; tries < 5 && release.cmd.Wait() != nil && strings.Contains(release.output.String(), "while the release waited"); tries++ {
+		release = s.start("release-hold", "--accept-data-loss")
+	}
+	release.want(0)
 }
 
 // restore starts a new cluster from a backup.
