@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	clusterLevel = 4
+	clusterLevel = 5
 	nowMs        = 1_800_000_000_000
 )
 

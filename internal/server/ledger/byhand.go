@@ -17,10 +17,7 @@ const findingsRemembered = 64
 
 // versionOf changes with each fact about a claim. It leaves out those that log how long one has been in doubt.
 func (t presenter) versionOf(c *claim) uint64 {
-	switch {
-	case t.env.Level < levelOfNotes:
-		return 0
-	case c.state == inDoubt:
+	if c.state == inDoubt {
 		return uint64(c.at) + uint64(1+count(c.flags.has(flagPending))) // Inside its grant, so no fact has this offset.
 	}
 	return uint64(c.last)
@@ -68,7 +65,7 @@ func (t rulebook) wasAcceptedByHand(effect *claim) bool {
 
 // rememberFinding adds the fact that is recorded next to its claim's chain of manual findings.
 func (x *call) rememberFinding(f *fact, c *claim, finding *v1.Finding) {
-	if finding.Manual && x.notes() {
+	if finding.Manual {
 		f.said, f.other, f.status.byHand = x.hashOf(finding), c.byHand, x.history.End()
 	}
 }

@@ -11,9 +11,6 @@ import (
 
 // objectionToCancel is nil if the request may go on. losesNeed says that the effect is about to be unfounded.
 func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bool) *objection {
-	if !t.notes() {
-		return nil
-	}
 	if next := t.othersSuccessor(c, s); next != nil {
 		return &objection{kind: hasSuccessor, claims: []*claim{c, next}}
 	}
@@ -100,7 +97,7 @@ func (c *claim) endedUnowned() bool {
 
 // takeOver makes an attempt's step the owner of what follows an effect that had ended by itself.
 func (x *call) takeOver(c *claim, attempt offset) {
-	if x.notes() && c.endedUnowned() {
+	if c.endedUnowned() {
 		f := x.move(c, compensated, causeNoted)
 		f.attempt, f.status.cancelledBy = attempt, attempt
 		x.record(&f, nil, c)
@@ -117,7 +114,7 @@ func (x *call) cancelGone(s *step, c *claim) {
 
 // givesUp reports whether a cancel is for an effect that the step had begun to replace, and now does without.
 func (t rulebook) givesUp(s *step, c *claim) bool {
-	return t.notes() && t.graph.at(c.at).vacated && t.cancellerOf(c) == s.name && t.successorOf(c) == nil
+	return t.graph.at(c.at).vacated && t.cancellerOf(c) == s.name && t.successorOf(c) == nil
 }
 
 func cancels(r *v1.ResolveRequest) bool { return r.Resolution == v1.Resolution_RESOLUTION_CANCEL }

@@ -68,7 +68,7 @@ func (x *call) noteChange(c *claim, was *status, f *fact) {
 	stood := was.state == committed || was.state == found
 	by, attempt := wire.Change_CHANGE_BY_STEP, c.cancelledBy
 	switch {
-	case !x.notes() || x.closure != nil || c.provider == shadowProvider:
+	case x.closure != nil || c.provider == shadowProvider:
 		return
 	case c.state == compensated && was.state == compensated && was.cancelledBy == 0 && c.cancelledBy != 0:
 		// A step has taken over an effect that had ended.

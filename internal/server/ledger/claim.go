@@ -278,11 +278,9 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 		x.journal(s, d, true)
 	}
 	trace, _ := parseTraceID(r.TraceId) // Prepare has checked it.
-	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace, toolID: x.toolToKeep(r.Tool, r.ToolVariant)}
-	if x.notes() {
-		granted.spelled, granted.spelling, granted.seq = true, r.Spelling, uint32(min(r.Seq, math.MaxUint32))
-		granted.needsToken = x.env.NeedsToken != nil && x.env.NeedsToken(x.key.Namespace, r.Provider)
-	}
+	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace, toolID: toolID{hashTool(r.Tool), r.ToolVariant}}
+	granted.spelled, granted.spelling, granted.seq = true, r.Spelling, uint32(min(r.Seq, math.MaxUint32))
+	granted.needsToken = x.env.NeedsToken != nil && x.env.NeedsToken(x.key.Namespace, r.Provider)
 	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount}, terms: granted}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	v.claim = c
@@ -308,7 +306,7 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 // atOdds reports whether a claim was refused over an effect that its attempt owes, or differs from one.
 func (t rulebook) atOdds(r *v1.ClaimRequest, v *claimVerdict) bool {
 	differs := v.ruling == claimDiffers || v.ruling == claimExists && v.repeated == nil && decidesItself(r)
-	overBase := t.notes() && (v.ruling == claimBaseUnfit || v.ruling == claimBaseFollowed || v.ruling == claimDisputed)
+	overBase := v.ruling == claimBaseUnfit || v.ruling == claimBaseFollowed || v.ruling == claimDisputed
 	if v.ruling != claimOverlaps && v.ruling != claimDrifts && !differs && !overBase {
 		return false
 	}

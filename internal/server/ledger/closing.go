@@ -103,7 +103,7 @@ func (x *call) close(r *v1.CloseTaskRequest) *v1.Result {
 		x.unwind()
 	case cl.cancel != r.Cancel:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, %s", x.key.Name, closingWords(cl.cancel))
-	case r.ShortenRetention && x.notes() && r.RetentionMs != 0 && (cl.retentionMs == 0 || r.RetentionMs < cl.retentionMs):
+	case r.ShortenRetention && r.RetentionMs != 0 && (cl.retentionMs == 0 || r.RetentionMs < cl.retentionMs):
 		if x.tomb == nil {
 			x.record(closed, nil, nil)
 		}

@@ -12,11 +12,11 @@ const listedAtDeath = 32
 
 // listDeadStep follows the end of an attempt.
 func (x *call) listDeadStep(s *step, why cause) {
-	if x.notes() && x.closure == nil && x.changeLog != nil {
+	if x.closure == nil && x.changeLog != nil {
 		x.listUndoneBy(s)
 	}
 	died := why == causeExpired || why == causeFenced || why == causeReleased && x.overtaken(s)
-	if !died && (why != causeReleased || s.unresolved == 0) || !x.notes() {
+	if !died && (why != causeReleased || s.unresolved == 0) {
 		return
 	}
 	var acts []*claim
@@ -131,7 +131,7 @@ func (x *call) unlistRetriedStep(s *step) {
 	}
 	for _, e := range s.claims {
 		c := e.resident
-		if e.state == amended && x.notes() {
+		if e.state == amended {
 			c = x.activeAt(x.heir(x.claimOf(&e)).at)
 		}
 		if c != nil && c.flags.has(flagStepDied) && !x.awaitsOtherStep(c, s) {

@@ -2,9 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"regexp"
@@ -12,38 +10,12 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/ledger/history"
 )
 
-var newFixture = flag.String("new-fixture", "", "write the records of fixtureScript to this new file")
-
-// fixtureScript made testdata/format1.hex, which must never be regenerated. It has every kind
-// of fact and record of an open task, before and after a summary.
-const fixtureScript = `set gate=step card:1000
-begin done a rank=2
-decide done/1 hotel ritz
-claim done/1 A room subject=ann span=-3:6 request=ritz budget=card amount=100
-commit done/1 A receipt=r1 amount=110 finish result=booked
-begin left a
-claim left/1 B seat decide=seat:aisle
-commit left/1 B
-claim left/1 C car
-claim left/1 D meal span=0:5000
-expire left/1
-finding C ABSENT past-bound
-commit left/1 D receipt=zombie
-begin live a
-claim live/1 E boat
-commit live/1 E
-claim live/1 F bike
-cancel live/1 D seq=4
-summarize
-finding D CANCELLED amount=5 manual
-begin left b
-adopt left/2 B seq=1
-commit live/1 F finish`
+// testdata/format1.hex, closed1.hex and tombstone1.hex must never be regenerated. The first release made them from the
+// commands of open.txt, closed.txt and tombstone.txt in testdata/old, which have the same tasks in format 2.
 
 const fixtureQuestions = `get
 list
@@ -62,23 +34,6 @@ cancel new/1 A
 commit live/1 E
 finding C EXISTS
 get`
-
-func runFixtureScript(tb testing.TB, lines string) *script {
-	s := newScript(newReplica(tb, nil))
-	s.env.Level = release.FirstLevel // As when the fixtures were written.
-	defer func() { s.env.Level = release.Level }()
-	for line := range strings.Lines(lines) {
-		if line == "summarize\n" {
-			s.env.Tuning = eager
-			s.flush()
-			s.env.Tuning = nil
-		} else {
-			s.line(strings.Fields(line))
-		}
-	}
-	s.flush()
-	return s
-}
 
 func loadFixture(tb testing.TB, name string) *replica {
 	text, err := os.ReadFile("testdata/" + name)
@@ -119,22 +74,8 @@ func tokensInFormat1(old *ledger.Task, tokens map[string]string) map[string]stri
 	return stored
 }
 
-func writeFixture(tb testing.TB, s *script, path string) {
-	var text []byte
-	s.store.records.Scan(func(key string, value []byte) bool {
-		text = fmt.Appendln(text, hex.EncodeToString([]byte(key)), hex.EncodeToString(value))
-		return true
-	})
-	if err := os.WriteFile(path, text, 0o644); err != nil {
-		tb.Fatal(err)
-	}
-}
-
 func TestTheFirstFormatStillOpens(t *testing.T) {
-	fresh := runFixtureScript(t, fixtureScript)
-	if *newFixture != "" {
-		writeFixture(t, fresh, *newFixture)
-	}
+	fresh := storedTask(t, "open", nil)
 	old := newScript(loadFixture(t, "format1.hex"))
 	old.Task = ledger.Open(old.env, key)
 	old.tokens = tokensInFormat1(old.Task, fresh.tokens)
@@ -196,7 +137,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 // ErrCorrupt, but must not hang, run out of memory or panic in any other way.
 func FuzzRecords(f *testing.F) {
 	intact := loadFixture(f, "format1.hex")
-	tokens := tokensInFormat1(ledger.Open(intact.env, key), runFixtureScript(f, fixtureScript).tokens)
+	tokens := tokensInFormat1(ledger.Open(intact.env, key), storedTask(f, "open", nil).tokens)
 	keys, values := intact.store.records.KeyValues()
 	for i, value := range values {
 		f.Add(uint(i), value)
@@ -217,26 +158,10 @@ func FuzzRecords(f *testing.F) {
 	})
 }
 
-// These made testdata/closed1.hex and testdata/tombstone1.hex, which must never be regenerated either.
-const (
-	closedScript = `begin s a
-claim s/1 A room
-commit s/1 A
-claim s/1 B seat
-commit s/1 B
-close cancel retention=9
-summarize
-finding B KEPT`
-	tombstoneScript = closedScript + "\nfinding A CANCELLED\nupkeep later=9"
-)
-
 func TestClosedTasksOfTheFirstFormatStillOpen(t *testing.T) {
-	for name, lines := range map[string]string{"closed1.hex": closedScript, "tombstone1.hex": tombstoneScript} {
-		fresh := runFixtureScript(t, lines)
-		if *newFixture != "" {
-			writeFixture(t, fresh, *newFixture+"."+name)
-		}
-		old := ledger.Open(loadFixture(t, name).env, key)
+	for _, name := range []string{"closed", "tombstone"} {
+		fresh := storedTask(t, name, nil)
+		old := ledger.Open(loadFixture(t, name+"1.hex").env, key)
 		if !old.Closed() || !old.Describe().EqualVT(fresh.Describe()) || toldHistory(old) != toldHistory(fresh.Task) {
 			t.Errorf("%s: got %v, want %v", name, old.Describe(), fresh.Describe())
 		}

@@ -39,7 +39,7 @@ func (x *call) fenceAttempt(r *v1.FenceAttemptRequest) *v1.Result {
 	case !s.issued(a.Epoch):
 		return x.fenced(s, a.Step, a.Epoch)
 	}
-	if x.env.Level >= wire.ToolsLevel && s.epoch == a.Epoch && s.rank != 0 && x.closure == nil {
+	if s.epoch == a.Epoch && s.rank != 0 && x.closure == nil {
 		x.note(0, 0, &wire.Note{RanksForgotten: s.name})
 	}
 	return x.done()

@@ -16,7 +16,7 @@ func (x *call) oweHeirs(s *step) {
 // oweHeir is for a part that has been amended, and the step that made it.
 func (x *call) oweHeir(s *step, part offset) {
 	e := s.entry(part)
-	if x.notes() && s.live() && e != nil && !e.accounted && s.entry(x.graph.amendmentOf(part)) == nil {
+	if s.live() && e != nil && !e.accounted && s.entry(x.graph.amendmentOf(part)) == nil {
 		x.link(s, linkAtOdds, x.claimAt(part))
 	}
 }
@@ -25,7 +25,7 @@ func (x *call) oweHeir(s *step, part offset) {
 func (t rulebook) inheritedHeirs(s *step, onlyOwed bool) (heirs []*claim) {
 	for _, at := range s.linked(linkAtOdds) {
 		e := s.entry(at)
-		if e == nil || e.state != amended || onlyOwed && e.accounted || len(heirs) == MaxListedClaims || !t.notes() {
+		if e == nil || e.state != amended || onlyOwed && e.accounted || len(heirs) == MaxListedClaims {
 			continue
 		}
 		if heir := t.unchangedHeir(t.claimAt(at)); heir.state == committed && s.entry(heir.at) == nil && !hasClaim(heirs, heir) {
@@ -42,7 +42,7 @@ func (t rulebook) owesNothing(s *step) bool {
 
 // accountForAmended accounts for the step's own parts of an effect that another step has amended since.
 func (x *call) accountForAmended(s *step, effect *claim) {
-	for at := x.graph.amendedBy(effect.at); at != 0 && x.notes(); at = x.graph.amendedBy(at) {
+	for at := x.graph.amendedBy(effect.at); at != 0; at = x.graph.amendedBy(at) {
 		if s.hasLink(linkAtOdds, at) && !s.entry(at).accounted {
 			x.record(&fact{kind: factAccounted, attempt: s.began, claim: at}, s, nil)
 		}

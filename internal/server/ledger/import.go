@@ -18,9 +18,6 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if x.closure != nil {
 		return x.refuseClosed()
 	}
-	if !x.notes() && wire.ImportRestsOnRules(r) {
-		return x.errorf(connect.CodeUnimplemented, "an import with needs, cancel_on_loss, follows, observed, pending or an unknown part needs cluster level %d; upgrade all nodes first", levelOfNotes)
-	}
 	wanted := slotOf(r.Intent)
 	k, ok := x.importToken(r, wanted)
 	if !ok {
@@ -126,11 +123,11 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 
 // recordImport takes nil for base if the effect follows none.
 func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *claim, bases []*claim) *claim {
-	terms.fence, terms.toolID = x.nextFence(), x.toolToKeep(r.Tool, r.ToolVariant)
+	terms.fence, terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
 	handed := s.linked(linkRelies)
 	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:])}, s, nil)
 	for _, at := range handed { // The step's next attempt still counts on these.
-		if x.notes() && s.entry(at) == nil {
+		if s.entry(at) == nil {
 			x.recordLink(s, linkRelies, x.claimAt(at))
 		}
 	}
@@ -144,7 +141,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 		x.relate(c.at, relationOf[r.Follows.How], base.at)
 	}
 	inherited, blamed := x.recordNeeds(c, r.Needs, bases)
-	if s.name == DefaultImportStep && x.notes() {
+	if s.name == DefaultImportStep {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
 	to := inDoubt // As after the Commit of a pending swap.
@@ -162,9 +159,6 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 }
 
 func (x *call) flagsOfImport(r *v1.ImportRequest) (said flags) {
-	if !x.notes() {
-		return 0
-	}
 	if r.CancelOnLoss {
 		said |= flagCancelOnLoss
 	}

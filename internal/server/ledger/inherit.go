@@ -34,14 +34,11 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherite
 			x.relate(c.at, relNeeds, needed.at)
 		}
 	}
-	if !x.notes() {
-		return inherited, 0
-	}
 	var refunded int64
 	if amends {
 		rule := x.refundRule(c, base, len(needs) > 0)
 		refunded, inherited = x.refundedWith(c, base, rule), inherited|rule
-		if rule == flagRefundsUnlessPrice && x.env.Level >= wire.TermsLevel {
+		if rule == flagRefundsUnlessPrice {
 			x.note(0, c.at, &wire.Note{Price: new(x.priceAfter(c, base))})
 		}
 	} else {

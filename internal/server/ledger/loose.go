@@ -8,7 +8,7 @@ import (
 // listed for a person. Each is a flag of the claim. The move that causes it sets the flag, and the move that
 // mends it clears the flag, so listing them reads nothing. died.go, lost.go, wants.go and unclear.go have the causes.
 
-// These flags are stored from levelOfNotes on.
+// These flags are stored from level 2 on.
 const (
 	flagStepDied           flags = 1 << (32 + iota) // The attempt that made or cancelled it died, and no other has begun.
 	flagLost                                        // It has gone or is going, though nobody asked to do without it.
@@ -56,7 +56,7 @@ func (s *status) open() bool { return s.state.open() && !s.writtenOffDuplicate()
 
 // completeLooseEnds is the part of completeMove that raises and drops loose ends.
 func (x *call) completeLooseEnds(c *claim, next *status) {
-	if next.state != c.state && x.notes() {
+	if next.state != c.state {
 		next.flags &^= endedByMove(c.state, next.state)
 		if next.state == compensated {
 			next.flags = next.flags&^(flagLost|flagUnpaid) | x.lossOf(c, next.flags.has(flagEnded))
@@ -142,7 +142,7 @@ func (x *call) settleLooseEnds(c *claim, finding *v1.Finding) bool {
 		return false
 	}
 	accepted := c.flags.has(flagUnfounded) && !flags.has(flagUnfounded) && to == committed
-	if accepted && x.notes() {
+	if accepted {
 		x.needWhatMatchesNow(c)
 	}
 	f := x.findingFact(c, to, finding)
@@ -170,7 +170,6 @@ func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 	switch finding.Outcome {
 	case v1.Outcome_OUTCOME_KEPT: // It is right as it is.
 		switch {
-		case !t.notes() && c.state == duplicate:
 		case c.state == duplicate || ends.has(flagCancelRefused):
 			return c.state, c.flags&^(ends&^flagAmountUnknown) | flagWrittenOff
 		case stands:
@@ -213,7 +212,7 @@ func statedByExists(c *claim, finding *v1.Finding) flags {
 
 // leftStanding reports whether an effect stands although somebody asked for it to go.
 func (t rulebook) leftStanding(c *claim) bool {
-	return t.notes() && (c.flags.has(flagKept) || t.closure != nil && t.closure.keeps(&c.status))
+	return c.flags.has(flagKept) || t.closure != nil && t.closure.keeps(&c.status)
 }
 
 // nextMootEnd returns a claim whose loose end the task's close has dealt with, and that end. No retry

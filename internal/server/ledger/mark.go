@@ -2,7 +2,6 @@ package ledger
 
 import (
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 // unreadIfAsked returns the flag of a new grant that starts as unread. Its worker then has nothing to get
@@ -16,7 +15,7 @@ func unreadIfAsked(r *v1.ClaimRequest, c *claim) flags {
 
 // committedUnread reports whether a Commit says that a call was made which the marks rule out. Its tool either made none, and
 // returned a refusal as its receipt, or called without the token. No check can tell which, so a person must.
-func (t rulebook) committedUnread(c *claim) bool { return t.notes() && c.flags.has(flagUnread) }
+func (t rulebook) committedUnread(c *claim) bool { return c.flags.has(flagUnread) }
 
 // mark records whether a claim's tool has been given its token. A claim that is fenced while it
 // is marked unread made no call, so no check may make one for it. With an amount it records that instead.
@@ -26,7 +25,7 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 	if c == nil || !c.madeBy(a) || !s.runs(a.Epoch) || c.state != claimed {
 		return x.cannot("mark", a, s, r.Token, c)
 	}
-	if r.Amount != nil && x.env.Level >= wire.ToolsLevel {
+	if r.Amount != nil {
 		if seen := s.seqIn(marksOf(c.at)); r.Seq < seen {
 			return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "seq %d is below %d, which this attempt has sent with an amount for claim %s",
 				r.Seq, seen, c.tokenText())
@@ -36,7 +35,7 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 	}
 	f := x.move(c, claimed, causeNoted)
 	switch {
-	case r.Amount != nil && x.hasReportedAmount(c):
+	case r.Amount != nil && c.flags.has(flagAmountReported):
 	case r.Amount != nil && !r.Read && !c.flags.has(flagConfirmed) && !x.fitsAt(c, *r.Amount):
 		b := x.budgets.Find(c.budget)
 		return x.refuse(v1.Reason_REASON_OVER_BUDGET, nil, "%d does not fit in budget %s of %s: %d reserved and %d spent of %d",
@@ -55,11 +54,6 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_Mark{Mark: &v1.MarkResponse{}}}
-}
-
-// hasReportedAmount is true of any confirmed claim at level 1, which does not record where an amount is from.
-func (t rulebook) hasReportedAmount(c *claim) bool {
-	return c.flags.has(flagAmountReported) || c.flags.has(flagConfirmed) && !t.notes()
 }
 
 // fitsAt reports whether a CLAIMED claim would fit its budget with another amount.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/wire"
 )
 
 func TestALateMarkPutsNoOldAmountBack(t *testing.T) {
@@ -13,23 +12,20 @@ func TestALateMarkPutsNoOldAmountBack(t *testing.T) {
 	const first, second = "mark s/1 P amount=100 seq=1", "mark s/1 P amount=250 seq=2"
 	for _, c := range []struct {
 		name                 string
-		level                uint32
 		before, last, amount string
 		refused              bool
 	}{
-		{"a late copy", wire.ToolsLevel, first + ";" + second, first, "250", true},
-		{"after a mark that changed nothing", wire.ToolsLevel, "mark s/1 P amount=300 seq=2", first, "300", true},
-		{"a repeat of the last", wire.ToolsLevel, first + ";" + second, second, "250", false},
-		{"a return to the first amount", wire.ToolsLevel, first + ";" + second, "mark s/1 P amount=100 seq=3", "100", false},
-		{"a read has no seq", wire.ToolsLevel, second, "mark s/1 P read", "250", false},
-		{"another claim's seq", wire.ToolsLevel, "claim s/1 Q car; mark s/1 Q amount=1 seq=9", first, "100", false},
-		{"a Resolve's seq", wire.ToolsLevel, "adopt s/1 P seq=9", first, "100", false},
-		{"a worker that sends no seq", wire.ToolsLevel, "mark s/1 P amount=250", "mark s/1 P amount=100", "100", false},
-		{"a level that cannot store it", wire.RulesLevel, second, first, "100", false},
+		{"a late copy", first + ";" + second, first, "250", true},
+		{"after a mark that changed nothing", "mark s/1 P amount=300 seq=2", first, "300", true},
+		{"a repeat of the last", first + ";" + second, second, "250", false},
+		{"a return to the first amount", first + ";" + second, "mark s/1 P amount=100 seq=3", "100", false},
+		{"a read has no seq", second, "mark s/1 P read", "250", false},
+		{"another claim's seq", "claim s/1 Q car; mark s/1 Q amount=1 seq=9", first, "100", false},
+		{"a Resolve's seq", "adopt s/1 P seq=9", first, "100", false},
+		{"a worker that sends no seq", "mark s/1 P amount=250", "mark s/1 P amount=100", "100", false},
 	} {
 		for _, tuning := range []*ledger.Tuning{nil, eager} {
 			s := newScript(newReplica(t, tuning))
-			s.env.Level = c.level
 			s.lastAnswer("begin s a; claim s/1 P charge amount=300;" + c.before)
 			s.reopen()
 			if answer := s.lastAnswer(c.last); strings.HasPrefix(answer, "CONFLICT") != c.refused {

@@ -40,9 +40,6 @@ func (t rulebook) findNeeds(needs []*v1.Need, leaving *claim) (bases []*claim, u
 
 // findNeedsOf is findNeeds for a claim that is being judged, which may be dry or in a group.
 func (t rulebook) findNeedsOf(r *v1.ClaimRequest, v *claimVerdict) ([]*claim, *unmetNeed) {
-	if !t.notes() {
-		return t.findNeeds(r.Needs, v.leaving())
-	}
 	for _, need := range r.Needs {
 		booksIt := func(p plannedClaim) bool {
 			return p.overlaps(new(slotOf(need.Intent))) && len(t.effectsFilling(&p.slot)) == 0
@@ -222,9 +219,6 @@ func (x *call) tellDependent(l loss) {
 // wantAmendedBases is for a claim that is about to lose bases. One that named a booking by token, or is from before level 2, has no
 // want for it, and would forget that it still stands as amended. So it is given that slot.
 func (x *call) wantAmendedBases(c *claim) {
-	if !x.notes() {
-		return
-	}
 	had := x.graph.at(c.at).wants
 	wants := slices.Clone(had)
 	for _, at := range x.graph.at(c.at).needs {
@@ -241,7 +235,7 @@ func (x *call) wantAmendedBases(c *claim) {
 
 // noteUnfounded follows each moved fact, so that a Finish can tell whether its view shows the claim as unfounded.
 func (x *call) noteUnfounded(c *claim, was *status, why cause) {
-	if c.flags.has(flagUnfounded) && (!was.flags.has(flagUnfounded) || why == causeBaseLost) && x.notes() {
+	if c.flags.has(flagUnfounded) && (!was.flags.has(flagUnfounded) || why == causeBaseLost) {
 		x.note(0, c.at, &wire.Note{Unfounded: true})
 	}
 }
@@ -259,9 +253,7 @@ func (x *call) cancelIfUnfounded(c *claim) {
 	}
 	f := x.move(c, cancelling, causeCancel)
 	f.attempt, f.status.cancelledBy = c.blamed, c.blamed
-	if x.notes() {
-		f.status.flags |= flagUnpaid // Unless a step asks for it to go, or nothing that it needs stands by then.
-	}
+	f.status.flags |= flagUnpaid // Unless a step asks for it to go, or nothing that it needs stands by then.
 	x.record(&f, nil, c)
 }
 

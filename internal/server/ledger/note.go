@@ -5,13 +5,6 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// levelOfNotes is the cluster level from which histories have noted facts. The rules that rest on
-// them apply from that level on.
-const levelOfNotes = wire.RulesLevel
-
-// notes reports whether the cluster's level allows noted facts.
-func (t rulebook) notes() bool { return t.env.Level >= levelOfNotes }
-
 // note records a noted fact about an attempt and a claim, either of which may be 0. The attempt need not be live.
 func (x *call) note(attempt, claim offset, n *wire.Note) {
 	payload, err := n.MarshalVT()

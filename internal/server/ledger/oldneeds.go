@@ -7,7 +7,7 @@ import "slices"
 
 // tellOldDependents marks the claims from level 1 whose needs may match an effect that has just been committed.
 func (x *call) tellOldDependents(added *claim) {
-	if !x.notes() || x.graph == nil || x.graph.amendedBy(added.at) != 0 || !x.beganAtLevelOne() {
+	if x.graph == nil || x.graph.amendedBy(added.at) != 0 || !x.beganAtLevelOne() {
 		return
 	}
 	forSubject := added.heldSlot()

@@ -15,7 +15,7 @@ type Operation struct {
 	Home     Home
 
 	role  v1.Role // The least that may send it.
-	level uint32  // The lowest cluster level at which it may be carried out.
+	level uint32  // The cluster level that it needs, if that is above the lowest that serves.
 
 	request reflect.Type
 	rules[any]

@@ -49,7 +49,7 @@ func TestEveryRequestOfTheProtosHasAWholeEntry(t *testing.T) {
 		_, waits := request.(interface{ GetWaitMs() uint32 })
 		for lack, lacks := range map[string]bool{
 			"a role, a priority, an access or a home": o.role == 0 || o.Priority == 0 || o.Access == 0 || o.Home == 0,
-			"a level that this release has":           o.level < release.FirstLevel || o.level > release.Level,
+			"a level that this release has":           o.level > release.Level,
 			"a rule to apply":                         atTask && o.Access == Writes && o.apply == nil,
 			"a rule to read":                          atTask && o.Access == Reads && isOp && o.read == nil,
 			"a rule for its wait":                     atTask && waits && o.blocked == nil,

@@ -59,9 +59,6 @@ func (t rulebook) undoneBy(s *step) *objection {
 
 // mayChange is nil if a step may take an effect away, or else amend it.
 func (t rulebook) mayChange(s *step, c *claim, takesAway bool) *objection {
-	if !t.notes() {
-		return nil
-	}
 	if later := t.laterOwner(c, s, takesAway); later != "" {
 		return &objection{kind: laterEffect, claims: []*claim{c}, laterStep: later}
 	}
@@ -83,7 +80,7 @@ func (t rulebook) laterOwner(c *claim, s *step, takesAway bool) string {
 
 // noteShared marks an effect that a step is handed, so that its Finish need not look at others.
 func (x *call) noteShared(c *claim) {
-	if x.notes() && !x.graph.at(c.at).shared {
+	if !x.graph.at(c.at).shared {
 		x.note(0, c.at, &wire.Note{Shared: true})
 	}
 }
@@ -146,7 +143,7 @@ func (t rulebook) lastChangeByStep(s *slot, after offset) (last *change, effect 
 
 // beginAgain is Begin at an unfinished step, for an attempt that nothing else keeps out.
 func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
-	reopens := x.notes() && r.Reopen == s.epoch
+	reopens := r.Reopen == s.epoch
 	if o := x.undoneBy(s); o != nil && !reopens {
 		return x.object(s, o)
 	}
@@ -157,7 +154,7 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 	x.grantAttempt(s, r)
 	if reopens {
 		x.note(s.began, 0, &wire.Note{Reopened: true})
-	} else if x.notes() {
+	} else {
 		x.goOnCounting(s, handed, r.Resumes != "")
 	}
 	x.oweHeirs(s)

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
@@ -172,7 +171,7 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 		w.learnOfCorrection(finding, was)
 	}
 	w.learnOfLateWord(cmd, was, heeded)
-	if outcome.Changed && w.hasRules() {
+	if outcome.Changed {
 		w.takeLooseEnds()
 	}
 	if outcome.Changed {
@@ -190,7 +189,7 @@ var tokenForm = regexp.MustCompile(`^[A-Z0-9]{20}$`)
 func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	if e.step != "" && !e.ended {
 		w.require(w.live[e.step] == 0 && !w.done[e.step], "an attempt began at a step that is live or done")
-		if begin := cmd.GetOp().GetBegin(); w.hasRules() && (begin == nil || begin.Reopen != e.epoch-1) {
+		if begin := cmd.GetOp().GetBegin(); begin == nil || begin.Reopen != e.epoch-1 {
 			w.goOnCounting(e.step, e.epoch)
 		}
 		w.live[e.step], w.epochs[e.step] = e.epoch, e.epoch
@@ -208,7 +207,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 		a, wasLive = &v1.Attempt{Step: c.Step, Epoch: c.Epoch}, true
 		if e.claim.State == v1.ClaimState_CLAIM_STATE_CLAIMED { // It is committed in the same write.
 			c.State, c.CommitSeq = e.claim.State, 0
-			w.unowned[c.Token] = w.hasRules() && c.Step == ledger.DefaultImportStep
+			w.unowned[c.Token] = c.Step == ledger.DefaultImportStep
 			w.amountIsKnown[c.Token] = true
 		}
 	}
@@ -220,16 +219,16 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	}
 	was := w.claims[c.Fence-1]
 	w.claims[c.Fence-1] = c
-	if w.hasRules() && was.GetState() == c.State {
+	if was.GetState() == c.State {
 		w.seen[stateName(c.State)+">"+stateName(c.State)]++
 		return // Its loose ends have changed.
 	}
-	if w.hasRules() && in(was, "COMMITTED") && in(c, "COMPENSATED") && cmd.GetSettlement().GetFinding().GetManual() {
+	if in(was, "COMMITTED") && in(c, "COMPENSATED") && cmd.GetSettlement().GetFinding().GetManual() {
 		w.seen["a person cancelled"]++
 		w.require(len(was.LooseEnds) > 0 || w.kept[c.Token] || w.dropped[c.Token], "a person cancelled %v, which nobody doubted", was)
 		w.cancelledByPerson[c.Token], w.canceller[c.Token] = true, ""
 	}
-	byHand := w.hasRules() && w.closed == nil && in(was, "FOUND") && cmd.GetSettlement().GetFinding().GetManual()
+	byHand := w.closed == nil && in(was, "FOUND") && cmd.GetSettlement().GetFinding().GetManual()
 	if byHand && in(c, "COMPENSATED") {
 		w.cancelledByPerson[c.Token], w.canceller[c.Token] = true, ""
 	}
@@ -241,10 +240,10 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 	} else if in(was, "CANCELLING") && in(c, "FOUND", "COMMITTED") {
 		w.kept[c.Token] = true
 	}
-	if f := cmd.GetSettlement().GetFinding(); w.hasRules() && f.GetManual() && in(was, "CANCELLING", "STRAY") && holds(c) {
+	if f := cmd.GetSettlement().GetFinding(); f.GetManual() && in(was, "CANCELLING", "STRAY") && holds(c) {
 		w.dropped[c.Token] = true
 	}
-	if w.hasRules() && in(was, "COMMITTED") && in(c, "COMPENSATED") {
+	if in(was, "COMMITTED") && in(c, "COMPENSATED") {
 		w.canceller[c.Token] = ""
 	}
 	w.require(!in(was, "FOUND", "COMMITTED") || !in(c, "COMPENSATED") || w.dropped[c.Token] || w.cancelledByPerson[c.Token], "%v was never being cancelled", c)
@@ -281,7 +280,7 @@ func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 		w.granted[claimKey(op.GetClaim())] = accounted.Token
 	}
 	if asked := op.GetResolve(); wasLive && asked.GetResolution() == v1.Resolution_RESOLUTION_CANCEL && verdict(r) != "CONFLICT" {
-		if c := w.Claim(asked.Token); w.hasRules() && verdict(r) == "ok" && in(c, "COMPENSATED") && w.canceller[c.Token] == "" {
+		if c := w.Claim(asked.Token); verdict(r) == "ok" && in(c, "COMPENSATED") && w.canceller[c.Token] == "" {
 			w.canceller[c.Token] = a.Step // It takes over an effect that no step had ended.
 		}
 		if w.succeededByOther(w.Claim(asked.Token), a.Step) {
@@ -345,26 +344,14 @@ func (w *witness) checkState() {
 	effects := w.list(0, 0).Effects
 	w.require(len(effects) == len(w.effects), "there are %d effects, want %d", len(effects), len(w.effects))
 	for i, e := range effects {
-		if w.hasRules() { // The witness saw the claim at the end of the write, which may have mended these.
-			e.Claim.LooseEnds = w.effects[i].Claim.LooseEnds
-		}
+		// The witness saw the claim at the end of the write, which may have mended these.
+		e.Claim.LooseEnds = w.effects[i].Claim.LooseEnds
 		w.require(e.EqualVT(w.effects[i]), "%v was committed as %v", e, w.effects[i])
 	}
 	w.require(w.Live() == (len(w.replay()) > 0) && len(w.replay()) >= len(w.live)+len(task.Open), "Replay left something out")
 }
 
 func TestPromisesHoldUnderRepeatedLateAndReorderedRequests(t *testing.T) {
-	t.Parallel()
-	// A cluster keeps the rules of the first level until every node is upgraded.
-	t.Run("level 1", func(t *testing.T) { checkPromises(t, release.FirstLevel) })
-	t.Run("level 2", func(t *testing.T) {
-		checkPromises(t, wire.RulesLevel, "overruled: UNDONE", "overruled: UNRESOLVED", "owes an import", "a person cancelled", "a late amount", "a late fee",
-			"a person's finding came again")
-	})
-}
-
-// checkPromises also requires that the traffic has reached some rare cases.
-func checkPromises(t *testing.T, level uint32, rare ...string) {
 	t.Parallel()
 	seen := map[string]int{}
 	for seed := range uint64(60) {
@@ -377,7 +364,6 @@ func checkPromises(t *testing.T, level uint32, rare ...string) {
 			accounted: map[stepAndToken]uint64{}, unowned: map[string]bool{}, cancelledByPerson: map[string]bool{},
 			landed: map[string]bool{}, amountIsKnown: map[string]bool{}, feeIsKnown: map[string]bool{}, saidByPerson: map[string]bool{},
 		}
-		w.env.Level = level
 		w.heard = w.observe()
 		g.ends, g.closeFrom = w.replica, 800+g.rng.IntN(100)
 		for i := range 1400 {
@@ -397,6 +383,8 @@ func checkPromises(t *testing.T, level uint32, rare ...string) {
 	answers := []string{"granted", "exists", "not_found", "FENCED", "BUSY", "UNRESOLVED", "CONFLICT", "DRIFT", "OVER_BUDGET", "KEPT",
 		"CLOSED", "close keeps", "close cancels FOUND", "close cancels COMMITTED", "close gives up", "settled",
 		"UNDONE", "reopened", "waits for a cancellation", "lost a succession", "at odds", "corrected", "fenced: VOID", "fenced: IN_DOUBT"}
+	rare := []string{"overruled: UNDONE", "overruled: UNRESOLVED", "owes an import", "a person cancelled", "a late amount", "a late fee",
+		"a person's finding came again"}
 	for _, what := range slices.Concat(answers, moves, rare) {
 		if seen[what] == 0 {
 			t.Errorf("no run saw %s", what)

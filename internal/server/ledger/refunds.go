@@ -60,7 +60,7 @@ func (t rulebook) followsPrice(c, base *claim) bool {
 
 // recountRefund follows a change of a claim's amount.
 func (x *call) recountRefund(c *claim) {
-	if !c.flags.has(flagRefunds|flagRefundsUnlessPrice) || x.env.Level < wire.ToolsLevel {
+	if !c.flags.has(flagRefunds | flagRefundsUnlessPrice) {
 		return
 	}
 	own, forFailed := *c, x.correctionForFailedParts(c)

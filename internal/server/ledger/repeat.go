@@ -66,17 +66,6 @@ func hashTool(name string) uint32 {
 	return max(uint32(xxhash.Sum64(folded)), 1)
 }
 
-// toolToKeep is the tool that a grant stores.
-func (t rulebook) toolToKeep(name string, variant uint32) (id toolID) {
-	if t.env.Level >= wire.ToolsLevel {
-		id.tool = hashTool(name)
-	}
-	if t.env.Level >= wire.TermsLevel {
-		id.variant = variant
-	}
-	return id
-}
-
 // differsOnlyInTool reports whether a claim that differs from an effect would have been a repeat, had it named no tool.
 func (t rulebook) differsOnlyInTool(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
 	if r.Tool == "" && len(r.OtherVariants) == 0 {
@@ -155,7 +144,7 @@ func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 	if part := t.repeatedImport(r, v); part != nil {
 		return part
 	}
-	if !t.notes() || len(s.claims) == 0 || s.claims[0].at > s.began || t.graph == nil && r.Follows == nil {
+	if len(s.claims) == 0 || s.claims[0].at > s.began || t.graph == nil && r.Follows == nil {
 		return nil
 	}
 	if part := t.repeatedBefore(s, &v.slot, r); part != nil {
@@ -218,7 +207,7 @@ func (v *claimVerdict) mendsOwnChange(effect *claim) bool {
 // unrepeatedAmendments returns the parts of an effect that a retry must repeat or keep before it adds another.
 func (t rulebook) unrepeatedAmendments(effect *claim, r *v1.ClaimRequest, v *claimVerdict) []*claim {
 	s := v.step
-	if !t.notes() || len(s.claims) == 0 || s.claims[0].at > s.began {
+	if len(s.claims) == 0 || s.claims[0].at > s.began {
 		return nil
 	}
 	return slices.DeleteFunc(t.partsOf(effect)[1:], func(part *claim) bool { return !s.awaitsRepeat(part) || v.isPast(part, r) })
@@ -237,8 +226,6 @@ func (t rulebook) matchingPart(effect *claim, r *v1.ClaimRequest, v *claimVerdic
 		return nil
 	case v.unpriced || t.sameCall(effect, r):
 		return effect
-	case !t.notes():
-		return nil
 	}
 	for i, part := range t.partsOf(effect) {
 		if (i > 0) == amends(r) && part.heldSlot() == v.slot && t.sameCall(part, r) {
@@ -254,7 +241,7 @@ func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) 
 	if effect.flags.has(flagUnfounded) || v.mends || v.losesNeed && (hasNeeds || effect.flags.has(flagImported)) {
 		return true
 	}
-	if !t.notes() || len(r.Needs)+len(v.dry.cancelled) == 0 || !hasNeeds {
+	if len(r.Needs)+len(v.dry.cancelled) == 0 || !hasNeeds {
 		return false
 	}
 	had := t.standingNeeds(effect)
@@ -306,7 +293,7 @@ func (t rulebook) ruleOnHanding(v *claimVerdict) claimRuling {
 	if v.claim.state != committed {
 		return claimRepeatsGone
 	}
-	if t.notes() && v.claim.flags.has(flagDisputed) {
+	if v.claim.flags.has(flagDisputed) {
 		return claimDisputed
 	}
 	return claimExists
@@ -339,7 +326,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 	part := v.repeated
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil
-	if part != nil && x.notes() && couldPassForNew && (s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
+	if part != nil && couldPassForNew && (s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	switch {
@@ -361,7 +348,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 // keepUnasked is keep for a claim that differs from the effect that it is handed, or that must amend it anew.
 func (x *call) keepUnasked(s *step, effect *claim) {
 	for _, part := range x.partsOf(effect)[1:] {
-		if x.notes() && s.awaitsRepeat(part) {
+		if s.awaitsRepeat(part) {
 			x.note(s.began, part.at, &wire.Note{Repeatable: true})
 		}
 	}
@@ -370,7 +357,7 @@ func (x *call) keepUnasked(s *step, effect *claim) {
 
 // keep accounts for an effect with all of its amendments.
 func (x *call) keep(s *step, effect *claim) {
-	if x.notes() && effect.state == committed {
+	if effect.state == committed {
 		for _, part := range x.partsOf(effect) {
 			if part.state == amended && s.awaitsRepeat(part) {
 				x.record(&fact{kind: factAccounted, attempt: s.began, claim: part.at}, s, nil)

@@ -99,7 +99,7 @@ func (x *call) beginResult(s *step, request *v1.BeginRequest) *v1.Result {
 	}
 	inherited = oldestOf(append(inherited, x.inheritedHeirs(s, false)...), MaxListedClaims)
 	r.Inherited = x.showList(inherited, MaxListedClaims, MaxListedPayloadBytes)
-	if !r.Done && x.notes() {
+	if !r.Done {
 		x.showPast(r, s, request.Resumes)
 	}
 	return result

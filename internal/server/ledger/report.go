@@ -64,8 +64,8 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 	if !undone && !knownKept {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so there was nothing to undo; if the effect itself has failed, report that it ended", c)
 	}
-	remembers := undone || c.flags.has(flagKept) && x.notes()
-	if !remembers && x.notes() { // It is of a cancellation from before an amendment.
+	remembers := undone || c.flags.has(flagKept)
+	if !remembers { // It is of a cancellation from before an amendment.
 		x.setFlags(named, named.flags|flagUndoFailed)
 	}
 	if !remembers || c.flags.has(flagUndoFailed) {
@@ -100,9 +100,7 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 // doubtEnd lists an effect that has had both ENDED and UNDO_FAILED, in either order. The ENDED may have been word
 // of the very cancellation that then failed, or of a later end.
 func (x *call) doubtEnd(c *claim) {
-	if x.notes() {
-		x.contradict(c, c.flags)
-	}
+	x.contradict(c, c.flags)
 }
 
 func (x *call) confirm(c *claim, r *v1.ReportRequest) {
@@ -141,7 +139,7 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 		if heir := x.heir(c); heir.state == committed || heir.state == cancelling {
 			f := move(heir, heir.state)
 			f.status.flags |= flagDisputed
-			if heir.state == committed && x.notes() {
+			if heir.state == committed {
 				f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 			}
 			x.record(&f, nil, heir)
@@ -168,7 +166,7 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 // wasPendingRefund reports whether a refund was committed as pending, and no report has confirmed it.
 func (t rulebook) wasPendingRefund(c *claim) bool {
 	unconfirmedRefund := t.committedAmendment(c) && c.amount < t.baseOf(c).amount && !c.flags.has(flagConfirmed)
-	return t.notes() && unconfirmedRefund && t.claimAsOf(t.effectsAfter(c.commitSeq-1, 1)[0]).flags.has(flagPending)
+	return unconfirmedRefund && t.claimAsOf(t.effectsAfter(c.commitSeq-1, 1)[0]).flags.has(flagPending)
 }
 
 // committedAmendment reports whether a claim stands, or stood, for a whole chain of calls.

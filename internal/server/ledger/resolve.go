@@ -155,7 +155,7 @@ func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim)
 // resolveByHand lets a person keep a FOUND effect, or say that they have undone it, since its step may never be
 // retried. It reports whether the finding did either. A closed task resolves its own.
 func (x *call) resolveByHand(c *claim, finding *v1.Finding) bool {
-	if !x.notes() || x.closure != nil {
+	if x.closure != nil {
 		return false
 	}
 	var f fact

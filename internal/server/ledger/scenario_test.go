@@ -18,7 +18,7 @@ import (
 // TestScenarios runs testdata/scenarios. Each line is a command, and gets one line of output:
 // the answer, then after "|" the claims that moved. To regenerate, pass -rewrite and read the diff.
 //
-//	new [level=]                          starts over with an empty task, and prints nothing
+//	new [level= from=]                    starts over with an empty task, or one of testdata/old, and prints nothing
 //	begin STEP ID [takeover rank= wait reopen=]
 //	decide STEP/EPOCH KEY VALUE [revise]
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
@@ -54,6 +54,9 @@ func TestScenarios(t *testing.T) {
 				words := words(strings.Fields(line))
 				if words[0] == "new" {
 					steady, reloaded = newScript(newReplica(t, nil)), newScript(newReplica(t, eager))
+					if from := words.text("from"); from != "" {
+						steady, reloaded = storedTask(t, from, nil), storedTask(t, from, eager)
+					}
 					steady.env.Level = uint32(cmp.Or(words.uint("level"), release.Level))
 					reloaded.env.Level = steady.env.Level
 					continue

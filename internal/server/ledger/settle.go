@@ -77,10 +77,10 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		x.hear(&f, c, answer)
 	case finding.Outcome == v1.Outcome_OUTCOME_CANCELLED:
 		x.setFee(&f, c, finding.GetAmount())
-		if unasked || afterAll && x.notes() && c.state == committed {
+		if unasked || afterAll && c.state == committed {
 			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 		}
-	case finding.Outcome == v1.Outcome_OUTCOME_KEPT && finding.Manual && x.notes():
+	case finding.Outcome == v1.Outcome_OUTCOME_KEPT && finding.Manual:
 		f.status.flags |= flagCancelDropped
 	case s.NoCancel:
 		// Workers may gain a cancel function, and the effect can then be cancelled after all.
@@ -91,7 +91,7 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		f.note = "its workers have no cancel function"
 	}
 	x.recordWord(&f, c)
-	if afterAll && x.notes() {
+	if afterAll {
 		x.setFlags(c, c.flags|loss)
 	}
 }

@@ -44,7 +44,7 @@ func (t folder) reviseShare(base offset) {
 // sharesKept is what a budget holds back for replacements other than the claim in a verdict.
 func (t rulebook) sharesKept(budget string, v *claimVerdict) budgets.Sum {
 	g := t.graph
-	if g == nil || !t.notes() || len(g.shareOf) == 0 {
+	if g == nil || len(g.shareOf) == 0 {
 		return budgets.Sum{}
 	}
 	kept := g.sharesIn[budget]

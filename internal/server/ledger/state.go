@@ -69,7 +69,7 @@ const (
 	flagGrouped                         // It was granted with others.
 	flagBlamed                          // Only in a fact: its status has blamed.
 	flagEndListed                       // The list of effects has its compensation.
-	// These are stored from levelOfNotes on. See word.go.
+	// These are stored from level 2 on. See word.go.
 	flagAmountFinal     // Its amount is from a final answer,
 	flagAmountPending   // or from a pending one,
 	flagAmountReported  // or from a report or a correction. The weightiest counts.

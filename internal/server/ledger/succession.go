@@ -138,7 +138,7 @@ func (t rulebook) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 // pastOwnFailures skips the successors that the step itself gave an effect, and that have gone in their turn.
 // A retry still names the original, and means whatever is left of its own work.
 func (t rulebook) pastOwnFailures(base *claim, s *step) *claim {
-	for t.notes() && !base.state.holds() { // One that its provider would not undo is not past.
+	for !base.state.holds() { // One that its provider would not undo is not past.
 		next := t.successorOf(base)
 		if next == nil || next.stepName != s.name || t.heir(next).state != compensated {
 			break
@@ -157,7 +157,7 @@ func (t rulebook) ruleOnSuccessor(next *claim, r *v1.ClaimRequest, v *claimVerdi
 		return claimBaseUnsettled
 	case heir.state != committed || heir.heldSlot() != v.slot || v.dry.removes(heir):
 		return claimBaseFollowed
-	case t.notes() && next.stepName != v.step.name && (amends(r) || t.matchingPart(heir, r, v) == nil):
+	case next.stepName != v.step.name && (amends(r) || t.matchingPart(heir, r, v) == nil):
 		// Another step's equal booking meets the need. Its equal amendment does not: two bags are not one.
 		return claimBaseFollowed
 	}
@@ -209,7 +209,7 @@ func (t rulebook) ruleOnBudget(r *v1.ClaimRequest, v *claimVerdict) claimRuling 
 		return claimGranted
 	}
 	change.Add(t.freedIfCallsFail(r.Budget))
-	if t.notes() && b.Allows(r.Amount, change) {
+	if b.Allows(r.Amount, change) {
 		return claimAwaitsBudget
 	}
 	return claimOverBudget
@@ -257,9 +257,7 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 	}
 	f := x.move(base, amended, causeSucceeded)
 	f.attempt = x.attemptOf(c.at)
-	if x.notes() {
-		f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
-	}
+	f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 	switch {
 	case n.how != relAmends:
 		f.status.state, f.status.cancelledBy = cancelling, f.attempt

@@ -12,12 +12,12 @@ import (
 
 // flagsAskedBy returns what a claim's request says of it. bases are the effects that it needs.
 func (t rulebook) flagsAskedBy(r *v1.ClaimRequest, bases []*claim) (asked flags) {
-	if r.StandsAlone && t.notes() {
+	if r.StandsAlone {
 		asked |= flagStandsAlone
 	}
 	// Its tool will add the amount up from its needs, and may die before it says what that came to.
 	unpriced := r.Amount == 0 && !r.AmountIsZero && r.Follows.GetHow() != v1.Succession_SUCCESSION_AMEND
-	if unpriced && t.notes() && slices.ContainsFunc(bases, func(base *claim) bool { return base.amount > 0 }) {
+	if unpriced && slices.ContainsFunc(bases, func(base *claim) bool { return base.amount > 0 }) {
 		asked |= flagAmountUnknown
 	}
 	return asked
@@ -35,7 +35,7 @@ func (x *call) holdAmount(c *claim, r *v1.ClaimRequest, base *claim) {
 
 // amountHeld is what a claim takes of its budget at its grant.
 func (t rulebook) amountHeld(r *v1.ClaimRequest, base *claim) int64 {
-	if amends(r) && r.Amount == 0 && !r.AmountIsZero && !decidesItself(r) && base.amount > 0 && t.notes() {
+	if amends(r) && r.Amount == 0 && !r.AmountIsZero && !decidesItself(r) && base.amount > 0 {
 		return base.amount
 	}
 	return r.Amount
@@ -59,7 +59,7 @@ func (t rulebook) whyUnclear(base *claim, how relation, s slot) string {
 		return "its amount is unknown, until a person settles it as EXISTS with one"
 	case base.flags.has(flagRequestUnknown) && mayRepeat:
 		return "it was imported without its request, so it may be what is asked for; keep it, or cancel it first"
-	case base.flags.has(flagDisputed) && how == relAmends && t.notes():
+	case base.flags.has(flagDisputed) && how == relAmends:
 		return "a part of it has ended, so its amount is in doubt until a person settles it"
 	}
 	return ""
@@ -86,7 +86,7 @@ func (t rulebook) stillPending(c *claim, finding *v1.Finding) bool {
 
 // judgeCancellation weighs a worker's answer to a cancellation, given the state and flags that it would lead to.
 func (t rulebook) judgeCancellation(c *claim, finding *v1.Finding, to state, next flags) (state, flags) {
-	if finding.Manual || !t.notes() || to == c.state {
+	if finding.Manual || to == c.state {
 		return to, next
 	}
 	switch finding.Outcome {
@@ -109,7 +109,7 @@ func (t rulebook) judgeCancellation(c *claim, finding *v1.Finding, to state, nex
 
 // undidOnlyPart reports whether a CANCELLED says that it has left some of an amended effect.
 func (t rulebook) undidOnlyPart(c *claim, finding *v1.Finding) bool {
-	return t.notes() && t.committedAmendment(c) && finding.CoversAmendments != nil && !*finding.CoversAmendments
+	return t.committedAmendment(c) && finding.CoversAmendments != nil && !*finding.CoversAmendments
 }
 
 // chainIsCut reports whether a cancellation's chore lacks the receipt of some amendment.
@@ -122,8 +122,6 @@ func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 	otherAmount := r.Amount != nil && *r.Amount != c.amount
 	var confirmed flags
 	switch {
-	case !x.notes():
-		return
 	case !c.state.holds() && c.state != amended:
 		// Either the reports came out of order, or the effect has succeeded after all.
 		if c.flags.has(flagEnded) && !c.flags.has(flagConfirmed) {

@@ -51,7 +51,7 @@ func (t rulebook) isLostTo(s *step, c *claim) bool {
 		return false // The step itself did without it.
 	}
 	failedInPart := c.flags.has(flagDisputed) || c.flags.has(flagEnded) && t.committedAmendment(c)
-	return t.notes() && failedInPart || c.gone() && (c.state != duplicate || t.cancellerOf(c) != s.name)
+	return failedInPart || c.gone() && (c.state != duplicate || t.cancellerOf(c) != s.name)
 }
 
 // cancellerOf names the step that began to cancel a claim. It is empty if none has.
@@ -125,7 +125,7 @@ func (t rulebook) claimsOfFinished(s *step) (own []offset) {
 	}
 	own = append(own, s.linked(linkMadeEarly)...)
 	for c := range t.activeClaims(1<<stray|1<<duplicate, oldestFirst) { // One that had gone at the finish may have turned up since.
-		if c.stepName == s.name && t.notes() {
+		if c.stepName == s.name {
 			own = append(own, c.at)
 		}
 	}

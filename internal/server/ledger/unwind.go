@@ -96,8 +96,8 @@ func (x *call) nextCommitToCancel() (next *claim) {
 // staysForNow reports whether a close that cancels passes an effect: it cannot be undone, or
 // something that it needs still stands. So a charge is refunded only once its bookings have gone.
 func (t rulebook) staysForNow(c *claim) bool {
-	if t.kept(c) || !t.notes() {
-		return t.kept(c)
+	if t.kept(c) {
+		return true
 	}
 	for base := range t.namedByNeeds(c) {
 		if !t.hasBase(base.at, c) { // Two that need each other would both stay for ever.
@@ -111,7 +111,7 @@ func (t rulebook) staysForNow(c *claim) bool {
 // money or a span, or keeps what needs it from being cancelled. Any other is taken for the like of a mail.
 func (x *call) listIfItMatters(c *claim) {
 	matters := c.amount > 0 || c.flags.has(flagAmountUnknown) || c.spanned || len(x.graph.at(c.at).dependents) > 0
-	if x.notes() && c.state == committed && x.kept(c) && matters && !c.flags.has(flagWrittenOff) {
+	if c.state == committed && x.kept(c) && matters && !c.flags.has(flagWrittenOff) {
 		x.setFlags(c, c.flags|flagCancelRefused)
 	}
 }
@@ -119,7 +119,7 @@ func (x *call) listIfItMatters(c *claim) {
 // cancelIfPassed cancels an effect that the close has passed, once all that it needed has gone. It also cancels
 // an amendment that the close has adopted after its base had ended, since no earlier commit leads to that one.
 func (x *call) cancelIfPassed(c *claim) {
-	if x.closure == nil || !x.notes() || !x.closure.keeps(&c.status) {
+	if x.closure == nil || !x.closure.keeps(&c.status) {
 		return
 	}
 	orphan := x.committedAmendment(c) && x.baseOf(c).state != amended && !c.flags.has(flagCancelDropped)

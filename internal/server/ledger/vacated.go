@@ -79,7 +79,7 @@ func (t rulebook) vacatedFor(s *slot, claimant *step) *claim {
 
 // ownVacancy returns an effect that the step has cancelled for a replacement in this slot, or nil.
 func (t rulebook) ownVacancy(s *step, wanted *slot) *claim {
-	if t.graph == nil || !t.notes() || len(t.graph.vacatedBy[s.name]) == 0 {
+	if t.graph == nil || len(t.graph.vacatedBy[s.name]) == 0 {
 		return nil
 	}
 	for first := range t.searches(wanted) {
@@ -97,7 +97,7 @@ func (t rulebook) ownVacancy(s *step, wanted *slot) *claim {
 // hasMadeRoom reports whether a step has cancelled an effect for a replacement that is still to come. Another step may have
 // filled the slot since, and the replacement then meets that effect as any claim would.
 func (t rulebook) hasMadeRoom(s *step, c *claim) bool {
-	return t.notes() && c.state == compensated && t.graph.at(c.at).vacated && t.cancellerOf(c) == s.name
+	return c.state == compensated && t.graph.at(c.at).vacated && t.cancellerOf(c) == s.name
 }
 
 // refilled reports whether an effect stands in place of one that was vacated, without naming it as its base.
@@ -111,7 +111,7 @@ func (t rulebook) refilled(c *claim) bool {
 // halfReplaced returns the effects that earlier attempts of a step cancelled for replacements, which the
 // live attempt has neither asked for nor given up.
 func (t rulebook) halfReplaced(s *step) (lost []*claim) {
-	if t.graph == nil || !t.notes() {
+	if t.graph == nil {
 		return nil
 	}
 	for _, at := range t.graph.vacatedBy[s.name] {

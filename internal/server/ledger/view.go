@@ -156,7 +156,7 @@ func (t rulebook) outdatedFor(wanted *slot, s *step, seen string) *objection {
 // resultOutdated is outdated for a Finish. That is also refused if someone else has, since the view, changed
 // what an effect that the step counts on needs.
 func (t rulebook) resultOutdated(s *step, seen string) *objection {
-	if o := t.outdated(s, seen); o != nil || t.graph == nil || !t.notes() {
+	if o := t.outdated(s, seen); o != nil || t.graph == nil {
 		return o
 	}
 	if t.countActive(1<<committed) == 0 { // An unfounded effect would be among them.
@@ -256,7 +256,7 @@ func (o *objection) ifAny() *objection {
 // needsOutdated is nil unless what a claim or a rebase needs has been changed, or added to, since its caller's view.
 // A need by token is left out: it is met only while that very effect stands.
 func (t rulebook) needsOutdated(s *step, seen string, needs []*v1.Need, bases []*claim) *objection {
-	if len(needs) == 0 || !t.notes() {
+	if len(needs) == 0 {
 		return nil
 	}
 	o := objection{kind: viewStale, view: t.viewOf(s, seen)}

@@ -302,7 +302,7 @@ func (x *call) noteWants(c *claim, needs []*v1.Need) {
 }
 
 func (x *call) noteWantedSlots(c *claim, wants []slot) {
-	if !x.notes() || slices.Equal(wants, x.graph.at(c.at).wants) {
+	if slices.Equal(wants, x.graph.at(c.at).wants) {
 		return
 	}
 	note := &wire.Note{Wants: &wire.Wants{}}

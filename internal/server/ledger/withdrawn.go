@@ -12,10 +12,9 @@ import (
 // to wait for. An older client says that only in its claims.
 func (t rulebook) withdrawal(c *claim, r *v1.ResolveRequest) flags {
 	standsAlone := r.StandsAlone || c.flags.has(flagStandsAlone)
-	everyLeaderEndsIt := t.env.Level >= wire.ToolsLevel // The Finish of 0.3.0 would leave it unpaid for good.
 	n := t.graph.at(c.at)
 	hadNeeds := len(n.needs)+len(n.wants) > 0 || c.flags.has(flagUnfounded|flagCancelOnLoss)
-	if everyLeaderEndsIt && !standsAlone && hadNeeds && c.provider != shadowProvider {
+	if !standsAlone && hadNeeds && c.provider != shadowProvider {
 		return flagWithdrawn
 	}
 	return 0
@@ -69,7 +68,7 @@ func (x *call) doWithoutWithdrawn(s *step) {
 func (t rulebook) mootIfWithdrawn(c *claim) flags {
 	wentWithItsBase := c.flags.has(flagCancelOnLoss) && c.flags.has(flagUnpaid) && !c.flags.has(flagStandsAlone)
 	byStep := c.flags.has(flagWithdrawn) || wentWithItsBase || t.graph.at(c.at).vacated
-	if t.env.Level >= wire.TermsLevel && (byStep && t.cancellerMayPayAnew(c) || wentWithItsBase && t.awaitsRebooking(c)) {
+	if byStep && t.cancellerMayPayAnew(c) || wentWithItsBase && t.awaitsRebooking(c) {
 		return flagMoot
 	}
 	return 0

@@ -9,10 +9,8 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// What the witness knows of the rules from level 2 on. It checks that each of their refusals has a cause, and
-// that all else is answered as at level 1. That they refuse whenever they must is for test/model to check.
-
-func (w *witness) hasRules() bool { return w.env.Level >= wire.RulesLevel }
+// What the witness knows of the rules between steps. It checks that each of their refusals has a cause.
+// That they refuse whenever they must is for test/model to check.
 
 // overruled reports whether a live attempt was rightly refused under rule 1 or 2.
 func (w *witness) overruled(a *v1.Attempt, r *v1.Result) bool {
@@ -29,7 +27,7 @@ func (w *witness) overruled(a *v1.Attempt, r *v1.Result) bool {
 	case "UNRESOLVED":
 		isCause = func(c *v1.Claim) bool { return countsOn(c) && in(c, "CANCELLING") && w.canceller[c.Token] != a.Step }
 	}
-	overruled := w.hasRules() && isCause != nil && len(claims) > 0 && !slices.ContainsFunc(claims, func(c *v1.Claim) bool { return !isCause(c) })
+	overruled := isCause != nil && len(claims) > 0 && !slices.ContainsFunc(claims, func(c *v1.Claim) bool { return !isCause(c) })
 	if overruled {
 		w.seen["overruled: "+verdict(r)]++
 	}
@@ -79,7 +77,7 @@ func (w *witness) heedsPerson(f *v1.Finding, was *v1.Claim) (heeded bool) {
 		heeded = in(was, "IN_DOUBT", "VOID") || in(was, "COMMITTED") && slices.Contains(was.LooseEnds, v1.LooseEnd_LOOSE_END_CANCEL_REFUSED)
 	}
 	said := fmt.Sprintf("%s %q %q %t %d", f.Token, f.Receipt, f.Corrects, f.Amount != nil, f.GetAmount())
-	if heeded && w.hasRules() && w.saidByPerson[said] {
+	if heeded && w.saidByPerson[said] {
 		w.seen["a person's finding came again"]++
 		return false
 	}
@@ -94,7 +92,7 @@ func isPersonsExists(f *v1.Finding) bool {
 // learnOfLateWord takes in the first amount, receipt and fee that a claim is given, even by a message that comes
 // too late to move it. was is the claim before the command.
 func (w *witness) learnOfLateWord(cmd *wire.Command, was *v1.Claim, personIsHeeded bool) {
-	if was == nil || !w.hasRules() {
+	if was == nil {
 		return
 	}
 	c, f, commit := w.claims[was.Fence-1].CloneVT(), cmd.GetSettlement().GetFinding(), cmd.GetOp().GetCommit()
@@ -132,7 +130,7 @@ func (w *witness) learnOfLateWord(cmd *wire.Command, was *v1.Claim, personIsHeed
 // correctBackAndForth has a person's finding come again after another has overtaken it, which traffic seldom does.
 func (w *witness) correctBackAndForth() {
 	i := slices.IndexFunc(w.claims, func(c *v1.Claim) bool { return in(c, "COMMITTED") && len(c.Receipt) > 0 })
-	if i < 0 || !w.hasRules() {
+	if i < 0 {
 		return
 	}
 	c := w.claims[i]

@@ -102,10 +102,10 @@ func (t rulebook) amountAfter(c *claim, w word) int64 {
 func (x *call) hear(f *fact, c *claim, w word) {
 	w = x.newsIn(c, w)
 	x.learn(f, w.receipt, w.amount)
-	if len(w.receipt) > 0 && x.notes() {
+	if len(w.receipt) > 0 {
 		f.status.flags = f.status.flags&^(flagReceiptPending|flagReceiptReported) | sources[w.from].receiptFlag
 	}
-	if w.amount != nil && x.notes() {
+	if w.amount != nil {
 		f.status.flags |= sources[w.from].amountFlag
 	}
 }
@@ -129,7 +129,7 @@ func (x *call) hearLate(f fact, c *claim, w word) {
 	}
 	w = x.newsIn(c, w)
 	turnsFinal := c.flags.has(flagPending) && w.from != fromPendingAnswer
-	if !x.notes() || c.state == void || len(w.receipt) == 0 && w.amount == nil && !turnsFinal {
+	if c.state == void || len(w.receipt) == 0 && w.amount == nil && !turnsFinal {
 		return
 	}
 	if turnsFinal {
@@ -153,7 +153,7 @@ func (x *call) hearLate(f fact, c *claim, w word) {
 func (x *call) recordWord(f *fact, c *claim) {
 	repriced := f.status.amount != c.amount
 	x.record(f, nil, c)
-	if !repriced || !x.notes() || !x.committedAmendment(c) || !c.state.holds() {
+	if !repriced || !x.committedAmendment(c) || !c.state.holds() {
 		return
 	}
 	base := x.baseOf(c)
@@ -172,7 +172,7 @@ func (x *call) setFee(f *fact, c *claim, fee int64) {
 	switch {
 	case fee != 0:
 		f.status.flags &^= flagFeeAwaited
-	case x.notes() && !c.flags.has(flagUndoFailed): // After that, the flag says whether the first cancellation's fee has come.
+	case !c.flags.has(flagUndoFailed): // After that, the flag says whether the first cancellation's fee has come.
 		f.status.flags |= flagFeeAwaited
 	}
 }

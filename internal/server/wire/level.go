@@ -17,11 +17,8 @@ const SpreadLevel = 2
 // RulesLevel is the first at which leaders judge views, if_differs and what a step requires.
 const RulesLevel = 2
 
-// ToolsLevel is the first at which a grant may keep which tool asked for it.
-const ToolsLevel = 3
-
-// TermsLevel is the first at which a claim may keep more of the terms of its grant, such as the price of its needs.
-const TermsLevel = 4
+// MoneyLevel is the first at which tasks keep stated money, lineages and turns.
+const MoneyLevel = 5
 
 // Level is the part of ledger.LevelFor that the table of operations cannot say. A release adds a
 // case here for a new field that an earlier leader must not ignore, or for a command of the nodes' own.
