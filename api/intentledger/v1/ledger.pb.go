@@ -110,24 +110,26 @@ const (
 	LooseEnd_LOOSE_END_CANCEL_REFUSED  LooseEnd = 4 // Its provider will not undo it.
 	LooseEnd_LOOSE_END_UNPAID          LooseEnd = 5 // It has gone, unasked, while some of the effects that it needed stand.
 	LooseEnd_LOOSE_END_AMOUNT_UNKNOWN  LooseEnd = 6
-	LooseEnd_LOOSE_END_CANCEL_UNPROVEN LooseEnd = 7 // Its cancellation is not known to have undone all of it.
-	LooseEnd_LOOSE_END_CONTRADICTED    LooseEnd = 8 // A report disagrees with the record, or it was committed with its token unread.
-	LooseEnd_LOOSE_END_DISPUTED        LooseEnd = 9 // Its provider says that a part of this amended effect has ended.
+	LooseEnd_LOOSE_END_CANCEL_UNPROVEN LooseEnd = 7  // Its cancellation is not known to have undone all of it.
+	LooseEnd_LOOSE_END_CONTRADICTED    LooseEnd = 8  // A report disagrees with the record, or it was committed with its token unread.
+	LooseEnd_LOOSE_END_DISPUTED        LooseEnd = 9  // Its provider says that a part of this amended effect has ended.
+	LooseEnd_LOOSE_END_OVERDUE         LooseEnd = 50 // It stands, and its task has missed its deadline.
 )
 
 // Enum value maps for LooseEnd.
 var (
 	LooseEnd_name = map[int32]string{
-		0: "LOOSE_END_UNSPECIFIED",
-		1: "LOOSE_END_STEP_DIED",
-		2: "LOOSE_END_LOST",
-		3: "LOOSE_END_UNFOUNDED",
-		4: "LOOSE_END_CANCEL_REFUSED",
-		5: "LOOSE_END_UNPAID",
-		6: "LOOSE_END_AMOUNT_UNKNOWN",
-		7: "LOOSE_END_CANCEL_UNPROVEN",
-		8: "LOOSE_END_CONTRADICTED",
-		9: "LOOSE_END_DISPUTED",
+		0:  "LOOSE_END_UNSPECIFIED",
+		1:  "LOOSE_END_STEP_DIED",
+		2:  "LOOSE_END_LOST",
+		3:  "LOOSE_END_UNFOUNDED",
+		4:  "LOOSE_END_CANCEL_REFUSED",
+		5:  "LOOSE_END_UNPAID",
+		6:  "LOOSE_END_AMOUNT_UNKNOWN",
+		7:  "LOOSE_END_CANCEL_UNPROVEN",
+		8:  "LOOSE_END_CONTRADICTED",
+		9:  "LOOSE_END_DISPUTED",
+		50: "LOOSE_END_OVERDUE",
 	}
 	LooseEnd_value = map[string]int32{
 		"LOOSE_END_UNSPECIFIED":     0,
@@ -140,6 +142,7 @@ var (
 		"LOOSE_END_CANCEL_UNPROVEN": 7,
 		"LOOSE_END_CONTRADICTED":    8,
 		"LOOSE_END_DISPUTED":        9,
+		"LOOSE_END_OVERDUE":         50,
 	}
 )
 
@@ -541,6 +544,57 @@ func (Gate) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
+// What happens to a task's effects when it misses its deadline.
+type Overdue int32
+
+const (
+	Overdue_OVERDUE_UNSPECIFIED Overdue = 0 // As OVERDUE_LIST.
+	Overdue_OVERDUE_LIST        Overdue = 1 // They are listed for a person.
+	// The task is closed, and they are cancelled. They are only listed while a call may yet meet the deadline.
+	Overdue_OVERDUE_CANCEL Overdue = 2
+)
+
+// Enum value maps for Overdue.
+var (
+	Overdue_name = map[int32]string{
+		0: "OVERDUE_UNSPECIFIED",
+		1: "OVERDUE_LIST",
+		2: "OVERDUE_CANCEL",
+	}
+	Overdue_value = map[string]int32{
+		"OVERDUE_UNSPECIFIED": 0,
+		"OVERDUE_LIST":        1,
+		"OVERDUE_CANCEL":      2,
+	}
+)
+
+func (x Overdue) Enum() *Overdue {
+	p := new(Overdue)
+	*p = x
+	return p
+}
+
+func (x Overdue) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Overdue) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
+}
+
+func (Overdue) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[9]
+}
+
+func (x Overdue) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Overdue.Descriptor instead.
+func (Overdue) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
 type ChoreKind int32
 
 const (
@@ -574,11 +628,11 @@ func (x ChoreKind) String() string {
 }
 
 func (ChoreKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
 }
 
 func (ChoreKind) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[9]
+	return &file_intentledger_v1_ledger_proto_enumTypes[10]
 }
 
 func (x ChoreKind) Number() protoreflect.EnumNumber {
@@ -587,7 +641,7 @@ func (x ChoreKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChoreKind.Descriptor instead.
 func (ChoreKind) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 type Outcome int32
@@ -641,11 +695,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[11].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[10]
+	return &file_intentledger_v1_ledger_proto_enumTypes[11]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -654,7 +708,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 // All are failed_precondition.
@@ -724,11 +778,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[11].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[12].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[11]
+	return &file_intentledger_v1_ledger_proto_enumTypes[12]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -737,7 +791,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 type Attempt struct {
@@ -961,8 +1015,12 @@ type Claim struct {
 	Version uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
 	// The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
 	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The token of the first claim of the room or payment that this claim continues, across amendments,
+	// replacements and cancellations. Empty if it is itself the first.
+	Lineage       string `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	StoppedStep   string `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -1247,6 +1305,20 @@ func (x *Claim) GetPayloadsLeftOut() bool {
 	return false
 }
 
+func (x *Claim) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
+func (x *Claim) GetStoppedStep() string {
+	if x != nil {
+		return x.StoppedStep
+	}
+	return ""
+}
+
 // The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
 // this step, and have no other successor but VOID ones.
 type Follows struct {
@@ -1451,7 +1523,10 @@ type BeginRequest struct {
 	Reopen uint64 `protobuf:"varint,8,opt,name=reopen,proto3" json:"reopen,omitempty"`
 	// A view that an earlier run saved, if this attempt carries that run on. It changes only the answer's
 	// view and briefing, so a repeat of the Begin may bring it. The views of parallel attempts may be joined by commas.
-	Resumes       string `protobuf:"bytes,9,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	Resumes string `protobuf:"bytes,9,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// As in a Finish, which must meet both lists. If the attempt is released while these are unmet, what the
+	// step has done is listed. It is ignored below cluster level 5.
+	Requires      []*Intent `protobuf:"bytes,50,rep,name=requires,proto3" json:"requires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1622,13 @@ func (x *BeginRequest) GetResumes() string {
 		return x.Resumes
 	}
 	return ""
+}
+
+func (x *BeginRequest) GetRequires() []*Intent {
+	if x != nil {
+		return x.Requires
+	}
+	return nil
 }
 
 type BeginResponse struct {
@@ -3925,7 +4007,8 @@ type SetTaskRequest struct {
 	// The settings_version being replaced: 0 the first time. With any other the request
 	// succeeds only if it would change nothing, and is otherwise CONFLICT. With 0, a repeat of the
 	// task's first settings succeeds too, and leaves later ones as they are.
-	SettingsVersion uint64 `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	SettingsVersion uint64    `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Deadline        *Deadline `protobuf:"bytes,50,opt,name=deadline,proto3" json:"deadline,omitempty"` // Absent: the task keeps the one that it has. From cluster level 5 on.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3988,6 +4071,82 @@ func (x *SetTaskRequest) GetSettingsVersion() uint64 {
 	return 0
 }
 
+func (x *SetTaskRequest) GetDeadline() *Deadline {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+// Effects that a task must have by some time. A hold or a pending effect does not count.
+type Deadline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requires      []*Intent              `protobuf:"bytes,1,rep,name=requires,proto3" json:"requires,omitempty"`                  // Empty: the task has no deadline.
+	AtMs          int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`             // Unix time. Give this or within_ms.
+	WithinMs      uint64                 `protobuf:"varint,3,opt,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"` // From when this deadline was first set, so a repeat does not move it.
+	Otherwise     Overdue                `protobuf:"varint,4,opt,name=otherwise,proto3,enum=intentledger.v1.Overdue" json:"otherwise,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deadline) Reset() {
+	*x = Deadline{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deadline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deadline) ProtoMessage() {}
+
+func (x *Deadline) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deadline.ProtoReflect.Descriptor instead.
+func (*Deadline) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Deadline) GetRequires() []*Intent {
+	if x != nil {
+		return x.Requires
+	}
+	return nil
+}
+
+func (x *Deadline) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Deadline) GetWithinMs() uint64 {
+	if x != nil {
+		return x.WithinMs
+	}
+	return 0
+}
+
+func (x *Deadline) GetOtherwise() Overdue {
+	if x != nil {
+		return x.Otherwise
+	}
+	return Overdue_OVERDUE_UNSPECIFIED
+}
+
 type SetTaskResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SettingsVersion uint64                 `protobuf:"varint,1,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
@@ -3997,7 +4156,7 @@ type SetTaskResponse struct {
 
 func (x *SetTaskResponse) Reset() {
 	*x = SetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4168,7 @@ func (x *SetTaskResponse) String() string {
 func (*SetTaskResponse) ProtoMessage() {}
 
 func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4181,7 @@ func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskResponse.ProtoReflect.Descriptor instead.
 func (*SetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetTaskResponse) GetSettingsVersion() uint64 {
@@ -4042,7 +4201,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4213,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4226,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetTaskRequest) GetTask() string {
@@ -4082,13 +4241,15 @@ type GetTaskResponse struct {
 	Budgets         []*Budget              `protobuf:"bytes,1,rep,name=budgets,proto3" json:"budgets,omitempty"`
 	Open            []*Claim               `protobuf:"bytes,2,rep,name=open,proto3" json:"open,omitempty"` // CLAIMED, unresolved, DUPLICATE, unfounded and disputed claims.
 	SettingsVersion uint64                 `protobuf:"varint,3,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Deadline        *Deadline              `protobuf:"bytes,50,opt,name=deadline,proto3" json:"deadline,omitempty"` // With its at_ms.
+	Overdue         []*Intent              `protobuf:"bytes,51,rep,name=overdue,proto3" json:"overdue,omitempty"`   // What the deadline requires and the task lacks, once the deadline has passed.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4100,7 +4261,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4113,7 +4274,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetTaskResponse) GetBudgets() []*Budget {
@@ -4137,6 +4298,20 @@ func (x *GetTaskResponse) GetSettingsVersion() uint64 {
 	return 0
 }
 
+func (x *GetTaskResponse) GetDeadline() *Deadline {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *GetTaskResponse) GetOverdue() []*Intent {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
 type ListEffectsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -4148,7 +4323,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4335,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4348,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListEffectsRequest) GetTask() string {
@@ -4208,7 +4383,7 @@ type ListEffectsResponse struct {
 
 func (x *ListEffectsResponse) Reset() {
 	*x = ListEffectsResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4395,7 @@ func (x *ListEffectsResponse) String() string {
 func (*ListEffectsResponse) ProtoMessage() {}
 
 func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4408,7 @@ func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsResponse.ProtoReflect.Descriptor instead.
 func (*ListEffectsResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListEffectsResponse) GetEffects() []*Effect {
@@ -4263,7 +4438,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4450,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4463,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Effect) GetSeq() uint64 {
@@ -4323,7 +4498,7 @@ type GetStandingRequest struct {
 
 func (x *GetStandingRequest) Reset() {
 	*x = GetStandingRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4510,7 @@ func (x *GetStandingRequest) String() string {
 func (*GetStandingRequest) ProtoMessage() {}
 
 func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4523,7 @@ func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetStandingRequest) GetTask() string {
@@ -4388,7 +4563,7 @@ type GetStandingResponse struct {
 
 func (x *GetStandingResponse) Reset() {
 	*x = GetStandingResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4575,7 @@ func (x *GetStandingResponse) String() string {
 func (*GetStandingResponse) ProtoMessage() {}
 
 func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4588,7 @@ func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetStandingResponse) GetEffects() []*StandingEffect {
@@ -4470,7 +4645,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4657,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4670,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Total) GetKind() string {
@@ -4536,7 +4711,7 @@ type StandingEffect struct {
 
 func (x *StandingEffect) Reset() {
 	*x = StandingEffect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4723,7 @@ func (x *StandingEffect) String() string {
 func (*StandingEffect) ProtoMessage() {}
 
 func (x *StandingEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4736,7 @@ func (x *StandingEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingEffect.ProtoReflect.Descriptor instead.
 func (*StandingEffect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StandingEffect) GetClaim() *Claim {
@@ -4604,14 +4779,16 @@ type SetProviderRequest struct {
 	PendingCheckMs uint32 `protobuf:"varint,12,opt,name=pending_check_ms,json=pendingCheckMs,proto3" json:"pending_check_ms,omitempty"` // A pending effect is first checked after this long, then ever more seldom. Default 60,000.
 	// For a caller that has read the settings and edited them: the version that it read, or 0 if there were none.
 	// If they have changed since, the request is CONFLICT and changes nothing. It is never stored or listed.
-	IfVersion     *uint64 `protobuf:"varint,13,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfVersion *uint64 `protobuf:"varint,13,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// Its effects, such as mails, need no undoing. A close that cancels passes them, and lists none of them.
+	NothingToUndo bool `protobuf:"varint,50,opt,name=nothing_to_undo,json=nothingToUndo,proto3" json:"nothing_to_undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4623,7 +4800,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4636,7 +4813,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetProviderRequest) GetName() string {
@@ -4730,6 +4907,13 @@ func (x *SetProviderRequest) GetIfVersion() uint64 {
 	return 0
 }
 
+func (x *SetProviderRequest) GetNothingToUndo() bool {
+	if x != nil {
+		return x.NothingToUndo
+	}
+	return false
+}
+
 type SetProviderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -4739,7 +4923,7 @@ type SetProviderResponse struct {
 
 func (x *SetProviderResponse) Reset() {
 	*x = SetProviderResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4935,7 @@ func (x *SetProviderResponse) String() string {
 func (*SetProviderResponse) ProtoMessage() {}
 
 func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4948,7 @@ func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
 func (*SetProviderResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetProviderResponse) GetVersion() uint64 {
@@ -4791,7 +4975,7 @@ type PollChoresRequest struct {
 
 func (x *PollChoresRequest) Reset() {
 	*x = PollChoresRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4803,7 +4987,7 @@ func (x *PollChoresRequest) String() string {
 func (*PollChoresRequest) ProtoMessage() {}
 
 func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4816,7 +5000,7 @@ func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresRequest.ProtoReflect.Descriptor instead.
 func (*PollChoresRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PollChoresRequest) GetProvider() string {
@@ -4863,7 +5047,7 @@ type PollChoresResponse struct {
 
 func (x *PollChoresResponse) Reset() {
 	*x = PollChoresResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +5059,7 @@ func (x *PollChoresResponse) String() string {
 func (*PollChoresResponse) ProtoMessage() {}
 
 func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +5072,7 @@ func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresResponse.ProtoReflect.Descriptor instead.
 func (*PollChoresResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PollChoresResponse) GetChores() []*Chore {
@@ -4912,7 +5096,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +5108,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5121,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Chore) GetId() string {
@@ -4997,7 +5181,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5193,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5206,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Finding) GetTask() string {
@@ -5133,7 +5317,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5329,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5342,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SettleRequest) GetFindings() []*Finding {
@@ -5177,7 +5361,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5189,7 +5373,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5202,7 +5386,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SettleResponse) GetClaims() []*Claim {
@@ -5239,7 +5423,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5251,7 +5435,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5264,7 +5448,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5380,7 +5564,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x8e\t\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xcb\t\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -5423,7 +5607,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"writtenOff\x12\x1a\n" +
 	"\brefunded\x18\" \x01(\x03R\brefunded\x12\x18\n" +
 	"\aversion\x18# \x01(\x04R\aversion\x12*\n" +
-	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOutB\x0e\n" +
+	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOut\x12\x18\n" +
+	"\alineage\x182 \x01(\tR\alineage\x12!\n" +
+	"\fstopped_step\x183 \x01(\tR\vstoppedStepB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
@@ -5437,7 +5623,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x10receipt_left_out\x18\x05 \x01(\bR\x0ereceiptLeftOut\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xeb\x01\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xa0\x02\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -5448,7 +5634,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n" +
 	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06reopen\x18\b \x01(\x04R\x06reopen\x12\x18\n" +
-	"\aresumes\x18\t \x01(\tR\aresumes\"\xde\x02\n" +
+	"\aresumes\x18\t \x01(\tR\aresumes\x123\n" +
+	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\"\xde\x02\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x16\n" +
@@ -5631,23 +5818,31 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\x03R\breserved\x12\x14\n" +
-	"\x05spent\x18\x04 \x01(\x03R\x05spent\"\xfe\x01\n" +
+	"\x05spent\x18\x04 \x01(\x03R\x05spent\"\xb5\x02\n" +
 	"\x0eSetTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12F\n" +
 	"\abudgets\x18\x02 \x03(\v2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\abudgets\x12)\n" +
 	"\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n" +
-	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x1a:\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x125\n" +
+	"\bdeadline\x182 \x01(\v2\x19.intentledger.v1.DeadlineR\bdeadline\x1a:\n" +
 	"\fBudgetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"<\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa9\x01\n" +
+	"\bDeadline\x123\n" +
+	"\brequires\x18\x01 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n" +
+	"\twithin_ms\x18\x03 \x01(\x04R\bwithinMs\x126\n" +
+	"\totherwise\x18\x04 \x01(\x0e2\x18.intentledger.v1.OverdueR\totherwise\"<\n" +
 	"\x0fSetTaskResponse\x12)\n" +
 	"\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion\"$\n" +
 	"\x0eGetTaskRequest\x12\x12\n" +
-	"\x04task\x18\x01 \x01(\tR\x04task\"\x9b\x01\n" +
+	"\x04task\x18\x01 \x01(\tR\x04task\"\x85\x02\n" +
 	"\x0fGetTaskResponse\x121\n" +
 	"\abudgets\x18\x01 \x03(\v2\x17.intentledger.v1.BudgetR\abudgets\x12*\n" +
 	"\x04open\x18\x02 \x03(\v2\x16.intentledger.v1.ClaimR\x04open\x12)\n" +
-	"\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\"[\n" +
+	"\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x125\n" +
+	"\bdeadline\x182 \x01(\v2\x19.intentledger.v1.DeadlineR\bdeadline\x121\n" +
+	"\aoverdue\x183 \x03(\v2\x17.intentledger.v1.IntentR\aoverdue\"[\n" +
 	"\x12ListEffectsRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x14\n" +
@@ -5681,7 +5876,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aunknown\x18\x04 \x01(\rR\aunknown\"T\n" +
 	"\x0eStandingEffect\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n" +
-	"\x05needs\x18\x02 \x03(\tR\x05needs\"\x86\x04\n" +
+	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xae\x04\n" +
 	"\x12SetProviderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5700,7 +5895,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\rkeys_per_item\x18\v \x01(\bR\vkeysPerItem\x12(\n" +
 	"\x10pending_check_ms\x18\f \x01(\rR\x0ependingCheckMs\x12\"\n" +
 	"\n" +
-	"if_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01B\x15\n" +
+	"if_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n" +
+	"\x0fnothing_to_undo\x182 \x01(\bR\rnothingToUndoB\x15\n" +
 	"\x13_late_call_bound_msB\r\n" +
 	"\v_if_version\"/\n" +
 	"\x13SetProviderResponse\x12\x18\n" +
@@ -5771,7 +5967,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11CLAIM_STATE_STRAY\x10\b\x12\x19\n" +
 	"\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13CLAIM_STATE_AMENDED\x10\n" +
-	"*\x90\x02\n" +
+	"*\xa7\x02\n" +
 	"\bLooseEnd\x12\x19\n" +
 	"\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n" +
@@ -5782,7 +5978,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n" +
 	"\x19LOOSE_END_CANCEL_UNPROVEN\x10\a\x12\x1a\n" +
 	"\x16LOOSE_END_CONTRADICTED\x10\b\x12\x16\n" +
-	"\x12LOOSE_END_DISPUTED\x10\t*k\n" +
+	"\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n" +
+	"\x11LOOSE_END_OVERDUE\x102*k\n" +
 	"\n" +
 	"Succession\x12\x1a\n" +
 	"\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -5819,7 +6016,11 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04Gate\x12\x14\n" +
 	"\x10GATE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tGATE_TASK\x10\x01\x12\r\n" +
-	"\tGATE_STEP\x10\x02*T\n" +
+	"\tGATE_STEP\x10\x02*H\n" +
+	"\aOverdue\x12\x17\n" +
+	"\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fOVERDUE_LIST\x10\x01\x12\x12\n" +
+	"\x0eOVERDUE_CANCEL\x10\x02*T\n" +
 	"\tChoreKind\x12\x1a\n" +
 	"\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n" +
@@ -5885,8 +6086,8 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_ledger_proto_rawDescData
 }
 
-var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 12)
-var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
+var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
 	(LooseEnd)(0),               // 1: intentledger.v1.LooseEnd
@@ -5897,202 +6098,210 @@ var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(Resolution)(0),             // 6: intentledger.v1.Resolution
 	(Report)(0),                 // 7: intentledger.v1.Report
 	(Gate)(0),                   // 8: intentledger.v1.Gate
-	(ChoreKind)(0),              // 9: intentledger.v1.ChoreKind
-	(Outcome)(0),                // 10: intentledger.v1.Outcome
-	(Reason)(0),                 // 11: intentledger.v1.Reason
-	(*Attempt)(nil),             // 12: intentledger.v1.Attempt
-	(*Intent)(nil),              // 13: intentledger.v1.Intent
-	(*Span)(nil),                // 14: intentledger.v1.Span
-	(*Claim)(nil),               // 15: intentledger.v1.Claim
-	(*Follows)(nil),             // 16: intentledger.v1.Follows
-	(*Amended)(nil),             // 17: intentledger.v1.Amended
-	(*Need)(nil),                // 18: intentledger.v1.Need
-	(*BeginRequest)(nil),        // 19: intentledger.v1.BeginRequest
-	(*BeginResponse)(nil),       // 20: intentledger.v1.BeginResponse
-	(*RenewRequest)(nil),        // 21: intentledger.v1.RenewRequest
-	(*RenewResponse)(nil),       // 22: intentledger.v1.RenewResponse
-	(*Decision)(nil),            // 23: intentledger.v1.Decision
-	(*DecideRequest)(nil),       // 24: intentledger.v1.DecideRequest
-	(*DecideResponse)(nil),      // 25: intentledger.v1.DecideResponse
-	(*FinishRequest)(nil),       // 26: intentledger.v1.FinishRequest
-	(*CallOutcome)(nil),         // 27: intentledger.v1.CallOutcome
-	(*FinishResponse)(nil),      // 28: intentledger.v1.FinishResponse
-	(*ReleaseRequest)(nil),      // 29: intentledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 30: intentledger.v1.ReleaseResponse
-	(*ClaimRequest)(nil),        // 31: intentledger.v1.ClaimRequest
-	(*Priced)(nil),              // 32: intentledger.v1.Priced
-	(*CheckTurnRequest)(nil),    // 33: intentledger.v1.CheckTurnRequest
-	(*TurnCall)(nil),            // 34: intentledger.v1.TurnCall
-	(*CheckTurnResponse)(nil),   // 35: intentledger.v1.CheckTurnResponse
-	(*TurnVerdict)(nil),         // 36: intentledger.v1.TurnVerdict
-	(*ClaimAllRequest)(nil),     // 37: intentledger.v1.ClaimAllRequest
-	(*ClaimAllResponse)(nil),    // 38: intentledger.v1.ClaimAllResponse
-	(*DryRun)(nil),              // 39: intentledger.v1.DryRun
-	(*PlannedClaim)(nil),        // 40: intentledger.v1.PlannedClaim
-	(*ClaimResponse)(nil),       // 41: intentledger.v1.ClaimResponse
-	(*MarkRequest)(nil),         // 42: intentledger.v1.MarkRequest
-	(*MarkResponse)(nil),        // 43: intentledger.v1.MarkResponse
-	(*CommitRequest)(nil),       // 44: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 45: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 46: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 47: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 48: intentledger.v1.ResolveRequest
-	(*Rebase)(nil),              // 49: intentledger.v1.Rebase
-	(*ResolveResponse)(nil),     // 50: intentledger.v1.ResolveResponse
-	(*ReportRequest)(nil),       // 51: intentledger.v1.ReportRequest
-	(*ReportResponse)(nil),      // 52: intentledger.v1.ReportResponse
-	(*Budget)(nil),              // 53: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 54: intentledger.v1.SetTaskRequest
-	(*SetTaskResponse)(nil),     // 55: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 56: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 57: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 58: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 59: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 60: intentledger.v1.Effect
-	(*GetStandingRequest)(nil),  // 61: intentledger.v1.GetStandingRequest
-	(*GetStandingResponse)(nil), // 62: intentledger.v1.GetStandingResponse
-	(*Total)(nil),               // 63: intentledger.v1.Total
-	(*StandingEffect)(nil),      // 64: intentledger.v1.StandingEffect
-	(*SetProviderRequest)(nil),  // 65: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 66: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 67: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 68: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 69: intentledger.v1.Chore
-	(*Finding)(nil),             // 70: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 71: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 72: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 73: intentledger.v1.Refusal
-	nil,                         // 74: intentledger.v1.SetTaskRequest.BudgetsEntry
-	nil,                         // 75: intentledger.v1.GetStandingResponse.TotalsEntry
+	(Overdue)(0),                // 9: intentledger.v1.Overdue
+	(ChoreKind)(0),              // 10: intentledger.v1.ChoreKind
+	(Outcome)(0),                // 11: intentledger.v1.Outcome
+	(Reason)(0),                 // 12: intentledger.v1.Reason
+	(*Attempt)(nil),             // 13: intentledger.v1.Attempt
+	(*Intent)(nil),              // 14: intentledger.v1.Intent
+	(*Span)(nil),                // 15: intentledger.v1.Span
+	(*Claim)(nil),               // 16: intentledger.v1.Claim
+	(*Follows)(nil),             // 17: intentledger.v1.Follows
+	(*Amended)(nil),             // 18: intentledger.v1.Amended
+	(*Need)(nil),                // 19: intentledger.v1.Need
+	(*BeginRequest)(nil),        // 20: intentledger.v1.BeginRequest
+	(*BeginResponse)(nil),       // 21: intentledger.v1.BeginResponse
+	(*RenewRequest)(nil),        // 22: intentledger.v1.RenewRequest
+	(*RenewResponse)(nil),       // 23: intentledger.v1.RenewResponse
+	(*Decision)(nil),            // 24: intentledger.v1.Decision
+	(*DecideRequest)(nil),       // 25: intentledger.v1.DecideRequest
+	(*DecideResponse)(nil),      // 26: intentledger.v1.DecideResponse
+	(*FinishRequest)(nil),       // 27: intentledger.v1.FinishRequest
+	(*CallOutcome)(nil),         // 28: intentledger.v1.CallOutcome
+	(*FinishResponse)(nil),      // 29: intentledger.v1.FinishResponse
+	(*ReleaseRequest)(nil),      // 30: intentledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 31: intentledger.v1.ReleaseResponse
+	(*ClaimRequest)(nil),        // 32: intentledger.v1.ClaimRequest
+	(*Priced)(nil),              // 33: intentledger.v1.Priced
+	(*CheckTurnRequest)(nil),    // 34: intentledger.v1.CheckTurnRequest
+	(*TurnCall)(nil),            // 35: intentledger.v1.TurnCall
+	(*CheckTurnResponse)(nil),   // 36: intentledger.v1.CheckTurnResponse
+	(*TurnVerdict)(nil),         // 37: intentledger.v1.TurnVerdict
+	(*ClaimAllRequest)(nil),     // 38: intentledger.v1.ClaimAllRequest
+	(*ClaimAllResponse)(nil),    // 39: intentledger.v1.ClaimAllResponse
+	(*DryRun)(nil),              // 40: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 41: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 42: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 43: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 44: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 45: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 46: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 47: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 48: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 49: intentledger.v1.ResolveRequest
+	(*Rebase)(nil),              // 50: intentledger.v1.Rebase
+	(*ResolveResponse)(nil),     // 51: intentledger.v1.ResolveResponse
+	(*ReportRequest)(nil),       // 52: intentledger.v1.ReportRequest
+	(*ReportResponse)(nil),      // 53: intentledger.v1.ReportResponse
+	(*Budget)(nil),              // 54: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 55: intentledger.v1.SetTaskRequest
+	(*Deadline)(nil),            // 56: intentledger.v1.Deadline
+	(*SetTaskResponse)(nil),     // 57: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 58: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 59: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 60: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 61: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 62: intentledger.v1.Effect
+	(*GetStandingRequest)(nil),  // 63: intentledger.v1.GetStandingRequest
+	(*GetStandingResponse)(nil), // 64: intentledger.v1.GetStandingResponse
+	(*Total)(nil),               // 65: intentledger.v1.Total
+	(*StandingEffect)(nil),      // 66: intentledger.v1.StandingEffect
+	(*SetProviderRequest)(nil),  // 67: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 68: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 69: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 70: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 71: intentledger.v1.Chore
+	(*Finding)(nil),             // 72: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 73: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 74: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 75: intentledger.v1.Refusal
+	nil,                         // 76: intentledger.v1.SetTaskRequest.BudgetsEntry
+	nil,                         // 77: intentledger.v1.GetStandingResponse.TotalsEntry
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
-	14,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
-	13,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
+	15,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
+	14,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
 	0,   // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
-	16,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
-	17,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
+	17,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
+	18,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
 	1,   // 5: intentledger.v1.Claim.loose_ends:type_name -> intentledger.v1.LooseEnd
 	2,   // 6: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
-	13,  // 7: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
-	12,  // 8: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	23,  // 9: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	15,  // 10: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	15,  // 11: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	12,  // 12: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	12,  // 13: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	12,  // 14: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	12,  // 15: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	23,  // 16: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	23,  // 17: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	12,  // 18: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	13,  // 19: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	27,  // 20: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
-	3,   // 21: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	13,  // 22: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	12,  // 23: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	12,  // 24: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	13,  // 25: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	23,  // 26: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	39,  // 27: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	18,  // 28: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	16,  // 29: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	5,   // 30: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	32,  // 31: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
-	4,   // 32: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	12,  // 33: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	34,  // 34: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	31,  // 35: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	36,  // 36: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	73,  // 37: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	41,  // 38: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	31,  // 39: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	41,  // 40: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	40,  // 41: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	13,  // 42: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	15,  // 43: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	15,  // 44: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	15,  // 45: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	15,  // 46: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	12,  // 47: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	12,  // 48: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	13,  // 49: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	15,  // 50: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	12,  // 51: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 52: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	12,  // 53: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	6,   // 54: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	49,  // 55: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	18,  // 56: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	15,  // 57: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	7,   // 58: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	15,  // 59: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	74,  // 60: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	8,   // 61: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	53,  // 62: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	15,  // 63: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	60,  // 64: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	15,  // 65: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	13,  // 66: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	64,  // 67: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	75,  // 68: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	63,  // 69: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	15,  // 70: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	69,  // 71: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	9,   // 72: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	15,  // 73: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	10,  // 74: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	70,  // 75: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	15,  // 76: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	11,  // 77: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	15,  // 78: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	15,  // 79: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	13,  // 80: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	15,  // 81: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	19,  // 82: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	21,  // 83: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	24,  // 84: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	26,  // 85: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	29,  // 86: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	31,  // 87: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	37,  // 88: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	33,  // 89: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	42,  // 90: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	44,  // 91: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	46,  // 92: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	48,  // 93: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	51,  // 94: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	54,  // 95: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	56,  // 96: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	58,  // 97: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	61,  // 98: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	65,  // 99: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	67,  // 100: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	71,  // 101: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	20,  // 102: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	22,  // 103: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	25,  // 104: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	28,  // 105: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	30,  // 106: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	41,  // 107: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	38,  // 108: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	35,  // 109: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	43,  // 110: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	45,  // 111: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	47,  // 112: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	50,  // 113: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	52,  // 114: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	55,  // 115: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	57,  // 116: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	59,  // 117: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	62,  // 118: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	66,  // 119: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	68,  // 120: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	72,  // 121: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	102, // [102:122] is the sub-list for method output_type
-	82,  // [82:102] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	14,  // 7: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	14,  // 8: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
+	13,  // 9: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	24,  // 10: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	16,  // 11: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	16,  // 12: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	13,  // 13: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	13,  // 14: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	13,  // 15: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	13,  // 16: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	24,  // 17: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	24,  // 18: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	13,  // 19: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 20: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	28,  // 21: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	3,   // 22: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
+	14,  // 23: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	13,  // 24: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	13,  // 25: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 26: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	24,  // 27: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	40,  // 28: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	19,  // 29: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	17,  // 30: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	5,   // 31: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	33,  // 32: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	4,   // 33: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
+	13,  // 34: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	35,  // 35: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	32,  // 36: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	37,  // 37: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	75,  // 38: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	42,  // 39: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	32,  // 40: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	42,  // 41: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	41,  // 42: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	14,  // 43: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	16,  // 44: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	16,  // 45: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	16,  // 46: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	16,  // 47: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	13,  // 48: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	13,  // 49: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 50: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	16,  // 51: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	13,  // 52: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 53: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	13,  // 54: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	6,   // 55: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	50,  // 56: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	19,  // 57: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	16,  // 58: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	7,   // 59: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	16,  // 60: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	76,  // 61: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	8,   // 62: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	56,  // 63: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	14,  // 64: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	9,   // 65: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	54,  // 66: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	16,  // 67: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	56,  // 68: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	14,  // 69: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	62,  // 70: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	16,  // 71: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	14,  // 72: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	66,  // 73: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	77,  // 74: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	65,  // 75: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	16,  // 76: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	71,  // 77: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	10,  // 78: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	16,  // 79: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	11,  // 80: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	72,  // 81: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	16,  // 82: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	12,  // 83: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	16,  // 84: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	16,  // 85: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	14,  // 86: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	16,  // 87: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	20,  // 88: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	22,  // 89: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	25,  // 90: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	27,  // 91: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	30,  // 92: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	32,  // 93: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	38,  // 94: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	34,  // 95: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	43,  // 96: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	45,  // 97: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	47,  // 98: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	49,  // 99: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	52,  // 100: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	55,  // 101: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	58,  // 102: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	60,  // 103: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	63,  // 104: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	67,  // 105: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	69,  // 106: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	73,  // 107: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	21,  // 108: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	23,  // 109: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	26,  // 110: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	29,  // 111: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	31,  // 112: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	42,  // 113: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	39,  // 114: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	36,  // 115: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	44,  // 116: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	46,  // 117: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	48,  // 118: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	51,  // 119: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	53,  // 120: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	57,  // 121: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	59,  // 122: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	61,  // 123: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	64,  // 124: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	68,  // 125: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	70,  // 126: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	74,  // 127: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	108, // [108:128] is the sub-list for method output_type
+	88,  // [88:108] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -6104,16 +6313,16 @@ func file_intentledger_v1_ledger_proto_init() {
 	file_intentledger_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      12,
-			NumMessages:   64,
+			NumEnums:      13,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
