@@ -3,6 +3,7 @@ inputs:
   - directory: api
     paths:
       - api/intentledger/v1/ledger.proto
+      - api/intentledger/v1/money.proto
       - api/intentledger/v1/review.proto
       - api/intentledger/v1/stream.proto
 clean: true

@@ -4,6 +4,7 @@ inputs:
   - directory: ../..
     paths:
       - ../../api/intentledger/v1/ledger.proto
+      - ../../api/intentledger/v1/money.proto
       - ../../api/intentledger/v1/review.proto
       - ../../api/intentledger/v1/stream.proto
 plugins:

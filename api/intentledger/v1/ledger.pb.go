@@ -114,6 +114,7 @@ const (
 	LooseEnd_LOOSE_END_CONTRADICTED    LooseEnd = 8  // A report disagrees with the record, or it was committed with its token unread.
 	LooseEnd_LOOSE_END_DISPUTED        LooseEnd = 9  // Its provider says that a part of this amended effect has ended.
 	LooseEnd_LOOSE_END_OVERDUE         LooseEnd = 50 // It stands, and its task has missed its deadline.
+	LooseEnd_LOOSE_END_PART_FAILED     LooseEnd = 40 // A capture, addition or refund of it has failed, and has not been made anew.
 )
 
 // Enum value maps for LooseEnd.
@@ -130,6 +131,7 @@ var (
 		8:  "LOOSE_END_CONTRADICTED",
 		9:  "LOOSE_END_DISPUTED",
 		50: "LOOSE_END_OVERDUE",
+		40: "LOOSE_END_PART_FAILED",
 	}
 	LooseEnd_value = map[string]int32{
 		"LOOSE_END_UNSPECIFIED":     0,
@@ -143,6 +145,7 @@ var (
 		"LOOSE_END_CONTRADICTED":    8,
 		"LOOSE_END_DISPUTED":        9,
 		"LOOSE_END_OVERDUE":         50,
+		"LOOSE_END_PART_FAILED":     40,
 	}
 )
 
@@ -1019,6 +1022,7 @@ type Claim struct {
 	// replacements and cancellations. Empty if it is itself the first.
 	Lineage       string `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	StoppedStep   string `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
+	Part          *Part  `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that states no terms, and amends nothing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,6 +1323,13 @@ func (x *Claim) GetStoppedStep() string {
 	return ""
 }
 
+func (x *Claim) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 // The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
 // this step, and have no other successor but VOID ones.
 type Follows struct {
@@ -1388,6 +1399,7 @@ type Amended struct {
 	Amount         int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	Request        []byte                 `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`                                        // Only the original's.
 	ReceiptLeftOut bool                   `protobuf:"varint,5,opt,name=receipt_left_out,json=receiptLeftOut,proto3" json:"receipt_left_out,omitempty"` // For want of room. A cancellation is then listed as unproven.
+	Part           *Part                  `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1455,6 +1467,13 @@ func (x *Amended) GetReceiptLeftOut() bool {
 		return x.ReceiptLeftOut
 	}
 	return false
+}
+
+func (x *Amended) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
 }
 
 // One effect by its token, or else all that overlap an intent, of which there must be one.
@@ -2281,7 +2300,7 @@ type ClaimRequest struct {
 	Provider     string                 `protobuf:"bytes,4,opt,name=provider,proto3" json:"provider,omitempty"`
 	Request      []byte                 `protobuf:"bytes,5,opt,name=request,proto3" json:"request,omitempty"`                                   // Enough to look the call up, or to repeat it.
 	Budget       string                 `protobuf:"bytes,6,opt,name=budget,proto3" json:"budget,omitempty"`                                     // Optional.
-	Amount       int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`                                    // Not negative.
+	Amount       int64                  `protobuf:"varint,7,opt,name=amount,proto3" json:"amount,omitempty"`                                    // Not negative, except with PURPOSE_ADD.
 	Decisions    []*Decision            `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`                               // Journaled only with a grant, as with revise.
 	WaitMs       uint32                 `protobuf:"varint,9,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`                      // How long to wait at the gate, or for an overlapping CLAIMED holder.
 	WorkerTimeMs int64                  `protobuf:"varint,10,opt,name=worker_time_ms,json=workerTimeMs,proto3" json:"worker_time_ms,omitempty"` // Unix time at which this copy was sent, by the caller's clock. 0: unknown.
@@ -2320,6 +2339,7 @@ type ClaimRequest struct {
 	OtherVariants []uint32 `protobuf:"varint,27,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	// JSON in the shape of the request, with true for each string that is a decimal number. Those are compared by value.
 	Decimals      []byte `protobuf:"bytes,28,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	Terms         *Terms `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // A follow-up takes no follows, and has the budget of its sale.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2546,6 +2566,13 @@ func (x *ClaimRequest) GetOtherVariants() []uint32 {
 func (x *ClaimRequest) GetDecimals() []byte {
 	if x != nil {
 		return x.Decimals
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -3811,12 +3838,15 @@ func (x *ResolveResponse) GetClaim() *Claim {
 
 // A provider's word, as from a webhook. It may come early, twice or out of order, and never commits.
 type ReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Outcome       Report                 `protobuf:"varint,2,opt,name=outcome,proto3,enum=intentledger.v1.Report" json:"outcome,omitempty"`
-	Receipt       []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`      // With CONFIRMED, if it is new.
-	Amount        *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // The same.
-	Task          string                 `protobuf:"bytes,5,opt,name=task,proto3" json:"task,omitempty"`            // Needed only for a token that the first release granted, or that was imported.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Outcome Report                 `protobuf:"varint,2,opt,name=outcome,proto3,enum=intentledger.v1.Report" json:"outcome,omitempty"`
+	Receipt []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`      // With CONFIRMED, if it is new.
+	Amount  *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // The same.
+	Task    string                 `protobuf:"bytes,5,opt,name=task,proto3" json:"task,omitempty"`            // Needed only for a token that the first release granted, or that was imported.
+	// Names a follow-up that was made outside the ledger, such as a refund by hand, by its purpose and the provider's id as
+	// its key. token is any part of its sale. CONFIRMED records it once, with amount as its own. ENDED says that it failed.
+	Terms         *Terms `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3886,6 +3916,13 @@ func (x *ReportRequest) GetTask() string {
 	return ""
 }
 
+func (x *ReportRequest) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type ReportResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"` // As it is now.
@@ -3936,6 +3973,7 @@ type Budget struct {
 	Limit         int64                  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	Reserved      int64                  `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"` // Claims that hold a slot and were never committed.
 	Spent         int64                  `protobuf:"varint,4,opt,name=spent,proto3" json:"spent,omitempty"`       // Commits not yet compensated, and cancellation fees.
+	Currency      string                 `protobuf:"bytes,40,opt,name=currency,proto3" json:"currency,omitempty"` // As it was set, or else that of the first claim that named one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3998,6 +4036,13 @@ func (x *Budget) GetSpent() int64 {
 	return 0
 }
 
+func (x *Budget) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
 // Optional: a task exists from its first Begin, with no budget and GATE_TASK.
 type SetTaskRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4007,8 +4052,9 @@ type SetTaskRequest struct {
 	// The settings_version being replaced: 0 the first time. With any other the request
 	// succeeds only if it would change nothing, and is otherwise CONFLICT. With 0, a repeat of the
 	// task's first settings succeeds too, and leaves later ones as they are.
-	SettingsVersion uint64    `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	Deadline        *Deadline `protobuf:"bytes,50,opt,name=deadline,proto3" json:"deadline,omitempty"` // Absent: the task keeps the one that it has. From cluster level 5 on.
+	SettingsVersion uint64            `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Currencies      map[string]string `protobuf:"bytes,40,rep,name=currencies,proto3" json:"currencies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // By the name of a budget. It then refuses claims in any other.
+	Deadline        *Deadline         `protobuf:"bytes,50,opt,name=deadline,proto3" json:"deadline,omitempty"`                                                                               // Absent: the task keeps the one that it has. From cluster level 5 on.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4069,6 +4115,13 @@ func (x *SetTaskRequest) GetSettingsVersion() uint64 {
 		return x.SettingsVersion
 	}
 	return 0
+}
+
+func (x *SetTaskRequest) GetCurrencies() map[string]string {
+	if x != nil {
+		return x.Currencies
+	}
+	return nil
 }
 
 func (x *SetTaskRequest) GetDeadline() *Deadline {
@@ -4551,7 +4604,7 @@ func (x *GetStandingRequest) GetOverlapping() *Intent {
 type GetStandingResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Effects []*StandingEffect      `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"` // In the order of their commits.
-	// Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets, or an unknown amount.
+	// Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets or currencies, or an unknown amount.
 	Totals         map[string]int64 `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	NextSeq        uint64           `protobuf:"varint,3,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`                       // 0 on the last page.
 	Version        uint64           `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                      // Pages with equal versions show one moment.
@@ -4638,7 +4691,10 @@ type Total struct {
 	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Budget        string                 `protobuf:"bytes,2,opt,name=budget,proto3" json:"budget,omitempty"`
 	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	Unknown       uint32                 `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"` // How many effects' amounts it lacks.
+	Unknown       uint32                 `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"`   // How many effects' amounts it lacks.
+	Currency      string                 `protobuf:"bytes,40,opt,name=currency,proto3" json:"currency,omitempty"` // Two currencies have two totals.
+	Held          int64                  `protobuf:"varint,41,opt,name=held,proto3" json:"held,omitempty"`        // amount is what is paid, and leaves this out.
+	Refunded      int64                  `protobuf:"varint,42,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4697,6 +4753,27 @@ func (x *Total) GetAmount() int64 {
 func (x *Total) GetUnknown() uint32 {
 	if x != nil {
 		return x.Unknown
+	}
+	return 0
+}
+
+func (x *Total) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Total) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Total) GetRefunded() int64 {
+	if x != nil {
+		return x.Refunded
 	}
 	return 0
 }
@@ -5553,7 +5630,7 @@ var File_intentledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\"G\n" +
+	"\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/money.proto\"G\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n" +
@@ -5564,7 +5641,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xcb\t\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xf6\t\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -5609,18 +5686,20 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aversion\x18# \x01(\x04R\aversion\x12*\n" +
 	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOut\x12\x18\n" +
 	"\alineage\x182 \x01(\tR\alineage\x12!\n" +
-	"\fstopped_step\x183 \x01(\tR\vstoppedStepB\x0e\n" +
+	"\fstopped_step\x183 \x01(\tR\vstoppedStep\x12)\n" +
+	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04partB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
 	"\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x95\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xc0\x01\n" +
 	"\aAmended\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n" +
 	"\arequest\x18\x04 \x01(\fR\arequest\x12(\n" +
-	"\x10receipt_left_out\x18\x05 \x01(\bR\x0ereceiptLeftOut\"M\n" +
+	"\x10receipt_left_out\x18\x05 \x01(\bR\x0ereceiptLeftOut\x12)\n" +
+	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
 	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xa0\x02\n" +
@@ -5677,7 +5756,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\x88\b\n" +
+	"\x0fReleaseResponse\"\xb6\b\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -5708,7 +5787,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n" +
 	"\ftool_variant\x18\x1a \x01(\rR\vtoolVariant\x12%\n" +
 	"\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n" +
-	"\bdecimals\x18\x1c \x01(\fR\bdecimals\"6\n" +
+	"\bdecimals\x18\x1c \x01(\fR\bdecimals\x12,\n" +
+	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05terms\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +
@@ -5804,30 +5884,38 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Rebase\x12+\n" +
 	"\x05needs\x18\x01 \x03(\v2\x15.intentledger.v1.NeedR\x05needs\"?\n" +
 	"\x0fResolveResponse\x12,\n" +
-	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\xae\x01\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\xdc\x01\n" +
 	"\rReportRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x121\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\aoutcome\x12\x18\n" +
 	"\areceipt\x18\x03 \x01(\fR\areceipt\x12\x1b\n" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n" +
-	"\x04task\x18\x05 \x01(\tR\x04taskB\t\n" +
+	"\x04task\x18\x05 \x01(\tR\x04task\x12,\n" +
+	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05termsB\t\n" +
 	"\a_amount\">\n" +
 	"\x0eReportResponse\x12,\n" +
-	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"d\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\"\x80\x01\n" +
 	"\x06Budget\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\x03R\breserved\x12\x14\n" +
-	"\x05spent\x18\x04 \x01(\x03R\x05spent\"\xb5\x02\n" +
+	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n" +
+	"\bcurrency\x18( \x01(\tR\bcurrency\"\xc5\x03\n" +
 	"\x0eSetTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12F\n" +
 	"\abudgets\x18\x02 \x03(\v2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\abudgets\x12)\n" +
 	"\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n" +
-	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x125\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12O\n" +
+	"\n" +
+	"currencies\x18( \x03(\v2/.intentledger.v1.SetTaskRequest.CurrenciesEntryR\n" +
+	"currencies\x125\n" +
 	"\bdeadline\x182 \x01(\v2\x19.intentledger.v1.DeadlineR\bdeadline\x1a:\n" +
 	"\fBudgetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa9\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +
+	"\x0fCurrenciesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa9\x01\n" +
 	"\bDeadline\x123\n" +
 	"\brequires\x18\x01 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n" +
@@ -5868,12 +5956,15 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x10totals_by_budget\x18\x06 \x03(\v2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n" +
 	"\vTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"e\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb1\x01\n" +
 	"\x05Total\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n" +
-	"\aunknown\x18\x04 \x01(\rR\aunknown\"T\n" +
+	"\aunknown\x18\x04 \x01(\rR\aunknown\x12\x1a\n" +
+	"\bcurrency\x18( \x01(\tR\bcurrency\x12\x12\n" +
+	"\x04held\x18) \x01(\x03R\x04held\x12\x1a\n" +
+	"\brefunded\x18* \x01(\x03R\brefunded\"T\n" +
 	"\x0eStandingEffect\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n" +
 	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xae\x04\n" +
@@ -5967,7 +6058,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11CLAIM_STATE_STRAY\x10\b\x12\x19\n" +
 	"\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13CLAIM_STATE_AMENDED\x10\n" +
-	"*\xa7\x02\n" +
+	"*\xc2\x02\n" +
 	"\bLooseEnd\x12\x19\n" +
 	"\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n" +
@@ -5979,7 +6070,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x19LOOSE_END_CANCEL_UNPROVEN\x10\a\x12\x1a\n" +
 	"\x16LOOSE_END_CONTRADICTED\x10\b\x12\x16\n" +
 	"\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n" +
-	"\x11LOOSE_END_OVERDUE\x102*k\n" +
+	"\x11LOOSE_END_OVERDUE\x102\x12\x19\n" +
+	"\x15LOOSE_END_PART_FAILED\x10(*k\n" +
 	"\n" +
 	"Succession\x12\x1a\n" +
 	"\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -6050,7 +6142,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10REASON_UNFOUNDED\x10\v\x12\x10\n" +
 	"\fREASON_STALE\x10\f\x12\x12\n" +
-	"\x0eREASON_DIFFERS\x10\r2\xa3\f\n" +
+	"\x0eREASON_DIFFERS\x10\r2\xfd\f\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +
@@ -6068,6 +6160,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aSetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n" +
 	"\aGetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n" +
 	"\vListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n" +
+	"\vListEntries\x12#.intentledger.v1.ListEntriesRequest\x1a$.intentledger.v1.ListEntriesResponse\x12X\n" +
 	"\vGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n" +
 	"\vSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n" +
 	"\n" +
@@ -6087,7 +6180,7 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
-var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
 	(LooseEnd)(0),               // 1: intentledger.v1.LooseEnd
@@ -6166,7 +6259,12 @@ var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(*SettleResponse)(nil),      // 74: intentledger.v1.SettleResponse
 	(*Refusal)(nil),             // 75: intentledger.v1.Refusal
 	nil,                         // 76: intentledger.v1.SetTaskRequest.BudgetsEntry
-	nil,                         // 77: intentledger.v1.GetStandingResponse.TotalsEntry
+	nil,                         // 77: intentledger.v1.SetTaskRequest.CurrenciesEntry
+	nil,                         // 78: intentledger.v1.GetStandingResponse.TotalsEntry
+	(*Part)(nil),                // 79: intentledger.v1.Part
+	(*Terms)(nil),               // 80: intentledger.v1.Terms
+	(*ListEntriesRequest)(nil),  // 81: intentledger.v1.ListEntriesRequest
+	(*ListEntriesResponse)(nil), // 82: intentledger.v1.ListEntriesResponse
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	15,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
@@ -6175,133 +6273,140 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	17,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
 	18,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
 	1,   // 5: intentledger.v1.Claim.loose_ends:type_name -> intentledger.v1.LooseEnd
-	2,   // 6: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
-	14,  // 7: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
-	14,  // 8: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
-	13,  // 9: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	24,  // 10: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	16,  // 11: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	16,  // 12: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	13,  // 13: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	13,  // 14: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	13,  // 15: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	13,  // 16: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	24,  // 17: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	24,  // 18: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	13,  // 19: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 20: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	28,  // 21: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
-	3,   // 22: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	14,  // 23: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	13,  // 24: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	13,  // 25: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 26: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	24,  // 27: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	40,  // 28: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	19,  // 29: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	17,  // 30: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	5,   // 31: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	33,  // 32: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
-	4,   // 33: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	13,  // 34: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	35,  // 35: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	32,  // 36: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	37,  // 37: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	75,  // 38: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	42,  // 39: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	32,  // 40: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	42,  // 41: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	41,  // 42: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	14,  // 43: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	16,  // 44: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	16,  // 45: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	16,  // 46: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	16,  // 47: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	13,  // 48: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	13,  // 49: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 50: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	16,  // 51: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	13,  // 52: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 53: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	13,  // 54: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	6,   // 55: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	50,  // 56: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	19,  // 57: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	16,  // 58: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	7,   // 59: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	16,  // 60: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	76,  // 61: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	8,   // 62: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	56,  // 63: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
-	14,  // 64: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
-	9,   // 65: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
-	54,  // 66: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	16,  // 67: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	56,  // 68: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
-	14,  // 69: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
-	62,  // 70: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	16,  // 71: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	14,  // 72: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	66,  // 73: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	77,  // 74: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	65,  // 75: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	16,  // 76: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	71,  // 77: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	10,  // 78: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	16,  // 79: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	11,  // 80: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	72,  // 81: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	16,  // 82: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	12,  // 83: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	16,  // 84: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	16,  // 85: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	14,  // 86: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	16,  // 87: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	20,  // 88: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	22,  // 89: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	25,  // 90: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	27,  // 91: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	30,  // 92: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	32,  // 93: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	38,  // 94: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	34,  // 95: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	43,  // 96: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	45,  // 97: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	47,  // 98: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	49,  // 99: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	52,  // 100: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	55,  // 101: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	58,  // 102: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	60,  // 103: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	63,  // 104: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	67,  // 105: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	69,  // 106: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	73,  // 107: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	21,  // 108: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	23,  // 109: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	26,  // 110: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	29,  // 111: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	31,  // 112: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	42,  // 113: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	39,  // 114: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	36,  // 115: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	44,  // 116: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	46,  // 117: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	48,  // 118: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	51,  // 119: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	53,  // 120: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	57,  // 121: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	59,  // 122: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	61,  // 123: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	64,  // 124: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	68,  // 125: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	70,  // 126: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	74,  // 127: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	108, // [108:128] is the sub-list for method output_type
-	88,  // [88:108] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	79,  // 6: intentledger.v1.Claim.part:type_name -> intentledger.v1.Part
+	2,   // 7: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
+	79,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
+	14,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	14,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
+	13,  // 11: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	24,  // 12: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	16,  // 13: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	16,  // 14: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	13,  // 15: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	13,  // 16: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	13,  // 17: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	13,  // 18: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	24,  // 19: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	24,  // 20: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	13,  // 21: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 22: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	28,  // 23: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	3,   // 24: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
+	14,  // 25: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	13,  // 26: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	13,  // 27: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 28: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	24,  // 29: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	40,  // 30: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	19,  // 31: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	17,  // 32: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	5,   // 33: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	33,  // 34: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	4,   // 35: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
+	80,  // 36: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
+	13,  // 37: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	35,  // 38: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	32,  // 39: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	37,  // 40: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	75,  // 41: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	42,  // 42: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	32,  // 43: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	42,  // 44: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	41,  // 45: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	14,  // 46: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	16,  // 47: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	16,  // 48: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	16,  // 49: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	16,  // 50: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	13,  // 51: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	13,  // 52: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 53: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	16,  // 54: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	13,  // 55: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 56: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	13,  // 57: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	6,   // 58: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	50,  // 59: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	19,  // 60: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	16,  // 61: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	7,   // 62: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	80,  // 63: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
+	16,  // 64: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	76,  // 65: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	8,   // 66: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	77,  // 67: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
+	56,  // 68: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	14,  // 69: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	9,   // 70: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	54,  // 71: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	16,  // 72: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	56,  // 73: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	14,  // 74: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	62,  // 75: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	16,  // 76: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	14,  // 77: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	66,  // 78: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	78,  // 79: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	65,  // 80: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	16,  // 81: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	71,  // 82: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	10,  // 83: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	16,  // 84: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	11,  // 85: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	72,  // 86: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	16,  // 87: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	12,  // 88: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	16,  // 89: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	16,  // 90: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	14,  // 91: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	16,  // 92: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	20,  // 93: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	22,  // 94: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	25,  // 95: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	27,  // 96: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	30,  // 97: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	32,  // 98: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	38,  // 99: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	34,  // 100: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	43,  // 101: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	45,  // 102: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	47,  // 103: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	49,  // 104: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	52,  // 105: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	55,  // 106: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	58,  // 107: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	60,  // 108: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	81,  // 109: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	63,  // 110: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	67,  // 111: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	69,  // 112: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	73,  // 113: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	21,  // 114: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	23,  // 115: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	26,  // 116: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	29,  // 117: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	31,  // 118: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	42,  // 119: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	39,  // 120: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	36,  // 121: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	44,  // 122: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	46,  // 123: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	48,  // 124: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	51,  // 125: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	53,  // 126: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	57,  // 127: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	59,  // 128: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	61,  // 129: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	82,  // 130: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	64,  // 131: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	68,  // 132: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	70,  // 133: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	74,  // 134: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	114, // [114:135] is the sub-list for method output_type
+	93,  // [93:114] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -6309,6 +6414,7 @@ func file_intentledger_v1_ledger_proto_init() {
 	if File_intentledger_v1_ledger_proto != nil {
 		return
 	}
+	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
@@ -6322,7 +6428,7 @@ func file_intentledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      13,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1822,6 +1822,7 @@ type ImportRequest struct {
 	ToolVariant   uint32   `protobuf:"varint,20,opt,name=tool_variant,json=toolVariant,proto3" json:"tool_variant,omitempty"`
 	OtherVariants []uint32 `protobuf:"varint,21,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	Decimals      []byte   `protobuf:"bytes,22,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	Terms         *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // Of a sale. Record a follow-up with Report.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2010,6 +2011,13 @@ func (x *ImportRequest) GetDecimals() []byte {
 	return nil
 }
 
+func (x *ImportRequest) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type ImportResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Claim    *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // As it is now.
@@ -2165,7 +2173,7 @@ var File_intentledger_v1_review_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\")\n" +
+	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\")\n" +
 	"\x13DescribeTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\"\xdb\x01\n" +
 	"\x14DescribeTaskResponse\x12\x14\n" +
@@ -2287,7 +2295,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\fshrunk_at_ms\x18\r \x01(\x03R\n" +
 	"shrunkAtMs\x12\x1d\n" +
 	"\n" +
-	"for_person\x18\x0e \x01(\x04R\tforPerson\"\xd8\x05\n" +
+	"for_person\x18\x0e \x01(\x04R\tforPerson\"\x86\x06\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +
@@ -2311,7 +2319,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04tool\x18\x13 \x01(\tR\x04tool\x12!\n" +
 	"\ftool_variant\x18\x14 \x01(\rR\vtoolVariant\x12%\n" +
 	"\x0eother_variants\x18\x15 \x03(\rR\rotherVariants\x12\x1a\n" +
-	"\bdecimals\x18\x16 \x01(\fR\bdecimalsB\x11\n" +
+	"\bdecimals\x18\x16 \x01(\fR\bdecimals\x12,\n" +
+	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05termsB\x11\n" +
 	"\x0f_claimed_amount\"t\n" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
@@ -2440,7 +2449,8 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*Intent)(nil),                // 33: intentledger.v1.Intent
 	(*Need)(nil),                  // 34: intentledger.v1.Need
 	(*Follows)(nil),               // 35: intentledger.v1.Follows
-	(*Attempt)(nil),               // 36: intentledger.v1.Attempt
+	(*Terms)(nil),                 // 36: intentledger.v1.Terms
+	(*Attempt)(nil),               // 37: intentledger.v1.Attempt
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	23, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
@@ -2464,33 +2474,34 @@ var file_intentledger_v1_review_proto_depIdxs = []int32{
 	33, // 18: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
 	34, // 19: intentledger.v1.ImportRequest.needs:type_name -> intentledger.v1.Need
 	35, // 20: intentledger.v1.ImportRequest.follows:type_name -> intentledger.v1.Follows
-	28, // 21: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
-	36, // 22: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
-	3,  // 23: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
-	5,  // 24: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
-	8,  // 25: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
-	11, // 26: intentledger.v1.Review.CountWaiting:input_type -> intentledger.v1.CountWaitingRequest
-	14, // 27: intentledger.v1.Review.FindClaim:input_type -> intentledger.v1.FindClaimRequest
-	16, // 28: intentledger.v1.Review.ListTasks:input_type -> intentledger.v1.ListTasksRequest
-	19, // 29: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	21, // 30: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	24, // 31: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
-	26, // 32: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
-	4,  // 33: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 34: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 35: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 36: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
-	15, // 37: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
-	17, // 38: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
-	20, // 39: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	22, // 40: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	25, // 41: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	27, // 42: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
-	33, // [33:43] is the sub-list for method output_type
-	23, // [23:33] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	36, // 21: intentledger.v1.ImportRequest.terms:type_name -> intentledger.v1.Terms
+	28, // 22: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
+	37, // 23: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
+	3,  // 24: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
+	5,  // 25: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
+	8,  // 26: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
+	11, // 27: intentledger.v1.Review.CountWaiting:input_type -> intentledger.v1.CountWaitingRequest
+	14, // 28: intentledger.v1.Review.FindClaim:input_type -> intentledger.v1.FindClaimRequest
+	16, // 29: intentledger.v1.Review.ListTasks:input_type -> intentledger.v1.ListTasksRequest
+	19, // 30: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	21, // 31: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	24, // 32: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	26, // 33: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
+	4,  // 34: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 35: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 36: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 37: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
+	15, // 38: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
+	17, // 39: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
+	20, // 40: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	22, // 41: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	25, // 42: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	27, // 43: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	34, // [34:44] is the sub-list for method output_type
+	24, // [24:34] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_review_proto_init() }
@@ -2499,6 +2510,7 @@ func file_intentledger_v1_review_proto_init() {
 		return
 	}
 	file_intentledger_v1_ledger_proto_init()
+	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_review_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

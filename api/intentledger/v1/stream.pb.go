@@ -176,6 +176,7 @@ type Op struct {
 	//	*Op_Report
 	//	*Op_GetStanding
 	//	*Op_CheckTurn
+	//	*Op_ListEntries
 	Request       isOp_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -405,6 +406,15 @@ func (x *Op) GetCheckTurn() *CheckTurnRequest {
 	return nil
 }
 
+func (x *Op) GetListEntries() *ListEntriesRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_ListEntries); ok {
+			return x.ListEntries
+		}
+	}
+	return nil
+}
+
 type isOp_Request interface {
 	isOp_Request()
 }
@@ -489,6 +499,10 @@ type Op_CheckTurn struct {
 	CheckTurn *CheckTurnRequest `protobuf:"bytes,23,opt,name=check_turn,json=checkTurn,proto3,oneof"`
 }
 
+type Op_ListEntries struct {
+	ListEntries *ListEntriesRequest `protobuf:"bytes,40,opt,name=list_entries,json=listEntries,proto3,oneof"`
+}
+
 func (*Op_Begin) isOp_Request() {}
 
 func (*Op_Renew) isOp_Request() {}
@@ -529,6 +543,8 @@ func (*Op_GetStanding) isOp_Request() {}
 
 func (*Op_CheckTurn) isOp_Request() {}
 
+func (*Op_ListEntries) isOp_Request() {}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -555,6 +571,7 @@ type Result struct {
 	//	*Result_Report
 	//	*Result_GetStanding
 	//	*Result_CheckTurn
+	//	*Result_ListEntries
 	Response      isResult_Response `protobuf_oneof:"response"`
 	ServedBy      uint64            `protobuf:"varint,18,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"` // The id of the leader that answered, if the node had to forward.
 	unknownFields protoimpl.UnknownFields
@@ -794,6 +811,15 @@ func (x *Result) GetCheckTurn() *CheckTurnResponse {
 	return nil
 }
 
+func (x *Result) GetListEntries() *ListEntriesResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_ListEntries); ok {
+			return x.ListEntries
+		}
+	}
+	return nil
+}
+
 func (x *Result) GetServedBy() uint64 {
 	if x != nil {
 		return x.ServedBy
@@ -889,6 +915,10 @@ type Result_CheckTurn struct {
 	CheckTurn *CheckTurnResponse `protobuf:"bytes,23,opt,name=check_turn,json=checkTurn,proto3,oneof"`
 }
 
+type Result_ListEntries struct {
+	ListEntries *ListEntriesResponse `protobuf:"bytes,40,opt,name=list_entries,json=listEntries,proto3,oneof"`
+}
+
 func (*Result_Begin) isResult_Response() {}
 
 func (*Result_Renew) isResult_Response() {}
@@ -930,6 +960,8 @@ func (*Result_Report) isResult_Response() {}
 func (*Result_GetStanding) isResult_Response() {}
 
 func (*Result_CheckTurn) isResult_Response() {}
+
+func (*Result_ListEntries) isResult_Response() {}
 
 // What a unary call would have failed with.
 type Error struct {
@@ -1297,7 +1329,7 @@ var File_intentledger_v1_stream_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\"u\n" +
+	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"u\n" +
 	"\x0fExchangeRequest\x12%\n" +
 	"\x03ops\x18\x01 \x03(\v2\x13.intentledger.v1.OpR\x03ops\x12\x18\n" +
 	"\aabandon\x18\x02 \x03(\x04R\aabandon\x12!\n" +
@@ -1305,7 +1337,8 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x10ExchangeResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n" +
-	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\xee\t\n" +
+	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\xb8\n" +
+	"\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +
@@ -1330,9 +1363,9 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x06report\x18\x15 \x01(\v2\x1e.intentledger.v1.ReportRequestH\x00R\x06report\x12H\n" +
 	"\fget_standing\x18\x16 \x01(\v2#.intentledger.v1.GetStandingRequestH\x00R\vgetStanding\x12B\n" +
 	"\n" +
-	"check_turn\x18\x17 \x01(\v2!.intentledger.v1.CheckTurnRequestH\x00R\tcheckTurnB\t\n" +
-	"\arequest\"\xd4\n" +
-	"\n" +
+	"check_turn\x18\x17 \x01(\v2!.intentledger.v1.CheckTurnRequestH\x00R\tcheckTurn\x12H\n" +
+	"\flist_entries\x18( \x01(\v2#.intentledger.v1.ListEntriesRequestH\x00R\vlistEntriesB\t\n" +
+	"\arequest\"\x9f\v\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n" +
@@ -1358,7 +1391,8 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x06report\x18\x15 \x01(\v2\x1f.intentledger.v1.ReportResponseH\x00R\x06report\x12I\n" +
 	"\fget_standing\x18\x16 \x01(\v2$.intentledger.v1.GetStandingResponseH\x00R\vgetStanding\x12C\n" +
 	"\n" +
-	"check_turn\x18\x17 \x01(\v2\".intentledger.v1.CheckTurnResponseH\x00R\tcheckTurn\x12\x1b\n" +
+	"check_turn\x18\x17 \x01(\v2\".intentledger.v1.CheckTurnResponseH\x00R\tcheckTurn\x12I\n" +
+	"\flist_entries\x18( \x01(\v2$.intentledger.v1.ListEntriesResponseH\x00R\vlistEntries\x12\x1b\n" +
 	"\tserved_by\x18\x12 \x01(\x04R\bservedByB\n" +
 	"\n" +
 	"\bresponse\"i\n" +
@@ -1437,27 +1471,29 @@ var file_intentledger_v1_stream_proto_goTypes = []any{
 	(*ReportRequest)(nil),       // 26: intentledger.v1.ReportRequest
 	(*GetStandingRequest)(nil),  // 27: intentledger.v1.GetStandingRequest
 	(*CheckTurnRequest)(nil),    // 28: intentledger.v1.CheckTurnRequest
-	(*BeginResponse)(nil),       // 29: intentledger.v1.BeginResponse
-	(*RenewResponse)(nil),       // 30: intentledger.v1.RenewResponse
-	(*DecideResponse)(nil),      // 31: intentledger.v1.DecideResponse
-	(*FinishResponse)(nil),      // 32: intentledger.v1.FinishResponse
-	(*ReleaseResponse)(nil),     // 33: intentledger.v1.ReleaseResponse
-	(*ClaimResponse)(nil),       // 34: intentledger.v1.ClaimResponse
-	(*CommitResponse)(nil),      // 35: intentledger.v1.CommitResponse
-	(*FailResponse)(nil),        // 36: intentledger.v1.FailResponse
-	(*ResolveResponse)(nil),     // 37: intentledger.v1.ResolveResponse
-	(*SetTaskResponse)(nil),     // 38: intentledger.v1.SetTaskResponse
-	(*GetTaskResponse)(nil),     // 39: intentledger.v1.GetTaskResponse
-	(*ListEffectsResponse)(nil), // 40: intentledger.v1.ListEffectsResponse
-	(*SetProviderResponse)(nil), // 41: intentledger.v1.SetProviderResponse
-	(*PollChoresResponse)(nil),  // 42: intentledger.v1.PollChoresResponse
-	(*SettleResponse)(nil),      // 43: intentledger.v1.SettleResponse
-	(*MarkResponse)(nil),        // 44: intentledger.v1.MarkResponse
-	(*ClaimAllResponse)(nil),    // 45: intentledger.v1.ClaimAllResponse
-	(*ReportResponse)(nil),      // 46: intentledger.v1.ReportResponse
-	(*GetStandingResponse)(nil), // 47: intentledger.v1.GetStandingResponse
-	(*CheckTurnResponse)(nil),   // 48: intentledger.v1.CheckTurnResponse
-	(*Refusal)(nil),             // 49: intentledger.v1.Refusal
+	(*ListEntriesRequest)(nil),  // 29: intentledger.v1.ListEntriesRequest
+	(*BeginResponse)(nil),       // 30: intentledger.v1.BeginResponse
+	(*RenewResponse)(nil),       // 31: intentledger.v1.RenewResponse
+	(*DecideResponse)(nil),      // 32: intentledger.v1.DecideResponse
+	(*FinishResponse)(nil),      // 33: intentledger.v1.FinishResponse
+	(*ReleaseResponse)(nil),     // 34: intentledger.v1.ReleaseResponse
+	(*ClaimResponse)(nil),       // 35: intentledger.v1.ClaimResponse
+	(*CommitResponse)(nil),      // 36: intentledger.v1.CommitResponse
+	(*FailResponse)(nil),        // 37: intentledger.v1.FailResponse
+	(*ResolveResponse)(nil),     // 38: intentledger.v1.ResolveResponse
+	(*SetTaskResponse)(nil),     // 39: intentledger.v1.SetTaskResponse
+	(*GetTaskResponse)(nil),     // 40: intentledger.v1.GetTaskResponse
+	(*ListEffectsResponse)(nil), // 41: intentledger.v1.ListEffectsResponse
+	(*SetProviderResponse)(nil), // 42: intentledger.v1.SetProviderResponse
+	(*PollChoresResponse)(nil),  // 43: intentledger.v1.PollChoresResponse
+	(*SettleResponse)(nil),      // 44: intentledger.v1.SettleResponse
+	(*MarkResponse)(nil),        // 45: intentledger.v1.MarkResponse
+	(*ClaimAllResponse)(nil),    // 46: intentledger.v1.ClaimAllResponse
+	(*ReportResponse)(nil),      // 47: intentledger.v1.ReportResponse
+	(*GetStandingResponse)(nil), // 48: intentledger.v1.GetStandingResponse
+	(*CheckTurnResponse)(nil),   // 49: intentledger.v1.CheckTurnResponse
+	(*ListEntriesResponse)(nil), // 50: intentledger.v1.ListEntriesResponse
+	(*Refusal)(nil),             // 51: intentledger.v1.Refusal
 }
 var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	2,  // 0: intentledger.v1.ExchangeRequest.ops:type_name -> intentledger.v1.Op
@@ -1482,39 +1518,41 @@ var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	26, // 19: intentledger.v1.Op.report:type_name -> intentledger.v1.ReportRequest
 	27, // 20: intentledger.v1.Op.get_standing:type_name -> intentledger.v1.GetStandingRequest
 	28, // 21: intentledger.v1.Op.check_turn:type_name -> intentledger.v1.CheckTurnRequest
-	29, // 22: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
-	30, // 23: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
-	31, // 24: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
-	32, // 25: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
-	33, // 26: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
-	34, // 27: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
-	35, // 28: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
-	36, // 29: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
-	37, // 30: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
-	38, // 31: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
-	39, // 32: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
-	40, // 33: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
-	41, // 34: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
-	42, // 35: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
-	43, // 36: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
-	4,  // 37: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
-	44, // 38: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
-	45, // 39: intentledger.v1.Result.claim_all:type_name -> intentledger.v1.ClaimAllResponse
-	46, // 40: intentledger.v1.Result.report:type_name -> intentledger.v1.ReportResponse
-	47, // 41: intentledger.v1.Result.get_standing:type_name -> intentledger.v1.GetStandingResponse
-	48, // 42: intentledger.v1.Result.check_turn:type_name -> intentledger.v1.CheckTurnResponse
-	49, // 43: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
-	7,  // 44: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
-	8,  // 45: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
-	0,  // 46: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
-	5,  // 47: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
-	1,  // 48: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
-	6,  // 49: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
-	48, // [48:50] is the sub-list for method output_type
-	46, // [46:48] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 22: intentledger.v1.Op.list_entries:type_name -> intentledger.v1.ListEntriesRequest
+	30, // 23: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
+	31, // 24: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
+	32, // 25: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
+	33, // 26: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
+	34, // 27: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
+	35, // 28: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
+	36, // 29: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
+	37, // 30: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
+	38, // 31: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
+	39, // 32: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
+	40, // 33: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
+	41, // 34: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
+	42, // 35: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
+	43, // 36: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
+	44, // 37: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
+	4,  // 38: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
+	45, // 39: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
+	46, // 40: intentledger.v1.Result.claim_all:type_name -> intentledger.v1.ClaimAllResponse
+	47, // 41: intentledger.v1.Result.report:type_name -> intentledger.v1.ReportResponse
+	48, // 42: intentledger.v1.Result.get_standing:type_name -> intentledger.v1.GetStandingResponse
+	49, // 43: intentledger.v1.Result.check_turn:type_name -> intentledger.v1.CheckTurnResponse
+	50, // 44: intentledger.v1.Result.list_entries:type_name -> intentledger.v1.ListEntriesResponse
+	51, // 45: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
+	7,  // 46: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
+	8,  // 47: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
+	0,  // 48: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
+	5,  // 49: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
+	1,  // 50: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
+	6,  // 51: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
+	50, // [50:52] is the sub-list for method output_type
+	48, // [48:50] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_stream_proto_init() }
@@ -1523,6 +1561,7 @@ func file_intentledger_v1_stream_proto_init() {
 		return
 	}
 	file_intentledger_v1_ledger_proto_init()
+	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_stream_proto_msgTypes[2].OneofWrappers = []any{
 		(*Op_Begin)(nil),
 		(*Op_Renew)(nil),
@@ -1544,6 +1583,7 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Op_Report)(nil),
 		(*Op_GetStanding)(nil),
 		(*Op_CheckTurn)(nil),
+		(*Op_ListEntries)(nil),
 	}
 	file_intentledger_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*Result_Begin)(nil),
@@ -1567,6 +1607,7 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Result_Report)(nil),
 		(*Result_GetStanding)(nil),
 		(*Result_CheckTurn)(nil),
+		(*Result_ListEntries)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

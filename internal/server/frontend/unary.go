@@ -131,6 +131,10 @@ func (l ledgerService) GetStanding(ctx context.Context, r *v1.GetStandingRequest
 	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetGetStanding)
 }
 
+func (l ledgerService) ListEntries(ctx context.Context, r *v1.ListEntriesRequest) (*v1.ListEntriesResponse, error) {
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetListEntries)
+}
+
 func (l ledgerService) Mark(ctx context.Context, r *v1.MarkRequest) (*v1.MarkResponse, error) {
 	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetMark)
 }

@@ -53,6 +53,8 @@ var operations = [...]Operation{
 		rules[*v1.ListEffectsRequest]{check: (*checker).listEffects, read: presenter.listEffects}),
 	describe(Operation{Name: "GetStanding", role: reader, Priority: NewWork, Access: Reads, Home: AtTask},
 		rules[*v1.GetStandingRequest]{check: (*checker).getStanding, read: presenter.getStanding}),
+	describe(Operation{Name: "ListEntries", role: reader, Priority: NewWork, Access: Reads, Home: AtTask, level: wire.MoneyLevel},
+		rules[*v1.ListEntriesRequest]{check: (*checker).listEntries, read: presenter.listEntries}),
 
 	describe(Operation{Name: "Renew", role: agent, Priority: Urgent, Access: SoftState, Home: AtSeveral},
 		rules[*v1.RenewRequest]{check: (*checker).renew}),

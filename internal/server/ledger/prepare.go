@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -141,7 +142,7 @@ func (c *checker) call(r *v1.ClaimRequest) {
 	c.comparedBy(r.GetTool(), r.GetOtherVariants(), r.GetDecimals())
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
-	c.amount("amount", r.GetAmount())
+	c.terms(r.GetTerms(), r.GetAmount())
 	each(c, "decisions", r.GetDecisions(), MaxClaimDecisions, func(d *v1.Decision) {
 		c.name(".key", d.GetKey())
 		c.payload(".value", d.GetValue())
@@ -197,6 +198,10 @@ func (c *checker) setTask(r *v1.SetTaskRequest) {
 		if c.ok() && r.Budgets[name] < 0 {
 			c.amount(fmt.Sprintf("budgets[%q]", name), r.Budgets[name])
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Currencies)) {
+		r.Currencies[name] = c.currency("a currency", r.Currencies[name])
+		c.fail("currencies", "are not supported by this build")
 	}
 	r.Gate = cmp.Or(r.Gate, v1.Gate_GATE_TASK)
 	c.enum("gate", int32(r.Gate), v1.Gate_name)

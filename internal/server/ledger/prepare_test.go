@@ -35,6 +35,7 @@ var validOps = []string{
 	`{"setTask": {"task": "t", "gate": 2}}`,
 	`{"getTask": {"task": "t"}}`,
 	`{"listEffects": {"task": "t"}}`,
+	`{"listEntries": {"task": "t"}}`,
 	`{"setProvider": {"name": "p"}}`,
 	`{"pollChores": {"provider": "p"}}`,
 	`{"settle": {"findings": [{"task": "t", "token": "T", "choreId": "c", "outcome": 1, "receipt": "eA==", "amount": 1}]}}`,

@@ -62,7 +62,7 @@ func (c *checker) report(r *v1.ReportRequest) {
 	c.name("token", r.GetToken())
 	c.enum("outcome", int32(r.GetOutcome()), v1.Report_name)
 	c.payload("receipt", r.GetReceipt())
-	c.amount("amount", r.GetAmount())
+	c.terms(r.GetTerms(), r.GetAmount())
 	c.text("task", r.GetTask(), MaxNameBytes)
 }
 

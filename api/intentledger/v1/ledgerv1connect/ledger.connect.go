@@ -62,6 +62,8 @@ const (
 	LedgerGetTaskProcedure = "/intentledger.v1.Ledger/GetTask"
 	// LedgerListEffectsProcedure is the procedure name of the Ledger's ListEffects RPC.
 	LedgerListEffectsProcedure = "/intentledger.v1.Ledger/ListEffects"
+	// LedgerListEntriesProcedure is the procedure name of the Ledger's ListEntries RPC.
+	LedgerListEntriesProcedure = "/intentledger.v1.Ledger/ListEntries"
 	// LedgerGetStandingProcedure is the procedure name of the Ledger's GetStanding RPC.
 	LedgerGetStandingProcedure = "/intentledger.v1.Ledger/GetStanding"
 	// LedgerSetProviderProcedure is the procedure name of the Ledger's SetProvider RPC.
@@ -185,6 +187,13 @@ var (
 			Procedure:  LedgerListEffectsProcedure,
 		}
 	})
+	ledgerListEntriesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("ListEntries"),
+			Procedure:  LedgerListEntriesProcedure,
+		}
+	})
 	ledgerGetStandingSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -236,6 +245,7 @@ type LedgerClient interface {
 	SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error)
 	GetTask(context.Context, *v1.GetTaskRequest) (*v1.GetTaskResponse, error)
 	ListEffects(context.Context, *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error)
+	ListEntries(context.Context, *v1.ListEntriesRequest) (*v1.ListEntriesResponse, error)
 	GetStanding(context.Context, *v1.GetStandingRequest) (*v1.GetStandingResponse, error)
 	// Providers.
 	SetProvider(context.Context, *v1.SetProviderRequest) (*v1.SetProviderResponse, error)
@@ -270,6 +280,7 @@ type LedgerHandler interface {
 	SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error)
 	GetTask(context.Context, *v1.GetTaskRequest) (*v1.GetTaskResponse, error)
 	ListEffects(context.Context, *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error)
+	ListEntries(context.Context, *v1.ListEntriesRequest) (*v1.ListEntriesResponse, error)
 	GetStanding(context.Context, *v1.GetStandingRequest) (*v1.GetStandingResponse, error)
 	// Providers.
 	SetProvider(context.Context, *v1.SetProviderRequest) (*v1.SetProviderResponse, error)
@@ -297,6 +308,7 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerSetTaskSpec(), Handler: adapter.setTask},
 		connect.Method{Spec: ledgerGetTaskSpec(), Handler: adapter.getTask},
 		connect.Method{Spec: ledgerListEffectsSpec(), Handler: adapter.listEffects},
+		connect.Method{Spec: ledgerListEntriesSpec(), Handler: adapter.listEntries},
 		connect.Method{Spec: ledgerGetStandingSpec(), Handler: adapter.getStanding},
 		connect.Method{Spec: ledgerSetProviderSpec(), Handler: adapter.setProvider},
 		connect.Method{Spec: ledgerPollChoresSpec(), Handler: adapter.pollChores},
@@ -369,6 +381,10 @@ func (UnimplementedLedgerHandler) GetTask(context.Context, *v1.GetTaskRequest) (
 
 func (UnimplementedLedgerHandler) ListEffects(context.Context, *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.ListEffects is not implemented")
+}
+
+func (UnimplementedLedgerHandler) ListEntries(context.Context, *v1.ListEntriesRequest) (*v1.ListEntriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.ListEntries is not implemented")
 }
 
 func (UnimplementedLedgerHandler) GetStanding(context.Context, *v1.GetStandingRequest) (*v1.GetStandingResponse, error) {
@@ -514,6 +530,14 @@ func (c *ledgerClient) GetTask(ctx context.Context, req *v1.GetTaskRequest) (*v1
 func (c *ledgerClient) ListEffects(ctx context.Context, req *v1.ListEffectsRequest) (*v1.ListEffectsResponse, error) {
 	var res v1.ListEffectsResponse
 	if err := c.client.CallUnary(ctx, ledgerListEffectsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) ListEntries(ctx context.Context, req *v1.ListEntriesRequest) (*v1.ListEntriesResponse, error) {
+	var res v1.ListEntriesResponse
+	if err := c.client.CallUnary(ctx, ledgerListEntriesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -739,6 +763,18 @@ func (h ledgerHandler) listEffects(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.ListEffects(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) listEntries(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListEntriesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListEntries(ctx, &req)
 	if err != nil {
 		return err
 	}

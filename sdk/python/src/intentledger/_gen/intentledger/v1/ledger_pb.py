@@ -14,8 +14,12 @@ from typing import Literal, NoReturn, TYPE_CHECKING, TypeAlias
 from protobuf import Enum, Message
 from protobuf._codegen import file_desc
 
+from . import money_pb
+
 if TYPE_CHECKING:
     from protobuf import DescFile
+
+    from .money_pb import Part, Terms
 
 
 _AttemptFields: TypeAlias = Literal["task", "step", "epoch"]
@@ -143,7 +147,7 @@ class Span(Message[_SpanFields]):
         from_: int
         to: int
 
-_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded", "version", "payloads_left_out", "lineage", "stopped_step"]
+_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded", "version", "payloads_left_out", "lineage", "stopped_step", "part"]
 
 class Claim(Message[_ClaimFields]):
     """
@@ -365,9 +369,15 @@ class Claim(Message[_ClaimFields]):
             ```proto
             string stopped_step = 51;
             ```
+        part:
+            Absent for a claim that states no terms, and amends nothing.
+
+            ```proto
+            optional intentledger.v1.Part part = 40;
+            ```
     """
 
-    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded", "version", "payloads_left_out", "lineage", "stopped_step")
+    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded", "version", "payloads_left_out", "lineage", "stopped_step", "part")
 
     if TYPE_CHECKING:
 
@@ -412,6 +422,7 @@ class Claim(Message[_ClaimFields]):
             payloads_left_out: bool = False,
             lineage: str = "",
             stopped_step: str = "",
+            part: Part | None = None,
         ) -> None:
             pass
 
@@ -453,6 +464,7 @@ class Claim(Message[_ClaimFields]):
         payloads_left_out: bool
         lineage: str
         stopped_step: str
+        part: Part | None
 
 _FollowsFields: TypeAlias = Literal["token", "how", "seq"]
 
@@ -499,7 +511,7 @@ class Follows(Message[_FollowsFields]):
         how: Succession
         seq: int
 
-_AmendedFields: TypeAlias = Literal["token", "receipt", "amount", "request", "receipt_left_out"]
+_AmendedFields: TypeAlias = Literal["token", "receipt", "amount", "request", "receipt_left_out", "part"]
 
 class Amended(Message[_AmendedFields]):
     """
@@ -532,9 +544,13 @@ class Amended(Message[_AmendedFields]):
             ```proto
             bool receipt_left_out = 5;
             ```
+        part:
+            ```proto
+            optional intentledger.v1.Part part = 40;
+            ```
     """
 
-    __slots__ = ("token", "receipt", "amount", "request", "receipt_left_out")
+    __slots__ = ("token", "receipt", "amount", "request", "receipt_left_out", "part")
 
     if TYPE_CHECKING:
 
@@ -546,6 +562,7 @@ class Amended(Message[_AmendedFields]):
             amount: int = 0,
             request: bytes = b"",
             receipt_left_out: bool = False,
+            part: Part | None = None,
         ) -> None:
             pass
 
@@ -554,6 +571,7 @@ class Amended(Message[_AmendedFields]):
         amount: int
         request: bytes
         receipt_left_out: bool
+        part: Part | None
 
 _NeedFields: TypeAlias = Literal["token", "intent"]
 
@@ -1142,7 +1160,7 @@ class ReleaseResponse(Message[_ReleaseResponseFields]):
         ) -> None:
             pass
 
-_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals"]
+_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms"]
 
 class ClaimRequest(Message[_ClaimRequestFields]):
     """
@@ -1182,7 +1200,7 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             string budget = 6;
             ```
         amount:
-            Not negative.
+            Not negative, except with PURPOSE_ADD.
 
             ```proto
             int64 amount = 7;
@@ -1313,9 +1331,15 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             ```proto
             bytes decimals = 28;
             ```
+        terms:
+            A follow-up takes no follows, and has the budget of its sale.
+
+            ```proto
+            optional intentledger.v1.Terms terms = 40;
+            ```
     """
 
-    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals")
+    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms")
 
     if TYPE_CHECKING:
 
@@ -1350,6 +1374,7 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             tool_variant: int = 0,
             other_variants: list[int] | None = None,
             decimals: bytes = b"",
+            terms: Terms | None = None,
         ) -> None:
             pass
 
@@ -1381,6 +1406,7 @@ class ClaimRequest(Message[_ClaimRequestFields]):
         tool_variant: int
         other_variants: list[int]
         decimals: bytes
+        terms: Terms | None
 
 _PricedFields: TypeAlias = Literal["token", "amount"]
 
@@ -2320,7 +2346,7 @@ class ResolveResponse(Message[_ResolveResponseFields]):
 
         claim: Claim | None
 
-_ReportRequestFields: TypeAlias = Literal["token", "outcome", "receipt", "amount", "task"]
+_ReportRequestFields: TypeAlias = Literal["token", "outcome", "receipt", "amount", "task", "terms"]
 
 class ReportRequest(Message[_ReportRequestFields]):
     """
@@ -2357,9 +2383,16 @@ class ReportRequest(Message[_ReportRequestFields]):
             ```proto
             string task = 5;
             ```
+        terms:
+            Names a follow-up that was made outside the ledger, such as a refund by hand, by its purpose and the provider's id as
+            its key. token is any part of its sale. CONFIRMED records it once, with amount as its own. ENDED says that it failed.
+
+            ```proto
+            optional intentledger.v1.Terms terms = 40;
+            ```
     """
 
-    __slots__ = ("token", "outcome", "receipt", "amount", "task")
+    __slots__ = ("token", "outcome", "receipt", "amount", "task", "terms")
 
     if TYPE_CHECKING:
 
@@ -2371,6 +2404,7 @@ class ReportRequest(Message[_ReportRequestFields]):
             receipt: bytes = b"",
             amount: int | None = None,
             task: str = "",
+            terms: Terms | None = None,
         ) -> None:
             pass
 
@@ -2379,6 +2413,7 @@ class ReportRequest(Message[_ReportRequestFields]):
         receipt: bytes
         amount: int
         task: str
+        terms: Terms | None
 
 _ReportResponseFields: TypeAlias = Literal["claim"]
 
@@ -2410,7 +2445,7 @@ class ReportResponse(Message[_ReportResponseFields]):
 
         claim: Claim | None
 
-_BudgetFields: TypeAlias = Literal["name", "limit", "reserved", "spent"]
+_BudgetFields: TypeAlias = Literal["name", "limit", "reserved", "spent", "currency"]
 
 class Budget(Message[_BudgetFields]):
     """
@@ -2439,9 +2474,15 @@ class Budget(Message[_BudgetFields]):
             ```proto
             int64 spent = 4;
             ```
+        currency:
+            As it was set, or else that of the first claim that named one.
+
+            ```proto
+            string currency = 40;
+            ```
     """
 
-    __slots__ = ("name", "limit", "reserved", "spent")
+    __slots__ = ("name", "limit", "reserved", "spent", "currency")
 
     if TYPE_CHECKING:
 
@@ -2452,6 +2493,7 @@ class Budget(Message[_BudgetFields]):
             limit: int = 0,
             reserved: int = 0,
             spent: int = 0,
+            currency: str = "",
         ) -> None:
             pass
 
@@ -2459,8 +2501,9 @@ class Budget(Message[_BudgetFields]):
         limit: int
         reserved: int
         spent: int
+        currency: str
 
-_SetTaskRequestFields: TypeAlias = Literal["task", "budgets", "gate", "settings_version", "deadline"]
+_SetTaskRequestFields: TypeAlias = Literal["task", "budgets", "gate", "settings_version", "currencies", "deadline"]
 
 class SetTaskRequest(Message[_SetTaskRequestFields]):
     """
@@ -2493,6 +2536,12 @@ class SetTaskRequest(Message[_SetTaskRequestFields]):
             ```proto
             uint64 settings_version = 4;
             ```
+        currencies:
+            By the name of a budget. It then refuses claims in any other.
+
+            ```proto
+            map<string, string> currencies = 40;
+            ```
         deadline:
             Absent: the task keeps the one that it has. From cluster level 5 on.
 
@@ -2501,7 +2550,7 @@ class SetTaskRequest(Message[_SetTaskRequestFields]):
             ```
     """
 
-    __slots__ = ("task", "budgets", "gate", "settings_version", "deadline")
+    __slots__ = ("task", "budgets", "gate", "settings_version", "currencies", "deadline")
 
     if TYPE_CHECKING:
 
@@ -2512,6 +2561,7 @@ class SetTaskRequest(Message[_SetTaskRequestFields]):
             budgets: dict[str, int] | None = None,
             gate: Gate | None = None,
             settings_version: int = 0,
+            currencies: dict[str, str] | None = None,
             deadline: Deadline | None = None,
         ) -> None:
             pass
@@ -2520,6 +2570,7 @@ class SetTaskRequest(Message[_SetTaskRequestFields]):
         budgets: dict[str, int]
         gate: Gate
         settings_version: int
+        currencies: dict[str, str]
         deadline: Deadline | None
 
 _DeadlineFields: TypeAlias = Literal["requires", "at_ms", "within_ms", "otherwise"]
@@ -2880,7 +2931,7 @@ class GetStandingResponse(Message[_GetStandingResponseFields]):
             repeated intentledger.v1.StandingEffect effects = 1;
             ```
         totals:
-            Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets, or an unknown amount.
+            Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets or currencies, or an unknown amount.
 
             ```proto
             map<string, int64> totals = 2;
@@ -2934,7 +2985,7 @@ class GetStandingResponse(Message[_GetStandingResponseFields]):
         uncommitted: int
         totals_by_budget: list[Total]
 
-_TotalFields: TypeAlias = Literal["kind", "budget", "amount", "unknown"]
+_TotalFields: TypeAlias = Literal["kind", "budget", "amount", "unknown", "currency", "held", "refunded"]
 
 class Total(Message[_TotalFields]):
     """
@@ -2961,9 +3012,25 @@ class Total(Message[_TotalFields]):
             ```proto
             uint32 unknown = 4;
             ```
+        currency:
+            Two currencies have two totals.
+
+            ```proto
+            string currency = 40;
+            ```
+        held:
+            amount is what is paid, and leaves this out.
+
+            ```proto
+            int64 held = 41;
+            ```
+        refunded:
+            ```proto
+            int64 refunded = 42;
+            ```
     """
 
-    __slots__ = ("kind", "budget", "amount", "unknown")
+    __slots__ = ("kind", "budget", "amount", "unknown", "currency", "held", "refunded")
 
     if TYPE_CHECKING:
 
@@ -2974,6 +3041,9 @@ class Total(Message[_TotalFields]):
             budget: str = "",
             amount: int = 0,
             unknown: int = 0,
+            currency: str = "",
+            held: int = 0,
+            refunded: int = 0,
         ) -> None:
             pass
 
@@ -2981,6 +3051,9 @@ class Total(Message[_TotalFields]):
         budget: str
         amount: int
         unknown: int
+        currency: str
+        held: int
+        refunded: int
 
 _StandingEffectFields: TypeAlias = Literal["claim", "needs"]
 
@@ -3798,6 +3871,12 @@ class LooseEnd(Enum):
             ```proto
             LOOSE_END_OVERDUE = 50
             ```
+        PART_FAILED:
+            A capture, addition or refund of it has failed, and has not been made anew.
+
+            ```proto
+            LOOSE_END_PART_FAILED = 40
+            ```
     """
 
     UNSPECIFIED = 0
@@ -3811,6 +3890,7 @@ class LooseEnd(Enum):
     CONTRADICTED = 8
     DISPUTED = 9
     OVERDUE = 50
+    PART_FAILED = 40
 
 class Succession(Enum):
     """
@@ -4292,8 +4372,10 @@ class Reason(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xcb\t\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId\x12\x18\n\x07summary\x18\x1a \x01(\tR\x07summary\x12$\n\x0bneeds_token\x18\x1b \x01(\x08H\x00R\nneedsToken\x88\x01\x01\x128\n\nloose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n\x0eamount_unknown\x18\x1f \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18  \x01(\x08R\x0erequestUnknown\x12\x1f\n\x0bwritten_off\x18! \x01(\x08R\nwrittenOff\x12\x1a\n\x08refunded\x18" \x01(\x03R\x08refunded\x12\x18\n\x07version\x18# \x01(\x04R\x07version\x12*\n\x11payloads_left_out\x18$ \x01(\x08R\x0fpayloadsLeftOut\x12\x18\n\x07lineage\x182 \x01(\tR\x07lineage\x12!\n\x0cstopped_step\x183 \x01(\tR\x0bstoppedStepB\x0e\n\x0c_needs_token"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"\x95\x01\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07request\x18\x04 \x01(\x0cR\x07request\x12(\n\x10receipt_left_out\x18\x05 \x01(\x08R\x0ereceiptLeftOut"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xa0\x02\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen\x12\x18\n\x07resumes\x18\t \x01(\tR\x07resumes\x123\n\x08requires\x182 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires"\xde\x02\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n\x04view\x18\x06 \x01(\tR\x04view\x124\n\tcancelled\x18\x07 \x03(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08briefing\x18\x08 \x01(\tR\x08briefing\x12\x18\n\x07briefed\x18\t \x03(\tR\x07briefed"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"\x81\x02\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result\x12\x12\n\x04seen\x18\x03 \x01(\tR\x04seen\x123\n\x08requires\x18\x04 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x122\n\x05calls\x18\x05 \x03(\x0b2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12\'\n\x0fleave_unfounded\x18\x06 \x01(\x08R\x0eleaveUnfounded"\x9e\x01\n\x0bCallOutcome\x12*\n\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n\nin_the_way\x18\x04 \x03(\tR\x08inTheWay"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\x88\x08\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId\x129\n\nif_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n\x04seen\x18\x13 \x01(\tR\x04seen\x124\n\tpriced_on\x18\x14 \x03(\x0b2\x17.intentledger.v1.PricedR\x08pricedOn\x12$\n\x0eamount_is_zero\x18\x15 \x01(\x08R\x0camountIsZero\x12!\n\x0cstands_alone\x18\x16 \x01(\x08R\x0bstandsAlone\x12\x1a\n\x08spelling\x18\x17 \x01(\x07R\x08spelling\x12?\n\x0cstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\x0bstartUnread\x12\x12\n\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x1a \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x1c \x01(\x0cR\x08decimals"6\n\x06Priced\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n\x06amount\x18\x02 \x01(\x03R\x06amount"\xa4\x01\n\x10CheckTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12/\n\x05calls\x18\x02 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen"\x87\x01\n\x08TurnCall\x123\n\x05claim\x18\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n\x08unpriced\x18\x04 \x01(\x08R\x08unpriced"y\n\x11CheckTurnResponse\x12\x16\n\x06passes\x18\x01 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x02 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts\x12\x12\n\x04view\x18\x03 \x01(\tR\x04view"\xbb\x01\n\x0bTurnVerdict\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal\x126\n\x06answer\x18\x04 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n\x04wave\x18\x05 \x01(\rR\x04wave"a\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"|\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n\nneeds_only\x18\x03 \x01(\x08R\tneedsOnly"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xf9\x02\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken\x125\n\namended_to\x18\x06 \x01(\x0b2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n\tcancelled\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x1a\n\x08refunded\x18\t \x01(\x03R\x08refunded\x12\x16\n\x06unread\x18\n \x01(\x08R\x06unread"\xa5\x01\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n\x03seq\x18\x05 \x01(\x04R\x03seqB\t\n\x07_amount"\x0e\n\x0cMarkResponse"\xae\x02\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x123\n\x08requires\x18\t \x03(\x0b2\x17.intentledger.v1.IntentR\x08requiresB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"T\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n\x06advice\x18\x02 \x01(\tR\x06advice"\xcc\x02\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x12!\n\x0cstands_alone\x18\t \x01(\x08R\x0bstandsAlone"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xae\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04taskB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"d\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent"\xb5\x02\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"\xa9\x01\n\x08Deadline\x123\n\x08requires\x18\x01 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n\twithin_ms\x18\x03 \x01(\x04R\x08withinMs\x126\n\totherwise\x18\x04 \x01(\x0e2\x18.intentledger.v1.OverdueR\totherwise"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x85\x02\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x121\n\x07overdue\x183 \x03(\x0b2\x17.intentledger.v1.IntentR\x07overdue"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"\x80\x01\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x129\n\x0boverlapping\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x0boverlapping"\xee\x02\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x12@\n\x10totals_by_budget\x18\x06 \x03(\x0b2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"e\n\x05Total\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07unknown\x18\x04 \x01(\rR\x07unknown"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xae\x04\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMs\x12"\n\nif_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n\x0fnothing_to_undo\x182 \x01(\x08R\rnothingToUndoB\x15\n\x13_late_call_bound_msB\r\n\x0b_if_version"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xe9\x03\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pending\x12!\n\x0creceipt_only\x18\x0c \x01(\x08R\x0breceiptOnly\x120\n\x11covers_amendments\x18\r \x01(\x08H\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n\x07version\x18\x0e \x01(\x04R\x07versionB\t\n\x07_amountB\x0b\n\t_correctsB\x14\n\x12_covers_amendments"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\xf9\x03\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x19\n\x08may_pass\x18\t \x01(\x08R\x07mayPass\x12\x12\n\x04view\x18\n \x01(\tR\x04view\x12\x1d\n\nchanged_by\x18\x0b \x03(\tR\tchangedBy\x121\n\x07missing\x18\x0c \x03(\x0b2\x17.intentledger.v1.IntentR\x07missing\x124\n\tcancelled\x18\r \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08finished\x18\x0e \x01(\x08R\x08finished*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*\xa7\x02\n\x08LooseEnd\x12\x19\n\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n\x0eLOOSE_END_LOST\x10\x02\x12\x17\n\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n\x19LOOSE_END_CANCEL_UNPROVEN\x10\x07\x12\x1a\n\x16LOOSE_END_CONTRADICTED\x10\x08\x12\x16\n\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n\x11LOOSE_END_OVERDUE\x102*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*~\n\x07CallEnd\x12\x18\n\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n\x0fCALL_END_FAILED\x10\x01\x12\x1a\n\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n\x11CALL_END_OBTAINED\x10\x03\x12\x11\n\rCALL_END_KEPT\x10\x04*`\n\x0bStartUnread\x12\x1c\n\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n\x13START_UNREAD_ALWAYS\x10\x02*\x9d\x01\n\tIfDiffers\x12\x1a\n\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*H\n\x07Overdue\x12\x17\n\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n\x0cOVERDUE_LIST\x10\x01\x12\x12\n\x0eOVERDUE_CANCEL\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\x9f\x02\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b\x12\x10\n\x0cREASON_STALE\x10\x0c\x12\x12\n\x0eREASON_DIFFERS\x10\r2\xa3\x0c\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a".intentledger.v1.CheckTurnResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
-    [],
+    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/money.proto"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xf6\t\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId\x12\x18\n\x07summary\x18\x1a \x01(\tR\x07summary\x12$\n\x0bneeds_token\x18\x1b \x01(\x08H\x00R\nneedsToken\x88\x01\x01\x128\n\nloose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n\x0eamount_unknown\x18\x1f \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18  \x01(\x08R\x0erequestUnknown\x12\x1f\n\x0bwritten_off\x18! \x01(\x08R\nwrittenOff\x12\x1a\n\x08refunded\x18" \x01(\x03R\x08refunded\x12\x18\n\x07version\x18# \x01(\x04R\x07version\x12*\n\x11payloads_left_out\x18$ \x01(\x08R\x0fpayloadsLeftOut\x12\x18\n\x07lineage\x182 \x01(\tR\x07lineage\x12!\n\x0cstopped_step\x183 \x01(\tR\x0bstoppedStep\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04partB\x0e\n\x0c_needs_token"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"\xc0\x01\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07request\x18\x04 \x01(\x0cR\x07request\x12(\n\x10receipt_left_out\x18\x05 \x01(\x08R\x0ereceiptLeftOut\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04part"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xa0\x02\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen\x12\x18\n\x07resumes\x18\t \x01(\tR\x07resumes\x123\n\x08requires\x182 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires"\xde\x02\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n\x04view\x18\x06 \x01(\tR\x04view\x124\n\tcancelled\x18\x07 \x03(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08briefing\x18\x08 \x01(\tR\x08briefing\x12\x18\n\x07briefed\x18\t \x03(\tR\x07briefed"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"\x81\x02\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result\x12\x12\n\x04seen\x18\x03 \x01(\tR\x04seen\x123\n\x08requires\x18\x04 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x122\n\x05calls\x18\x05 \x03(\x0b2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12\'\n\x0fleave_unfounded\x18\x06 \x01(\x08R\x0eleaveUnfounded"\x9e\x01\n\x0bCallOutcome\x12*\n\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n\nin_the_way\x18\x04 \x03(\tR\x08inTheWay"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xb6\x08\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId\x129\n\nif_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n\x04seen\x18\x13 \x01(\tR\x04seen\x124\n\tpriced_on\x18\x14 \x03(\x0b2\x17.intentledger.v1.PricedR\x08pricedOn\x12$\n\x0eamount_is_zero\x18\x15 \x01(\x08R\x0camountIsZero\x12!\n\x0cstands_alone\x18\x16 \x01(\x08R\x0bstandsAlone\x12\x1a\n\x08spelling\x18\x17 \x01(\x07R\x08spelling\x12?\n\x0cstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\x0bstartUnread\x12\x12\n\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x1a \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x1c \x01(\x0cR\x08decimals\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms"6\n\x06Priced\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n\x06amount\x18\x02 \x01(\x03R\x06amount"\xa4\x01\n\x10CheckTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12/\n\x05calls\x18\x02 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen"\x87\x01\n\x08TurnCall\x123\n\x05claim\x18\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n\x08unpriced\x18\x04 \x01(\x08R\x08unpriced"y\n\x11CheckTurnResponse\x12\x16\n\x06passes\x18\x01 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x02 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts\x12\x12\n\x04view\x18\x03 \x01(\tR\x04view"\xbb\x01\n\x0bTurnVerdict\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal\x126\n\x06answer\x18\x04 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n\x04wave\x18\x05 \x01(\rR\x04wave"a\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"|\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n\nneeds_only\x18\x03 \x01(\x08R\tneedsOnly"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xf9\x02\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken\x125\n\namended_to\x18\x06 \x01(\x0b2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n\tcancelled\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x1a\n\x08refunded\x18\t \x01(\x03R\x08refunded\x12\x16\n\x06unread\x18\n \x01(\x08R\x06unread"\xa5\x01\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n\x03seq\x18\x05 \x01(\x04R\x03seqB\t\n\x07_amount"\x0e\n\x0cMarkResponse"\xae\x02\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x123\n\x08requires\x18\t \x03(\x0b2\x17.intentledger.v1.IntentR\x08requiresB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"T\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n\x06advice\x18\x02 \x01(\tR\x06advice"\xcc\x02\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x12!\n\x0cstands_alone\x18\t \x01(\x08R\x0bstandsAlone"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xdc\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04task\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05termsB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x80\x01\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency"\xc5\x03\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12O\n\ncurrencies\x18( \x03(\x0b2/.intentledger.v1.SetTaskRequest.CurrenciesEntryR\ncurrencies\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n\x0fCurrenciesEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\tR\x05value:\x028\x01"\xa9\x01\n\x08Deadline\x123\n\x08requires\x18\x01 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n\twithin_ms\x18\x03 \x01(\x04R\x08withinMs\x126\n\totherwise\x18\x04 \x01(\x0e2\x18.intentledger.v1.OverdueR\totherwise"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x85\x02\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x121\n\x07overdue\x183 \x03(\x0b2\x17.intentledger.v1.IntentR\x07overdue"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"\x80\x01\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x129\n\x0boverlapping\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x0boverlapping"\xee\x02\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x12@\n\x10totals_by_budget\x18\x06 \x03(\x0b2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"\xb1\x01\n\x05Total\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07unknown\x18\x04 \x01(\rR\x07unknown\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency\x12\x12\n\x04held\x18) \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18* \x01(\x03R\x08refunded"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xae\x04\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMs\x12"\n\nif_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n\x0fnothing_to_undo\x182 \x01(\x08R\rnothingToUndoB\x15\n\x13_late_call_bound_msB\r\n\x0b_if_version"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xe9\x03\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pending\x12!\n\x0creceipt_only\x18\x0c \x01(\x08R\x0breceiptOnly\x120\n\x11covers_amendments\x18\r \x01(\x08H\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n\x07version\x18\x0e \x01(\x04R\x07versionB\t\n\x07_amountB\x0b\n\t_correctsB\x14\n\x12_covers_amendments"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\xf9\x03\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x19\n\x08may_pass\x18\t \x01(\x08R\x07mayPass\x12\x12\n\x04view\x18\n \x01(\tR\x04view\x12\x1d\n\nchanged_by\x18\x0b \x03(\tR\tchangedBy\x121\n\x07missing\x18\x0c \x03(\x0b2\x17.intentledger.v1.IntentR\x07missing\x124\n\tcancelled\x18\r \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08finished\x18\x0e \x01(\x08R\x08finished*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*\xc2\x02\n\x08LooseEnd\x12\x19\n\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n\x0eLOOSE_END_LOST\x10\x02\x12\x17\n\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n\x19LOOSE_END_CANCEL_UNPROVEN\x10\x07\x12\x1a\n\x16LOOSE_END_CONTRADICTED\x10\x08\x12\x16\n\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n\x11LOOSE_END_OVERDUE\x102\x12\x19\n\x15LOOSE_END_PART_FAILED\x10(*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*~\n\x07CallEnd\x12\x18\n\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n\x0fCALL_END_FAILED\x10\x01\x12\x1a\n\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n\x11CALL_END_OBTAINED\x10\x03\x12\x11\n\rCALL_END_KEPT\x10\x04*`\n\x0bStartUnread\x12\x1c\n\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n\x13START_UNREAD_ALWAYS\x10\x02*\x9d\x01\n\tIfDiffers\x12\x1a\n\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*H\n\x07Overdue\x12\x17\n\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n\x0cOVERDUE_LIST\x10\x01\x12\x12\n\x0eOVERDUE_CANCEL\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\x9f\x02\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b\x12\x10\n\x0cREASON_STALE\x10\x0c\x12\x12\n\x0eREASON_DIFFERS\x10\r2\xfd\x0c\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a".intentledger.v1.CheckTurnResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bListEntries\x12#.intentledger.v1.ListEntriesRequest\x1a$.intentledger.v1.ListEntriesResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    [
+        money_pb.desc(),
+    ],
     {
         "Attempt": Attempt,
         "Intent": Intent,
