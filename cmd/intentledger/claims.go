@@ -14,7 +14,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/frontend"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -70,11 +69,6 @@ func runClaims(ctx context.Context, args []string) error {
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		if *count {
 			return printBacklogs(ctx, client, request.Pending, *asJSON)
-		}
-		if request.State != v1.ClaimState_CLAIM_STATE_UNSPECIFIED {
-			if err := client.NeedLevel(ctx, wire.RulesLevel, "--state"); err != nil {
-				return err
-			}
 		}
 		list, err := listWaiting(ctx, client, request, *limit)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -54,6 +55,8 @@ func runStatus(ctx context.Context, args []string) error {
 			return nil
 		case status.Cluster == "":
 			return errors.New("this node is in no cluster yet; if there is none, run intentledger init")
+		case status.Level < release.LowestServed:
+			return errors.New("the cluster serves no task until every member runs this release, or is removed")
 		}
 		return errors.New("not every partition can serve")
 	})

@@ -15,14 +15,14 @@ import (
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
-var secondRelease = flag.String("second-release", "", "the folder with the second release's intentledger and wayfarer, which .ci/released builds")
+var lastRelease = flag.String("last-release", "", "the folder with the last release's intentledger and wayfarer, which .ci/released builds")
 
 // The load is that release's too, as an upgrade meets it: its Go SDK, and its own audit of the providers' books.
 func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
-	if *secondRelease == "" {
-		t.Skip("it needs the second release: run .ci/released")
+	if *lastRelease == "" {
+		t.Skip("it needs the last release: run .ci/released")
 	}
-	old := build{filepath.Join(*secondRelease, "intentledger"), "0.2.0", 1}
+	old := build{filepath.Join(*lastRelease, "intentledger"), "0.6.0", 4}
 	this := build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
 	cluster := clustertest.StartWith(t, localcluster.Options{Binary: old.path, Nodes: 3, Partitions: 6})
 	var nodes []*node
@@ -64,7 +64,7 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	}
 }
 
-// keepLoaded runs the second release's wayfarer, whose load lasts a fixed time. On a slow machine the roll
+// keepLoaded runs the last release's wayfarer, whose load lasts a fixed time. On a slow machine the roll
 // takes longer, so it is run again until end is called. Each run goes to its end, and its audit must be clean.
 func keepLoaded(t *testing.T, addrs []string) (end func()) {
 	var (
@@ -73,7 +73,7 @@ func keepLoaded(t *testing.T, addrs []string) (end func()) {
 	)
 	runs.Go(func() {
 		for !ended.Load() {
-			wayfarer := exec.CommandContext(t.Context(), filepath.Join(*secondRelease, "wayfarer"),
+			wayfarer := exec.CommandContext(t.Context(), filepath.Join(*lastRelease, "wayfarer"),
 				"run", "testdata/released.json", "--addr", strings.Join(addrs, ","))
 			wayfarer.Env = []string{}
 			report, err := wayfarer.CombinedOutput()
@@ -91,7 +91,7 @@ func keepLoaded(t *testing.T, addrs []string) (end func()) {
 	}
 }
 
-// setBounds changes a setting that, from level 2, goes through every partition's log.
+// setBounds changes a setting that goes through every partition's log.
 func (n *node) setBounds(fromMs uint32) {
 	n.t.Helper()
 	for _, boundMs := range []uint32{fromMs, fromMs + 1} {

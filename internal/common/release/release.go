@@ -8,6 +8,10 @@ import "runtime/debug"
 // or tests ledger.Env.Level. A cluster uses a level only once every member knows it.
 const Level = 5
 
+// LowestServed is the lowest level at which a cluster serves tasks. Below it, nodes only raise the level,
+// and answer for status and membership.
+const LowestServed = 4
+
 // FirstLevel is that of a cluster which was made before there were levels.
 const FirstLevel = 1
 

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/directory"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
@@ -222,30 +222,24 @@ func TestAFounderThatWasRemovedBeforeItHeardOfTheClusterJoinsAnew(t *testing.T) 
 	})
 }
 
-// At level 1 a longer bound is acknowledged without the partitions, so their copies of it may be too short.
-func TestAtLevelOneNoClaimIsVoidedWithoutTheDirectory(t *testing.T) {
+func TestAnOldClusterServesNoTaskUntilItsLevelHasRisen(t *testing.T) {
 	playFounding(t, set(3, 3, 1), func(s scene) {
-		runAll := func(b build) {
-			for _, m := range s.machines {
+		run := func(b build, machines ...*machine) {
+			for _, m := range machines {
 				m.kill()
 				m.release = b
 				m.start()
 			}
 		}
-		runAll(firstLevel)
+		run(firstLevel, s.machines...)
 		s.initNodes()
-		p := s.provider("lookup")
-		s.do(p.settings)
-		g := s.begin(s.tripIn(1), "stay", time.Minute)
-		life := s.model.claims[s.claim(g, "lookup", night(1)).token]
-		s.drops = func(_, _ *machine, m *wire.GroupMessage) bool { return m.Group == directory.Group }
-		s.do(&v1.ReleaseRequest{Attempt: g.attempt})
-		s.spawn("worker", func(a *actor) { a.work(p) })
-
+		run(thisRelease, s.machines[:2]...)
 		s.sleep(10 * time.Second)
-		s.expect(life.state == v1.ClaimState_CLAIM_STATE_IN_DOUBT, "without the directory the claim became %v", life.state)
-		s.drops = nil
-		s.within(time.Minute, "the claim is void", func() bool { return life.state == v1.ClaimState_CLAIM_STATE_VOID })
-		runAll(thisRelease)
+		for _, m := range s.machines[:2] {
+			refusal := s.try(m, s.command(&v1.GetTaskRequest{Task: "trip"}), 5*time.Second).GetResult().GetError()
+			s.expect(strings.Contains(refusal.GetMessage(), "the cluster is at level 1"), "%v answers %v", m, refusal)
+		}
+		run(thisRelease, s.machines[2])
+		s.recovers(30*time.Second, 1, s.machines...)
 	})
 }

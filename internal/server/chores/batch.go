@@ -89,9 +89,6 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 			id.mark = markNone
 		}
 	}
-	if out.Kind == v1.ChoreKind_CHORE_KIND_CHECK && c.claim.Pending && !to.heedsSearchOnly && now < q.newerWorkersUntil {
-		id.mark = markNotFinal
-	}
 	out.Id = id.String()
 	c.from.taken = append(c.from.taken, out.Id)
 	q.join(c, b, now+q.timeout())

@@ -18,7 +18,6 @@ const maxNamed = 1 << 17
 // was out. For a while it holds back the chores that may be. Chores that are new go out at once.
 func (q *Queue) AwaitWorkers(since time.Duration) {
 	q.awaitingWorkers, q.tookOverAt = true, since
-	q.ExpectNewerWorkers(since)
 }
 
 // endHoldBack queues the chores that no worker has named in time.

@@ -29,7 +29,6 @@ const (
 	markPastBound   = "b"
 	markLastRecheck = "l"
 	markCancel      = "c"
-	markNotFinal    = "p" // Its worker may have no word for "pending".
 )
 
 func (id choreID) String() string {
@@ -67,10 +66,6 @@ func Settlement(f *v1.Finding) *wire.Settlement {
 		// and would leave that CANCELLING for ever.
 		f = f.CloneVT()
 		f.Outcome, f.Amount = v1.Outcome_OUTCOME_CANCELLED, nil
-	}
-	if ok && id.mark == markNotFinal && f.Outcome == v1.Outcome_OUTCOME_EXISTS {
-		f = f.CloneVT()
-		f.Pending = true
 	}
 	return &wire.Settlement{
 		Finding:     f,

@@ -34,23 +34,10 @@ type recall struct {
 	nextAt time.Duration
 }
 
-// newerWorkersAwayFor is how long after its last poll a worker that heeds search_only is expected back.
-const newerWorkersAwayFor = 10 * time.Minute
-
-// ExpectNewerWorkers tells a new Queue when its owner took over. A worker of the first release answers EXISTS of a pending
-// effect too, and polls just as a script of the bare API may. So such a worker confirms nothing while one that heeds
-// search_only is about, or has had no time to show itself.
-func (q *Queue) ExpectNewerWorkers(since time.Duration) {
-	q.newerWorkersUntil = since + AwaitWorkersFor
-}
-
 // Poll calls deliver once, now or later, with one batch or none, unless abandon is called first.
 // The poll may wait for r.WaitMs more, and has waited for some time already at other owners.
 func (q *Queue) Poll(now, waited time.Duration, r *v1.PollChoresRequest, deliver func(*v1.PollChoresResponse)) (abandon func()) {
 	q.polledAt = now
-	if r.HeedsSearchOnly {
-		q.newerWorkersUntil = now + newerWorkersAwayFor
-	}
 	if len(r.Working) > 0 {
 		for _, id := range r.Working {
 			q.extend(now, parseID(id))

@@ -37,8 +37,6 @@ type Queue struct {
 	waits    agenda[*poll]
 	polledAt time.Duration
 
-	newerWorkersUntil time.Duration // See ExpectNewerWorkers.
-
 	recall   recall
 	lonePoll *poll // no other has been parked beside it
 

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/chores"
-	"intentledger/internal/server/wire"
 )
 
 func TestAChoreWhosePartitionIsDownGivesUpItsPlace(t *testing.T) {
@@ -47,18 +45,4 @@ func TestAClaimThatIsResolvedOtherwiseStrandsNoBatch(t *testing.T) {
 		w.working(batch...)
 	}
 	w.none("its worker still has the other check")
-}
-
-func TestAStandInGivesNewerWorkersTimeToShowThemselves(t *testing.T) {
-	const now = time.Hour
-	queue := chores.NewQueue(1, now, func() *v1.SetProviderRequest { return &v1.SetProviderRequest{} }, func() int64 { return 0 })
-	queue.ExpectNewerWorkers(0) // Its partition has led for long.
-	queue.AwaitWorkers(now)
-	claim := &v1.Claim{Token: "room", Pending: true, SearchOnly: true}
-	queue.Announce(now, &wire.Announcement{Partition: 1, Seq: 1, Offers: []*wire.Offer{{Token: "room", Claim: claim}}})
-	finding := &v1.Finding{Token: "room", Outcome: exists}
-	queue.Poll(now, 0, &v1.PollChoresRequest{}, func(r *v1.PollChoresResponse) { finding.ChoreId = r.Chores[0].Id })
-	if !chores.Settlement(finding).Finding.Pending {
-		t.Error("an old worker's EXISTS is final")
-	}
 }

@@ -84,5 +84,5 @@ func (d draft) mergeProvider(other *wire.Provider, newer bool) {
 	// No version may stand for two different settings.
 	merged.Version = max(current.Version, lost.Version) + 1
 	provider := d.editProvider(place)
-	provider.Settings, provider.Spreading = merged, LevelOf(d.Directory) >= wire.SpreadLevel
+	provider.Settings, provider.Spreading = merged, true
 }

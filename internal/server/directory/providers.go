@@ -101,7 +101,7 @@ func (d draft) replaceSettings(place int, next *v1.SetProviderRequest) {
 	next.Version++
 	provider := d.editProvider(place)
 	provider.Settings = next
-	if (wire.Weakens(current, next) || wire.Weakens(next, current)) && LevelOf(d.Directory) >= wire.SpreadLevel {
+	if wire.Weakens(current, next) || wire.Weakens(next, current) {
 		provider.Spreading = true
 	}
 }

@@ -95,7 +95,7 @@ func TestARefusedRequestStillMakesTheSettingsStricter(t *testing.T) {
 }
 
 func TestAChangeIsSpreadUntilThatVeryVersionHasBeen(t *testing.T) {
-	d := newDraft(&wire.Directory{Level: wire.SpreadLevel}, newPlaces())
+	d := newDraft(&wire.Directory{}, newPlaces())
 	set := func(boundMs uint32) *wire.Provider {
 		command := wire.ForOp("ns", wire.OpOf(withBound(boundMs, 0)))
 		d.change(command)

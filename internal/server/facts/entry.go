@@ -44,12 +44,6 @@ const (
 	Live
 )
 
-// ListingLevel is the first at which a change may have a Listing.
-const ListingLevel = 2
-
-// StampLevel is the first at which an entry may have a Stamp.
-const StampLevel = 2
-
 var changeItems = [...]byte{Unlisted: itemChange, Idle: itemIdle, Live: itemLive}
 
 // A Change is what one task's history gains.

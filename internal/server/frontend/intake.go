@@ -130,10 +130,17 @@ func (in *intake) add(op *v1.Op) error {
 
 var errIDInUse = &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "id: an outstanding operation of this stream has it"}
 
+// The SDK of 0.1.0 polls like this. It takes a pending effect for final, and judges a key's age by its own clock.
+var errOldWorker = &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "heeds_search_only: a poll on an HTTP/2 stream must set it. " +
+	"If this worker has an SDK from before 0.6.0, upgrade it: its checks could repeat or confirm a call wrongly"}
+
 // open makes a call of an operation, unless it is refused.
 func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
 	if in.outstanding[id] != nil {
 		return errIDInUse
+	}
+	if poll := op.GetPollChores(); poll != nil && !poll.HeedsSearchOnly && in.conn == nil {
+		return errOldWorker
 	}
 	if in.behind.Load() && priorityOf(op) != budget.Urgent {
 		return in.room.Full(budget.Unread)

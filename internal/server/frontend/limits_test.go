@@ -63,7 +63,7 @@ func TestWaitersAreBoundedButPollsGetThrough(t *testing.T) {
 	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Waiting] = roomFor(8) }})
 	s := f.open("")
 	wantOneRefused(t, f, s, "may wait", series(1, 8, func(id uint64) *v1.Op { return claim(id, 1000) }))
-	s.send(claim(20, 0), &v1.Op{Id: 21, Request: &v1.Op_PollChores{PollChores: &v1.PollChoresRequest{Provider: "p", WaitMs: 1000}}})
+	s.send(claim(20, 0), &v1.Op{Id: 21, Request: &v1.Op_PollChores{PollChores: &v1.PollChoresRequest{Provider: "p", WaitMs: 1000, HeedsSearchOnly: true}}})
 	f.awaitHeld(9)
 }
 

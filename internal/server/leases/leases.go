@@ -71,6 +71,8 @@ type Table struct {
 	turnedTo  time.Duration // in ticks
 	unchecked []*lease      // the rest of that slot
 	resumedAt time.Duration // when the node's last pause ended, or 0
+
+	restartedAt time.Duration // see RestartAll
 }
 
 // New returns an empty table. leadership must differ from that of every earlier table for the same tasks.
@@ -165,6 +167,9 @@ func (t *Table) extend(held *lease) {
 // Resumed says that the node was paused, and heard no renewals.
 func (t *Table) Resumed() { t.resumedAt = t.clock.Now() }
 
+// RestartAll gives every lease a full term from now.
+func (t *Table) RestartAll() { t.restartedAt = t.clock.Now() }
+
 // pausedInAll is the time that the node's clock has skipped.
 func (t *Table) pausedInAll() time.Duration { return t.clock.Uptime() - t.clock.Now() }
 
@@ -173,7 +178,7 @@ func (t *Table) pausedInAll() time.Duration { return t.clock.Uptime() - t.clock.
 // The grace is at most one term for each renewal, or frequent pauses would keep a dead attempt for ever.
 func (t *Table) endOf(held *lease) time.Duration {
 	grace := min(gracePerPause*(t.pausedInAll()-held.pausedBefore), held.length)
-	return max(held.until, min(held.until+grace, t.resumedAt+held.length))
+	return max(held.until, t.restartedAt+held.length, min(held.until+grace, t.resumedAt+held.length))
 }
 
 func (t *Table) watch(held *lease, until time.Duration) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
@@ -33,6 +34,10 @@ func (n *control) speaksForMember() bool {
 
 // warnOfLevels names the nodes that keep an upgrade from taking effect.
 func warnOfLevels(status *v1.StatusResponse) {
+	if status.Level < release.LowestServed {
+		status.Serving = false
+		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster serves no task below level %d", release.LowestServed))
+	}
 	highest := status.Level
 	for _, node := range status.Nodes {
 		highest = max(highest, node.Level)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -27,6 +28,7 @@ type group struct {
 	paused time.Duration // in all
 
 	overloaded bool
+	level      uint32 // 0 for this release's
 	members    []*member
 	serial     int
 }
@@ -171,11 +173,12 @@ type asked struct {
 	leader  *member
 	result  *v1.Result
 	bounced bool
+	replied bool
 }
 
 func (c *asked) Answered(reply *wire.Reply) {
 	c.leader.spent += workTime
-	c.result = reply.Result
+	c.result, c.replied = reply.Result, true
 }
 
 func (c *asked) Bounced() { c.bounced = true }
@@ -326,7 +329,7 @@ func (h partitionHost) DirectorySettings(chores.Provider) *v1.SetProviderRequest
 	return &v1.SetProviderRequest{}
 }
 func (h partitionHost) DirectoryGeneration() uint64 { return 0 }
-func (h partitionHost) Level() uint32               { return release.Level }
+func (h partitionHost) Level() uint32               { return cmp.Or(h.member.level, release.Level) }
 func (h partitionHost) MadeForRestore() bool        { return false }
 
 // Send has each announcement acknowledged in the next pass.
@@ -342,6 +345,10 @@ func (h partitionHost) MemoryShort() bool { return false }
 func (h partitionHost) Logger() *slog.Logger { return slog.Default() }
 
 func (h partitionHost) Overloaded() bool { return h.member.overloaded }
+
+func (h partitionHost) RestAfter(took time.Duration) time.Duration {
+	return h.member.scheduler.RestAfter(took)
+}
 
 func (h partitionHost) LeaseExpired() { h.member.spent += workTime }
 

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -155,9 +154,6 @@ func (p *Partition) fenceSome(j *judgement) {
 		return
 	}
 	left := fencedPerEntry
-	if j.entry.Level < wire.RulesLevel { // The next leader may be of a release that would not go on.
-		left = math.MaxInt
-	}
 	for e := range p.tasks.Busy() {
 		if e.Task.Attempts() == 0 {
 			continue

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/facts"
@@ -98,10 +99,14 @@ func (j *judgement) encodeAtOnce(v *verdict) (encoded bool) {
 	return true
 }
 
+// level is that of the entries which this leader writes. The rules have no older form than release.LowestServed,
+// so a member from before that stops at such an entry, and does not misread it.
+func (p *Partition) level() uint32 { return max(p.host.Level(), release.LowestServed) }
+
 // Judge implements replica.Machine.
 func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer bool)) {
 	j := judgements.Get().(*judgement)
-	j.lead, j.unixMs, j.entry.Level = p.lead, p.host.UnixMs(), p.host.Level()
+	j.lead, j.unixMs, j.entry.Level = p.lead, p.host.UnixMs(), p.level()
 	j.scratch, p.lead.judging = wire.NewScratch(), j
 	p.holdIfOwed(j)
 	for q := range requests {
@@ -114,9 +119,7 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	}
 	j.scratch.Free()
 	j.scratch, p.lead.judging = nil, nil
-	if j.entry.Level >= facts.StampLevel {
-		j.entry.Stamp = p.stamp()
-	}
+	j.entry.Stamp = p.stamp()
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
 	}

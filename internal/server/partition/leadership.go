@@ -53,7 +53,7 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		stuck:     newStuck(p.host),
 		workers:   map[chores.Provider]*workersSeen{},
 	}
-	p.tasks.Env.Level = p.host.Level() // A hold fences tasks before any request has set it.
+	p.tasks.Env.Level = p.level() // A hold fences tasks before any request has set it.
 	l.leases = leases.New(l.id, p.host, l)
 	l.tracker = chores.NewTracker(p.replica.Group(), l.id, l)
 	return l
@@ -89,7 +89,6 @@ func (l *leadership) queue(namespace, name string) *chores.Queue {
 		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
 		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.Settings(p) }, l.host.UnixMs)
 		queue.Yield(l.yieldsUntil)
-		queue.ExpectNewerWorkers(l.beganAt)
 		if l.standsInFor(p) {
 			queue.AwaitWorkers(l.host.Now())
 		} else if l.awaitsWorkers() {

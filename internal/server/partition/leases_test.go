@@ -101,3 +101,19 @@ func TestLeasesThatEndTogetherExpireInSlices(t *testing.T) {
 	g.until("all have expired", func() bool { return g.liveAttempts() == 0 })
 	g.demandShortPasses()
 }
+
+func TestNoLeaseRunsWhileTheLevelIsTooLowToRenewIt(t *testing.T) {
+	g := newGroup(t)
+	g.begin("trip", "s", testLease)
+	g.level = 1
+	g.run(3 * testLease)
+	g.level = 0
+	g.run(testLease - 50*time.Millisecond)
+	if g.liveAttempts() != 1 {
+		t.Fatal("it ended early")
+	}
+	g.run(100 * time.Millisecond)
+	if g.liveAttempts() != 0 {
+		t.Fatal("it did not end")
+	}
+}

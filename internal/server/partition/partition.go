@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
@@ -40,6 +41,8 @@ type Host interface {
 	LeaseExpired()
 	// Overloaded reports whether the partition's loop has lately had more work than it could take.
 	Overloaded() bool
+	// RestAfter says how long background work must rest, after a piece that took this long.
+	RestAfter(took time.Duration) time.Duration
 	Logger() *slog.Logger
 	// Level is the cluster's.
 	Level() uint32
@@ -122,6 +125,10 @@ func (p *Partition) Tick() {
 	p.loader.Schedule()
 	p.lead.dropUnwantedPage()
 	if p.restoring() || p.holdChanging() || p.replica.TakingOver() {
+		return
+	}
+	if p.host.Level() < release.LowestServed {
+		p.lead.leases.RestartAll() // Renewals are refused until the level rises.
 		return
 	}
 	p.lead.expireLeases(now)

@@ -97,7 +97,7 @@ func (p *Partition) logChange(j *judgement, e *tasks.Entry, before uint64, chang
 	p.waiters.changed(key) // A request that this frees can then share its sync.
 	change := facts.Change{Namespace: key.Namespace, Task: key.Name, Offset: before, Facts: e.Task.Export(before)}
 	// Followers must fold a change that voids a claim, so as to note the time.
-	if voided := p.voids.takeNews(); !voided && j.entry.Level >= facts.ListingLevel {
+	if voided := p.voids.takeNews(); !voided {
 		change.Listing = e.Listing()
 	}
 	j.entry.Changes = append(j.entry.Changes, change)
@@ -107,11 +107,10 @@ func (p *Partition) logChange(j *judgement, e *tasks.Entry, before uint64, chang
 // cacheOwner implements tasks.Owner.
 type cacheOwner struct{ *Partition }
 
-func (o cacheOwner) Now() time.Duration     { return o.host.Now() }
-func (o cacheOwner) Leads() bool            { return o.lead != nil }
-func (o cacheOwner) ChangesAreListed() bool { return o.host.Level() >= facts.ListingLevel }
-func (o cacheOwner) MemoryShort() bool      { return o.host.MemoryShort() }
-func (o cacheOwner) NameBytes() int         { return o.host.IdleBytes(0) }
+func (o cacheOwner) Now() time.Duration { return o.host.Now() }
+func (o cacheOwner) Leads() bool        { return o.lead != nil }
+func (o cacheOwner) MemoryShort() bool  { return o.host.MemoryShort() }
+func (o cacheOwner) NameBytes() int     { return o.host.IdleBytes(0) }
 
 func (o cacheOwner) ReadStore(read func(*storage.GroupState), done func()) {
 	o.replica.ReadStore(read, done)

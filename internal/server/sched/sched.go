@@ -37,7 +37,8 @@ type Scheduler struct {
 	shedding
 	delays
 
-	longestCostly time.Duration
+	longestCostly   time.Duration
+	backgroundUntil time.Duration // See RestAfter.
 
 	writes      int // pulled in this second
 	writesPerS  int

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/directory"
@@ -64,7 +65,7 @@ func (c *Call) decode() {
 
 // checkEncoded does, beside the loop, the checks of route and dispatch that need only the directory.
 func (c *Call) checkEncoded(dir *directory.Map) {
-	if dir == nil || c.request.Level > directory.LevelOf(dir.Directory) {
+	if dir == nil || max(c.request.Level, release.LowestServed) > directory.LevelOf(dir.Directory) {
 		return
 	}
 	if !c.claims || dir.Settings(chores.Provider{Namespace: c.request.Task.Namespace, Name: c.claimedAt}) != nil {

@@ -227,7 +227,7 @@ func (s *Shard) receiveForward(from *link, key inboundKey, f *wire.Forward) {
 	c.request.Describe(c.Command)
 	s.prepare(c, f.WaitMs)
 	// The sender has tested the cluster's level, of which it may know more than this node.
-	if s.refuseAboveLevel(c, s.Level) {
+	if s.refuseTooEarly(c) || s.refuseAboveLevel(c, s.Level) {
 		return
 	}
 	if f.Group == nil {

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -29,6 +30,20 @@ func (s *Shard) Knows(level uint32) bool {
 		s.disk.EndNode(UnknownLevel(level, s.Level))
 	}
 	return level <= s.Level
+}
+
+// refuseTooEarly turns away requests for tasks and providers while the cluster may have members from before 0.5.0.
+func (s *Shard) refuseTooEarly(c *Call) (refused bool) {
+	if s.level() >= release.LowestServed {
+		return false
+	}
+	switch c.Command.Kind.(type) {
+	case *wire.Command_Op, *wire.Command_Review, *wire.Command_Backup, *wire.Command_Restore:
+		c.Fail(connect.CodeUnavailable, "the cluster is at level %d, and serves tasks from level %d on. Start this release on every member, "+
+			"or remove those that are gone; intentledger status names them", s.level(), release.LowestServed)
+		return true
+	}
+	return false
 }
 
 // refuseAboveLevel keeps from the log a command that some member may not understand.

@@ -1,12 +1,8 @@
 package shard
 
 import (
-	"slices"
-
 	"connectrpc.com/connect/v2"
 
-	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/chores"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -45,27 +41,4 @@ func (s *Shard) spread(provider *wire.Provider, then func(missed []uint32)) {
 		}))
 	}
 	all.End()
-}
-
-// confirmBounds comes before a Settle. Below wire.SpreadLevel a longer late-call bound is acknowledged without
-// the partitions, and half of a cluster may not hear of it for a whole upgrade. So a finding that would void a
-// claim counts as UNKNOWN, unless the directory's majority confirms this node's settings. The check goes out again.
-func (s *Shard) confirmBounds(request *v1.SettleRequest, then func()) {
-	voids := func(f *v1.Finding) bool {
-		return f.Outcome == v1.Outcome_OUTCOME_ABSENT && chores.Settlement(f).PastBound
-	}
-	if s.level() >= wire.SpreadLevel || !slices.ContainsFunc(request.Findings, voids) {
-		then()
-		return
-	}
-	known := s.dir.Providers
-	s.AskGroup(directory.Group, wire.ReadDirectoryCommand(), Patiently, func(reply *wire.Reply) {
-		confirmed := reply.Directory != nil && slices.EqualFunc(known, reply.Directory.Providers, (*wire.Provider).EqualVT)
-		for _, f := range request.Findings {
-			if !confirmed && voids(f) {
-				f.Outcome = v1.Outcome_OUTCOME_UNKNOWN
-			}
-		}
-		then()
-	})
 }

@@ -60,7 +60,7 @@ func (s *Shard) route(c *Call) {
 	if s.index == Control && s.Node.ServeOwn(c) {
 		return
 	}
-	if s.refuseOutside(c) || s.refuseAboveLevel(c, s.level()) {
+	if s.refuseOutside(c) || s.refuseTooEarly(c) || s.refuseAboveLevel(c, s.level()) {
 		return
 	}
 	command, op := c.Command, c.Command.GetOp()
@@ -88,7 +88,7 @@ func (s *Shard) route(c *Call) {
 	case op.GetPollChores() != nil:
 		s.dispatchPoll(c)
 	case op.GetSettle() != nil:
-		s.confirmBounds(op.GetSettle(), func() { s.settle(c, op.GetSettle()) })
+		s.settle(c, op.GetSettle())
 	default:
 		s.dispatchTo(someGroupOf(s.dir, &c.request), c)
 	}

@@ -43,8 +43,6 @@ type Owner interface {
 	Leads() bool
 	// MemoryShort reports whether the node is near its limit of memory.
 	MemoryShort() bool
-	// ChangesAreListed reports whether the log's changes come with a facts.Listing.
-	ChangesAreListed() bool
 	// NameBytes bounds the largest part of the filter of names.
 	NameBytes() int
 	// ReadStore runs read beside the loop, and then done on it.

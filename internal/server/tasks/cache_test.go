@@ -38,10 +38,9 @@ type storedCache struct {
 	short bool
 }
 
-func (c *storedCache) Now() time.Duration     { return c.now }
-func (c *storedCache) Leads() bool            { return c.leads }
-func (c *storedCache) MemoryShort() bool      { return c.short }
-func (c *storedCache) ChangesAreListed() bool { return true }
+func (c *storedCache) Now() time.Duration { return c.now }
+func (c *storedCache) Leads() bool        { return c.leads }
+func (c *storedCache) MemoryShort() bool  { return c.short }
 
 func (c *storedCache) NameBytes() int { return 1 << 20 }
 

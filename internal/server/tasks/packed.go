@@ -113,8 +113,7 @@ func (c *Cache) appendPacked(s *slot, change facts.Change) error {
 
 // packIfUnneeded takes a task that is in no idle list, and that the store shows as it is.
 func (c *Cache) packIfUnneeded(s *slot) {
-	// A follower would only unpack a live task again for a change that has no listing.
-	needed := s.live && (c.owner.Leads() || !c.owner.ChangesAreListed())
+	needed := s.live && c.owner.Leads()
 	if s.entry == nil || needed || !s.small || !s.entry.Task.Packable() {
 		return
 	}

@@ -2,13 +2,11 @@ package backup
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -19,9 +17,6 @@ const importsAtOnce = 32
 // order, so that of two which want one slot, the first wins in every run. It stops at an error that
 // is no fault of one row, and leaves the rows that it did not get to as they were.
 func Import(ctx context.Context, o Options, rows []Row) error {
-	if err := refuseAboveLevel(ctx, o, rows); err != nil {
-		return err
-	}
 	byTask := map[string][]*Row{}
 	for i := range rows {
 		if row := &rows[i]; row.Err == nil {
@@ -42,28 +37,6 @@ func Import(ctx context.Context, o Options, rows []Row) error {
 		})
 	}
 	return group.Wait()
-}
-
-// refuseAboveLevel sets the Err of the rows whose terms the cluster cannot record yet.
-func refuseAboveLevel(ctx context.Context, o Options, rows []Row) error {
-	hasTerms := func(row Row) bool { return row.Err == nil && wire.ImportRestsOnRules(row.Effect) }
-	if !slices.ContainsFunc(rows, hasTerms) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
-	defer cancel()
-	err := apiclient.Retry(ctx, func() error {
-		return o.Client.NeedLevel(ctx, wire.RulesLevel, "an import with no amount or no request, or with needs, on-loss, amends, replaces or pending,")
-	})
-	if connect.CodeOf(err) != connect.CodeUnimplemented {
-		return err
-	}
-	for i, row := range rows {
-		if hasTerms(row) {
-			rows[i].Err = err
-		}
-	}
-	return nil
 }
 
 func importRow(ctx context.Context, o Options, row *Row) error {

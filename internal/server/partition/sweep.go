@@ -1,0 +1,81 @@
+package partition
+
+import (
+	"time"
+
+	"intentledger/internal/server/call"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+// A sweep walks the store's list of tasks that are due for upkeep. It also takes up the work that an
+// earlier leader left. It has one page under way at a time, and rests after each, so a million tasks
+// that fall due together cost no more memory than one page does.
+type sweep struct {
+	at      time.Duration // When the next page may be read.
+	beganAt time.Duration // Of the page that is under way.
+	cursor  []byte
+	out     int // The page's read, and then its commands that have no answer yet.
+	putOff  int // Tasks that were due by the clock, and not by the time that has been seen to pass.
+}
+
+const (
+	// The pause between sweeps lets the store catch up with the last, so few commands are repeats.
+	sweepEvery = 2 * time.Second
+	sweepPage  = 32
+	// Each task that is put off is read again by the next sweep. So it makes the pause longer, up to a limit.
+	pausePerPutOff, longestSweepPause = 5 * time.Millisecond, 10 * time.Minute
+)
+
+func (l *leadership) sweepClosed(now time.Duration) {
+	if now < l.sweep.at || l.sweep.out > 0 {
+		return
+	}
+	var due []ledger.Key
+	store, unixMs, cursor := l.tasks.Env.Store, l.host.UnixMs(), l.sweep.cursor
+	l.sweep.out, l.sweep.beganAt = 1, now
+	l.replica.Fetch(func() { due, cursor = ledger.DueForUpkeep(store, unixMs, cursor, sweepPage) }, func() {
+		if l.lead != l {
+			return
+		}
+		l.sweep.cursor, l.sweep.out = cursor, len(due)
+		if len(due) == 0 {
+			l.endPage(0)
+		}
+		for _, task := range due {
+			l.proposeUpkeep(task)
+		}
+	})
+}
+
+// endPage sets the time of the next one.
+func (l *leadership) endPage(rest time.Duration) {
+	if l.sweep.cursor == nil {
+		rest = max(rest, min(sweepEvery+time.Duration(l.sweep.putOff)*pausePerPutOff, longestSweepPause))
+		l.sweep.putOff = 0
+	}
+	l.sweep.at = l.host.Now() + rest
+}
+
+func (l *leadership) proposeUpkeep(task ledger.Key) {
+	q := call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.host.SeenTime()}))
+	q.Owner = upkeepOwner{l}
+	l.proposeAs(call.Background, q)
+}
+
+// upkeepOwner implements call.Owner.
+type upkeepOwner struct{ *leadership }
+
+func (l upkeepOwner) Answered(reply *wire.Reply) {
+	if at := reply.GetReview().GetTask().GetClosure().GetShrinksAtMs(); at != 0 && at <= l.host.UnixMs() {
+		l.sweep.putOff++
+	}
+	l.Bounced()
+}
+
+// Bounced leaves the task to the next sweep.
+func (l upkeepOwner) Bounced() {
+	if l.sweep.out--; l.sweep.out == 0 {
+		l.endPage(l.host.RestAfter(l.host.Now() - l.sweep.beganAt))
+	}
+}
