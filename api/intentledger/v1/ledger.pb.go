@@ -396,6 +396,58 @@ func (IfDiffers) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
+type TurnCallEnd int32
+
+const (
+	TurnCallEnd_TURN_CALL_END_UNSPECIFIED TurnCallEnd = 0
+	TurnCallEnd_TURN_CALL_END_DONE        TurnCallEnd = 1
+	TurnCallEnd_TURN_CALL_END_FAILED      TurnCallEnd = 2
+	TurnCallEnd_TURN_CALL_END_REJECTED    TurnCallEnd = 3 // A person said no. The step cannot finish until the call is made good.
+)
+
+// Enum value maps for TurnCallEnd.
+var (
+	TurnCallEnd_name = map[int32]string{
+		0: "TURN_CALL_END_UNSPECIFIED",
+		1: "TURN_CALL_END_DONE",
+		2: "TURN_CALL_END_FAILED",
+		3: "TURN_CALL_END_REJECTED",
+	}
+	TurnCallEnd_value = map[string]int32{
+		"TURN_CALL_END_UNSPECIFIED": 0,
+		"TURN_CALL_END_DONE":        1,
+		"TURN_CALL_END_FAILED":      2,
+		"TURN_CALL_END_REJECTED":    3,
+	}
+)
+
+func (x TurnCallEnd) Enum() *TurnCallEnd {
+	p := new(TurnCallEnd)
+	*p = x
+	return p
+}
+
+func (x TurnCallEnd) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TurnCallEnd) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
+}
+
+func (TurnCallEnd) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[6]
+}
+
+func (x TurnCallEnd) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TurnCallEnd.Descriptor instead.
+func (TurnCallEnd) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
 type Resolution int32
 
 const (
@@ -429,11 +481,11 @@ func (x Resolution) String() string {
 }
 
 func (Resolution) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
 }
 
 func (Resolution) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[6]
+	return &file_intentledger_v1_ledger_proto_enumTypes[7]
 }
 
 func (x Resolution) Number() protoreflect.EnumNumber {
@@ -442,7 +494,7 @@ func (x Resolution) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Resolution.Descriptor instead.
 func (Resolution) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type Report int32
@@ -481,11 +533,11 @@ func (x Report) String() string {
 }
 
 func (Report) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[8].Descriptor()
 }
 
 func (Report) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[7]
+	return &file_intentledger_v1_ledger_proto_enumTypes[8]
 }
 
 func (x Report) Number() protoreflect.EnumNumber {
@@ -494,7 +546,7 @@ func (x Report) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Report.Descriptor instead.
 func (Report) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 // Whose new claims an unresolved claim holds up.
@@ -531,11 +583,11 @@ func (x Gate) String() string {
 }
 
 func (Gate) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[8].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
 }
 
 func (Gate) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[8]
+	return &file_intentledger_v1_ledger_proto_enumTypes[9]
 }
 
 func (x Gate) Number() protoreflect.EnumNumber {
@@ -544,7 +596,7 @@ func (x Gate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gate.Descriptor instead.
 func (Gate) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 // What happens to a task's effects when it misses its deadline.
@@ -582,11 +634,11 @@ func (x Overdue) String() string {
 }
 
 func (Overdue) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
 }
 
 func (Overdue) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[9]
+	return &file_intentledger_v1_ledger_proto_enumTypes[10]
 }
 
 func (x Overdue) Number() protoreflect.EnumNumber {
@@ -595,7 +647,7 @@ func (x Overdue) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Overdue.Descriptor instead.
 func (Overdue) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 type ChoreKind int32
@@ -631,11 +683,11 @@ func (x ChoreKind) String() string {
 }
 
 func (ChoreKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[11].Descriptor()
 }
 
 func (ChoreKind) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[10]
+	return &file_intentledger_v1_ledger_proto_enumTypes[11]
 }
 
 func (x ChoreKind) Number() protoreflect.EnumNumber {
@@ -644,7 +696,7 @@ func (x ChoreKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChoreKind.Descriptor instead.
 func (ChoreKind) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 type Outcome int32
@@ -698,11 +750,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[11].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[12].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[11]
+	return &file_intentledger_v1_ledger_proto_enumTypes[12]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -711,7 +763,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 // All are failed_precondition.
@@ -732,6 +784,7 @@ const (
 	Reason_REASON_UNFOUNDED   Reason = 11 // The step has ended an effect that these claims need. Cancel, amend or rebase them.
 	Reason_REASON_STALE       Reason = 12 // What the attempt counts on or needs has changed since its view. Tell the caller.
 	Reason_REASON_DIFFERS     Reason = 13 // The slot has an effect that is not the one asked for. Only for a claim with if_differs.
+	Reason_REASON_WITHHELD    Reason = 70 // Another call of the same turn failed, or was refused or rejected.
 )
 
 // Enum value maps for Reason.
@@ -751,6 +804,7 @@ var (
 		11: "REASON_UNFOUNDED",
 		12: "REASON_STALE",
 		13: "REASON_DIFFERS",
+		70: "REASON_WITHHELD",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -767,6 +821,7 @@ var (
 		"REASON_UNFOUNDED":   11,
 		"REASON_STALE":       12,
 		"REASON_DIFFERS":     13,
+		"REASON_WITHHELD":    70,
 	}
 )
 
@@ -781,11 +836,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[12].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[13].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[12]
+	return &file_intentledger_v1_ledger_proto_enumTypes[13]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -794,7 +849,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 type Attempt struct {
@@ -1543,6 +1598,12 @@ type BeginRequest struct {
 	// A view that an earlier run saved, if this attempt carries that run on. It changes only the answer's
 	// view and briefing, so a repeat of the Begin may bring it. The views of parallel attempts may be joined by commas.
 	Resumes string `protobuf:"bytes,9,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// The id of a paused turn, if this attempt carries its conversation on. It stands in for resumes, and the step cannot
+	// finish until that turn's calls are made or made good. STALE if the step does not have it. A repeat of the Begin may bring it.
+	ResumesTurn string `protobuf:"bytes,70,opt,name=resumes_turn,json=resumesTurn,proto3" json:"resumes_turn,omitempty"`
+	// As resumes_turn, for code that runs from its start once a person has said yes. Every request of the attempt is
+	// judged on that turn's view, whatever its seen. "0" is an approval whose id is lost, and has the step's oldest view.
+	Approval string `protobuf:"bytes,71,opt,name=approval,proto3" json:"approval,omitempty"`
 	// As in a Finish, which must meet both lists. If the attempt is released while these are unmet, what the
 	// step has done is listed. It is ignored below cluster level 5.
 	Requires      []*Intent `protobuf:"bytes,50,rep,name=requires,proto3" json:"requires,omitempty"`
@@ -1643,6 +1704,20 @@ func (x *BeginRequest) GetResumes() string {
 	return ""
 }
 
+func (x *BeginRequest) GetResumesTurn() string {
+	if x != nil {
+		return x.ResumesTurn
+	}
+	return ""
+}
+
+func (x *BeginRequest) GetApproval() string {
+	if x != nil {
+		return x.Approval
+	}
+	return ""
+}
+
 func (x *BeginRequest) GetRequires() []*Intent {
 	if x != nil {
 		return x.Requires
@@ -1662,8 +1737,9 @@ type BeginResponse struct {
 	View      string   `protobuf:"bytes,6,opt,name=view,proto3" json:"view,omitempty"`
 	Cancelled []*Claim `protobuf:"bytes,7,rep,name=cancelled,proto3" json:"cancelled,omitempty"` // Effects that earlier attempts cancelled, replaced or swapped, oldest first.
 	// What a retry's model should read before it acts, or empty. A repeat of the Begin gives it as of now.
-	Briefing      string   `protobuf:"bytes,8,opt,name=briefing,proto3" json:"briefing,omitempty"`
-	Briefed       []string `protobuf:"bytes,9,rep,name=briefed,proto3" json:"briefed,omitempty"` // The tokens that the briefing shows as standing.
+	Briefing      string        `protobuf:"bytes,8,opt,name=briefing,proto3" json:"briefing,omitempty"`
+	Briefed       []string      `protobuf:"bytes,9,rep,name=briefed,proto3" json:"briefed,omitempty"` // The tokens that the briefing shows as standing.
+	Paused        []*PausedTurn `protobuf:"bytes,70,rep,name=paused,proto3" json:"paused,omitempty"`  // The step's paused turns, oldest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1833,13 @@ func (x *BeginResponse) GetBriefing() string {
 func (x *BeginResponse) GetBriefed() []string {
 	if x != nil {
 		return x.Briefed
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetPaused() []*PausedTurn {
+	if x != nil {
+		return x.Paused
 	}
 	return nil
 }
@@ -2030,6 +2113,7 @@ type FinishRequest struct {
 	// How the attempt's calls ended, in order, from its first failure on. UNMET unless each failure is made good.
 	Calls          []*CallOutcome `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	LeaveUnfounded bool           `protobuf:"varint,6,opt,name=leave_unfounded,json=leaveUnfounded,proto3" json:"leave_unfounded,omitempty"` // Finish although claims are unfounded by this step. They stay listed until another step mends them.
+	AllowUndone    bool           `protobuf:"varint,70,opt,name=allow_undone,json=allowUndone,proto3" json:"allow_undone,omitempty"`         // Finish although a call of a turn was rejected, or was paused and never made.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2102,6 +2186,13 @@ func (x *FinishRequest) GetCalls() []*CallOutcome {
 func (x *FinishRequest) GetLeaveUnfounded() bool {
 	if x != nil {
 		return x.LeaveUnfounded
+	}
+	return false
+}
+
+func (x *FinishRequest) GetAllowUndone() bool {
+	if x != nil {
+		return x.AllowUndone
 	}
 	return false
 }
@@ -2338,8 +2429,9 @@ type ClaimRequest struct {
 	// Those of the caller's other such tools. This call is no repeat of one of theirs. It may be of a variant that it does not know.
 	OtherVariants []uint32 `protobuf:"varint,27,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	// JSON in the shape of the request, with true for each string that is a decimal number. Those are compared by value.
-	Decimals      []byte `protobuf:"bytes,28,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	Terms         *Terms `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // A follow-up takes no follows, and has the budget of its sale.
+	Decimals      []byte   `protobuf:"bytes,28,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	Terms         *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // A follow-up takes no follows, and has the budget of its sale.
+	Turn          *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`   // The call of an open turn that this is for. In a group, the first claim's counts.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2577,6 +2669,13 @@ func (x *ClaimRequest) GetTerms() *Terms {
 	return nil
 }
 
+func (x *ClaimRequest) GetTurn() *TurnRef {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
 type Priced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -2699,13 +2798,19 @@ func (x *CheckTurnRequest) GetSeen() string {
 	return ""
 }
 
-// It has one of claim, cancel and keep.
+// It has one of claim, cancel and keep. In a stored turn it may have none, if nobody knows yet what it will ask.
 type TurnCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *ClaimRequest          `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // Its attempt, claim_id, wait_ms, seen and priced_on are ignored.
-	Cancel        string                 `protobuf:"bytes,2,opt,name=cancel,proto3" json:"cancel,omitempty"`      // A token.
-	Keep          string                 `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`          // A token.
-	Unpriced      bool                   `protobuf:"varint,4,opt,name=unpriced,proto3" json:"unpriced,omitempty"` // The claim's amount or request will come from its needs, so neither is judged.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Claim    *ClaimRequest          `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // Its attempt, claim_id, wait_ms, seen and priced_on are ignored.
+	Cancel   string                 `protobuf:"bytes,2,opt,name=cancel,proto3" json:"cancel,omitempty"`      // A token.
+	Keep     string                 `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`          // A token.
+	Unpriced bool                   `protobuf:"varint,4,opt,name=unpriced,proto3" json:"unpriced,omitempty"` // The claim's amount or request will come from its needs, so neither is judged.
+	// The rest is for stored turns.
+	Id            string      `protobuf:"bytes,70,opt,name=id,proto3" json:"id,omitempty"`                                     // Names the model's tool call. One that asks for several things has an entry for each, with the same id.
+	End           TurnCallEnd `protobuf:"varint,71,opt,name=end,proto3,enum=intentledger.v1.TurnCallEnd" json:"end,omitempty"` // FAILED or REJECTED, if it has already ended so. No call of the turn is then made.
+	OpenEnded     bool        `protobuf:"varint,72,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`     // It may ask for more, so it succeeds only with an EndTurnCall. An id with no ask, or with several, always is.
+	Queued        bool        `protobuf:"varint,73,opt,name=queued,proto3" json:"queued,omitempty"`                            // It cannot start until another call has ended. If it only repeats an inherited effect, that is kept at once.
+	Edited        bool        `protobuf:"varint,74,opt,name=edited,proto3" json:"edited,omitempty"`                            // A person changed it while approving it, so it is not compared with the paused call.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2768,6 +2873,531 @@ func (x *TurnCall) GetUnpriced() bool {
 	return false
 }
 
+func (x *TurnCall) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *TurnCall) GetEnd() TurnCallEnd {
+	if x != nil {
+		return x.End
+	}
+	return TurnCallEnd_TURN_CALL_END_UNSPECIFIED
+}
+
+func (x *TurnCall) GetOpenEnded() bool {
+	if x != nil {
+		return x.OpenEnded
+	}
+	return false
+}
+
+func (x *TurnCall) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
+func (x *TurnCall) GetEdited() bool {
+	if x != nil {
+		return x.Edited
+	}
+	return false
+}
+
+// One call of a stored turn. A request that names one is UNRESOLVED until the waves before the call's own have
+// succeeded, which wait_ms waits for. It is WITHHELD once another call of the turn has failed.
+type TurnRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Turn          string                 `protobuf:"bytes,1,opt,name=turn,proto3" json:"turn,omitempty"`
+	Call          string                 `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"` // A TurnCall's id.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnRef) Reset() {
+	*x = TurnRef{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnRef) ProtoMessage() {}
+
+func (x *TurnRef) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnRef.ProtoReflect.Descriptor instead.
+func (*TurnRef) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TurnRef) GetTurn() string {
+	if x != nil {
+		return x.Turn
+	}
+	return ""
+}
+
+func (x *TurnRef) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+// Judges a turn as CheckTurn does, and stores it. The ledger then holds its calls to their order.
+type OpenTurnRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Attempt   *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // Random, so that a repeated request opens nothing new.
+	Calls     []*TurnCall            `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`                          // In the model's order.
+	WaitMs    uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Seen      string                 `protobuf:"bytes,5,opt,name=seen,proto3" json:"seen,omitempty"` // As in a Claim.
+	// The id of the paused turn that a person has answered. The calls are judged on its view, now and when they are
+	// sent. One whose intent, provider or amount is not that of the paused call with its id is STALE.
+	Approval      string   `protobuf:"bytes,6,opt,name=approval,proto3" json:"approval,omitempty"`
+	Within        *TurnRef `protobuf:"bytes,7,opt,name=within,proto3" json:"within,omitempty"` // The call that runs this turn's agent, if that is a sub-agent.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenTurnRequest) Reset() {
+	*x = OpenTurnRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenTurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenTurnRequest) ProtoMessage() {}
+
+func (x *OpenTurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenTurnRequest.ProtoReflect.Descriptor instead.
+func (*OpenTurnRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *OpenTurnRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *OpenTurnRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *OpenTurnRequest) GetCalls() []*TurnCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *OpenTurnRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *OpenTurnRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+func (x *OpenTurnRequest) GetApproval() string {
+	if x != nil {
+		return x.Approval
+	}
+	return ""
+}
+
+func (x *OpenTurnRequest) GetWithin() *TurnRef {
+	if x != nil {
+		return x.Within
+	}
+	return nil
+}
+
+type OpenTurnResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Turn   string                 `protobuf:"bytes,1,opt,name=turn,proto3" json:"turn,omitempty"`
+	Passes bool                   `protobuf:"varint,2,opt,name=passes,proto3" json:"passes,omitempty"`
+	// One for each call. Send those whose code is 0. If the turn does not pass, those are only handed an effect that differs.
+	Verdicts      []*TurnVerdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenTurnResponse) Reset() {
+	*x = OpenTurnResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenTurnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenTurnResponse) ProtoMessage() {}
+
+func (x *OpenTurnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenTurnResponse.ProtoReflect.Descriptor instead.
+func (*OpenTurnResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *OpenTurnResponse) GetTurn() string {
+	if x != nil {
+		return x.Turn
+	}
+	return ""
+}
+
+func (x *OpenTurnResponse) GetPasses() bool {
+	if x != nil {
+		return x.Passes
+	}
+	return false
+}
+
+func (x *OpenTurnResponse) GetVerdicts() []*TurnVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+// Says what the ledger cannot see: that a call has failed by itself, was rejected, or has ended if it is open-ended.
+// A paused turn's call can only be REJECTED, which is for good. A turn that the step no longer has is ignored.
+type EndTurnCallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Call          *TurnRef               `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	End           TurnCallEnd            `protobuf:"varint,3,opt,name=end,proto3,enum=intentledger.v1.TurnCallEnd" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndTurnCallRequest) Reset() {
+	*x = EndTurnCallRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndTurnCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndTurnCallRequest) ProtoMessage() {}
+
+func (x *EndTurnCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndTurnCallRequest.ProtoReflect.Descriptor instead.
+func (*EndTurnCallRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *EndTurnCallRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *EndTurnCallRequest) GetCall() *TurnRef {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *EndTurnCallRequest) GetEnd() TurnCallEnd {
+	if x != nil {
+		return x.End
+	}
+	return TurnCallEnd_TURN_CALL_END_UNSPECIFIED
+}
+
+type EndTurnCallResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndTurnCallResponse) Reset() {
+	*x = EndTurnCallResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndTurnCallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndTurnCallResponse) ProtoMessage() {}
+
+func (x *EndTurnCallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndTurnCallResponse.ProtoReflect.Descriptor instead.
+func (*EndTurnCallResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+// Stores a question to a person, with the view that it was asked on. Release the step next.
+type PauseTurnRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Names the conversation or the workflow that asks. An earlier attempt's turn with this key is forgotten, so its id is STALE.
+	Key           string      `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Calls         []*TurnCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"` // Those that wait for the answer, if they are known.
+	Seen          string      `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	Memo          []byte      `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"` // Whatever the caller will need on the resume.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseTurnRequest) Reset() {
+	*x = PauseTurnRequest{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseTurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseTurnRequest) ProtoMessage() {}
+
+func (x *PauseTurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseTurnRequest.ProtoReflect.Descriptor instead.
+func (*PauseTurnRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *PauseTurnRequest) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *PauseTurnRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PauseTurnRequest) GetCalls() []*TurnCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *PauseTurnRequest) GetSeen() string {
+	if x != nil {
+		return x.Seen
+	}
+	return ""
+}
+
+func (x *PauseTurnRequest) GetMemo() []byte {
+	if x != nil {
+		return x.Memo
+	}
+	return nil
+}
+
+type PauseTurnResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Turn          string                 `protobuf:"bytes,1,opt,name=turn,proto3" json:"turn,omitempty"` // Give it to whoever answers. It comes back as the approval.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseTurnResponse) Reset() {
+	*x = PauseTurnResponse{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseTurnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseTurnResponse) ProtoMessage() {}
+
+func (x *PauseTurnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseTurnResponse.ProtoReflect.Descriptor instead.
+func (*PauseTurnResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PauseTurnResponse) GetTurn() string {
+	if x != nil {
+		return x.Turn
+	}
+	return ""
+}
+
+type PausedTurn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Memo          []byte                 `protobuf:"bytes,3,opt,name=memo,proto3" json:"memo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PausedTurn) Reset() {
+	*x = PausedTurn{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PausedTurn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PausedTurn) ProtoMessage() {}
+
+func (x *PausedTurn) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PausedTurn.ProtoReflect.Descriptor instead.
+func (*PausedTurn) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PausedTurn) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PausedTurn) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PausedTurn) GetMemo() []byte {
+	if x != nil {
+		return x.Memo
+	}
+	return nil
+}
+
 type CheckTurnResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Passes        bool                   `protobuf:"varint,1,opt,name=passes,proto3" json:"passes,omitempty"`    // Every call would get exactly what it asks for. Otherwise send none.
@@ -2779,7 +3409,7 @@ type CheckTurnResponse struct {
 
 func (x *CheckTurnResponse) Reset() {
 	*x = CheckTurnResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3421,7 @@ func (x *CheckTurnResponse) String() string {
 func (*CheckTurnResponse) ProtoMessage() {}
 
 func (x *CheckTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3434,7 @@ func (x *CheckTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTurnResponse.ProtoReflect.Descriptor instead.
 func (*CheckTurnResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckTurnResponse) GetPasses() bool {
@@ -2843,7 +3473,7 @@ type TurnVerdict struct {
 
 func (x *TurnVerdict) Reset() {
 	*x = TurnVerdict{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3485,7 @@ func (x *TurnVerdict) String() string {
 func (*TurnVerdict) ProtoMessage() {}
 
 func (x *TurnVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3498,7 @@ func (x *TurnVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TurnVerdict.ProtoReflect.Descriptor instead.
 func (*TurnVerdict) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TurnVerdict) GetCode() uint32 {
@@ -2918,7 +3548,7 @@ type ClaimAllRequest struct {
 
 func (x *ClaimAllRequest) Reset() {
 	*x = ClaimAllRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3560,7 @@ func (x *ClaimAllRequest) String() string {
 func (*ClaimAllRequest) ProtoMessage() {}
 
 func (x *ClaimAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3573,7 @@ func (x *ClaimAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimAllRequest.ProtoReflect.Descriptor instead.
 func (*ClaimAllRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClaimAllRequest) GetClaims() []*ClaimRequest {
@@ -2969,7 +3599,7 @@ type ClaimAllResponse struct {
 
 func (x *ClaimAllResponse) Reset() {
 	*x = ClaimAllResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3611,7 @@ func (x *ClaimAllResponse) String() string {
 func (*ClaimAllResponse) ProtoMessage() {}
 
 func (x *ClaimAllResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3624,7 @@ func (x *ClaimAllResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimAllResponse.ProtoReflect.Descriptor instead.
 func (*ClaimAllResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClaimAllResponse) GetClaims() []*ClaimResponse {
@@ -3017,7 +3647,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3659,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3672,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DryRun) GetCancelled() []string {
@@ -3077,7 +3707,7 @@ type PlannedClaim struct {
 
 func (x *PlannedClaim) Reset() {
 	*x = PlannedClaim{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3719,7 @@ func (x *PlannedClaim) String() string {
 func (*PlannedClaim) ProtoMessage() {}
 
 func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3732,7 @@ func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedClaim.ProtoReflect.Descriptor instead.
 func (*PlannedClaim) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PlannedClaim) GetIntent() *Intent {
@@ -3145,7 +3775,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3787,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3800,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClaimResponse) GetGranted() bool {
@@ -3263,7 +3893,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3905,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3918,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MarkRequest) GetAttempt() *Attempt {
@@ -3334,7 +3964,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3976,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3989,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type CommitRequest struct {
@@ -3381,7 +4011,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +4023,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +4036,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitRequest) GetAttempt() *Attempt {
@@ -3482,7 +4112,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +4124,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +4137,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitResponse) GetClaim() *Claim {
@@ -3536,7 +4166,7 @@ type FailRequest struct {
 
 func (x *FailRequest) Reset() {
 	*x = FailRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +4178,7 @@ func (x *FailRequest) String() string {
 func (*FailRequest) ProtoMessage() {}
 
 func (x *FailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +4191,7 @@ func (x *FailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRequest.ProtoReflect.Descriptor instead.
 func (*FailRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FailRequest) GetAttempt() *Attempt {
@@ -3595,7 +4225,7 @@ type FailResponse struct {
 
 func (x *FailResponse) Reset() {
 	*x = FailResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +4237,7 @@ func (x *FailResponse) String() string {
 func (*FailResponse) ProtoMessage() {}
 
 func (x *FailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +4250,7 @@ func (x *FailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailResponse.ProtoReflect.Descriptor instead.
 func (*FailResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FailResponse) GetClaim() *Claim {
@@ -3647,17 +4277,18 @@ type ResolveRequest struct {
 	Provisional bool                   `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`     // Adopt without yet accounting for it (the drift guard).
 	// Rises within an attempt. Below one seen for this token, even if refused: CONFLICT.
 	// So a late copy of an abandoned cancel cannot undo an adoption.
-	Seq           uint64  `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
-	Rebase        *Rebase `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"`                               // With ADOPT: keep the effect on these bases, in place of those that it had.
-	Seen          string  `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`                                   // As in a Claim.
-	StandsAlone   bool    `protobuf:"varint,9,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so a charge that it cancels is done without at once.
+	Seq           uint64   `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
+	Rebase        *Rebase  `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"`                               // With ADOPT: keep the effect on these bases, in place of those that it had.
+	Seen          string   `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`                                   // As in a Claim.
+	StandsAlone   bool     `protobuf:"varint,9,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so a charge that it cancels is done without at once.
+	Turn          *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`                                  // As in a Claim.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +4300,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +4313,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ResolveRequest) GetAttempt() *Attempt {
@@ -3748,6 +4379,13 @@ func (x *ResolveRequest) GetStandsAlone() bool {
 	return false
 }
 
+func (x *ResolveRequest) GetTurn() *TurnRef {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
 type Rebase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Needs         []*Need                `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty"` // May be empty.
@@ -3757,7 +4395,7 @@ type Rebase struct {
 
 func (x *Rebase) Reset() {
 	*x = Rebase{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +4407,7 @@ func (x *Rebase) String() string {
 func (*Rebase) ProtoMessage() {}
 
 func (x *Rebase) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +4420,7 @@ func (x *Rebase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebase.ProtoReflect.Descriptor instead.
 func (*Rebase) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Rebase) GetNeeds() []*Need {
@@ -3801,7 +4439,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +4451,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +4464,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ResolveResponse) GetClaim() *Claim {
@@ -3853,7 +4491,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +4503,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4516,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReportRequest) GetToken() string {
@@ -3932,7 +4570,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4582,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4595,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReportResponse) GetClaim() *Claim {
@@ -3980,7 +4618,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4630,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4643,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Budget) GetName() string {
@@ -4061,7 +4699,7 @@ type SetTaskRequest struct {
 
 func (x *SetTaskRequest) Reset() {
 	*x = SetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4711,7 @@ func (x *SetTaskRequest) String() string {
 func (*SetTaskRequest) ProtoMessage() {}
 
 func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4724,7 @@ func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskRequest.ProtoReflect.Descriptor instead.
 func (*SetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetTaskRequest) GetTask() string {
@@ -4144,7 +4782,7 @@ type Deadline struct {
 
 func (x *Deadline) Reset() {
 	*x = Deadline{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4794,7 @@ func (x *Deadline) String() string {
 func (*Deadline) ProtoMessage() {}
 
 func (x *Deadline) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4807,7 @@ func (x *Deadline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadline.ProtoReflect.Descriptor instead.
 func (*Deadline) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Deadline) GetRequires() []*Intent {
@@ -4209,7 +4847,7 @@ type SetTaskResponse struct {
 
 func (x *SetTaskResponse) Reset() {
 	*x = SetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4859,7 @@ func (x *SetTaskResponse) String() string {
 func (*SetTaskResponse) ProtoMessage() {}
 
 func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4872,7 @@ func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskResponse.ProtoReflect.Descriptor instead.
 func (*SetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetTaskResponse) GetSettingsVersion() uint64 {
@@ -4254,7 +4892,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4904,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4917,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetTaskRequest) GetTask() string {
@@ -4302,7 +4940,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4952,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4965,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTaskResponse) GetBudgets() []*Budget {
@@ -4376,7 +5014,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +5026,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +5039,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListEffectsRequest) GetTask() string {
@@ -4436,7 +5074,7 @@ type ListEffectsResponse struct {
 
 func (x *ListEffectsResponse) Reset() {
 	*x = ListEffectsResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +5086,7 @@ func (x *ListEffectsResponse) String() string {
 func (*ListEffectsResponse) ProtoMessage() {}
 
 func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4461,7 +5099,7 @@ func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsResponse.ProtoReflect.Descriptor instead.
 func (*ListEffectsResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListEffectsResponse) GetEffects() []*Effect {
@@ -4491,7 +5129,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +5141,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +5154,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Effect) GetSeq() uint64 {
@@ -4551,7 +5189,7 @@ type GetStandingRequest struct {
 
 func (x *GetStandingRequest) Reset() {
 	*x = GetStandingRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +5201,7 @@ func (x *GetStandingRequest) String() string {
 func (*GetStandingRequest) ProtoMessage() {}
 
 func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +5214,7 @@ func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetStandingRequest) GetTask() string {
@@ -4616,7 +5254,7 @@ type GetStandingResponse struct {
 
 func (x *GetStandingResponse) Reset() {
 	*x = GetStandingResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +5266,7 @@ func (x *GetStandingResponse) String() string {
 func (*GetStandingResponse) ProtoMessage() {}
 
 func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +5279,7 @@ func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetStandingResponse) GetEffects() []*StandingEffect {
@@ -4701,7 +5339,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +5351,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4726,7 +5364,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Total) GetKind() string {
@@ -4788,7 +5426,7 @@ type StandingEffect struct {
 
 func (x *StandingEffect) Reset() {
 	*x = StandingEffect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +5438,7 @@ func (x *StandingEffect) String() string {
 func (*StandingEffect) ProtoMessage() {}
 
 func (x *StandingEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +5451,7 @@ func (x *StandingEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingEffect.ProtoReflect.Descriptor instead.
 func (*StandingEffect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StandingEffect) GetClaim() *Claim {
@@ -4865,7 +5503,7 @@ type SetProviderRequest struct {
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +5515,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +5528,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SetProviderRequest) GetName() string {
@@ -5000,7 +5638,7 @@ type SetProviderResponse struct {
 
 func (x *SetProviderResponse) Reset() {
 	*x = SetProviderResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5650,7 @@ func (x *SetProviderResponse) String() string {
 func (*SetProviderResponse) ProtoMessage() {}
 
 func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5663,7 @@ func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
 func (*SetProviderResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetProviderResponse) GetVersion() uint64 {
@@ -5052,7 +5690,7 @@ type PollChoresRequest struct {
 
 func (x *PollChoresRequest) Reset() {
 	*x = PollChoresRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5702,7 @@ func (x *PollChoresRequest) String() string {
 func (*PollChoresRequest) ProtoMessage() {}
 
 func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5715,7 @@ func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresRequest.ProtoReflect.Descriptor instead.
 func (*PollChoresRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PollChoresRequest) GetProvider() string {
@@ -5124,7 +5762,7 @@ type PollChoresResponse struct {
 
 func (x *PollChoresResponse) Reset() {
 	*x = PollChoresResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +5774,7 @@ func (x *PollChoresResponse) String() string {
 func (*PollChoresResponse) ProtoMessage() {}
 
 func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5787,7 @@ func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresResponse.ProtoReflect.Descriptor instead.
 func (*PollChoresResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PollChoresResponse) GetChores() []*Chore {
@@ -5173,7 +5811,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5185,7 +5823,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5198,7 +5836,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Chore) GetId() string {
@@ -5258,7 +5896,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5270,7 +5908,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5921,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Finding) GetTask() string {
@@ -5394,7 +6032,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5406,7 +6044,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5419,7 +6057,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SettleRequest) GetFindings() []*Finding {
@@ -5438,7 +6076,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +6088,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +6101,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SettleResponse) GetClaims() []*Claim {
@@ -5494,13 +6132,14 @@ type Refusal struct {
 	Missing       []*Intent `protobuf:"bytes,12,rep,name=missing,proto3" json:"missing,omitempty"`                      // With a Finish's UNMET.
 	Cancelled     *Claim    `protobuf:"bytes,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                  // The effect that this step has already cancelled to make room for the claim.
 	Finished      bool      `protobuf:"varint,14,opt,name=finished,proto3" json:"finished,omitempty"`                   // With UNDONE: the step had finished. Its result may be empty.
+	Ahead         []string  `protobuf:"bytes,70,rep,name=ahead,proto3" json:"ahead,omitempty"`                          // With UNRESOLVED, for a call that waits in its turn: the ids of the first calls that it waits for.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +6151,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +6164,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5626,6 +6265,13 @@ func (x *Refusal) GetFinished() bool {
 	return false
 }
 
+func (x *Refusal) GetAhead() []string {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 var File_intentledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_ledger_proto_rawDesc = "" +
@@ -5702,7 +6348,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xa0\x02\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xdf\x02\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -5713,8 +6359,10 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n" +
 	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06reopen\x18\b \x01(\x04R\x06reopen\x12\x18\n" +
-	"\aresumes\x18\t \x01(\tR\aresumes\x123\n" +
-	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\"\xde\x02\n" +
+	"\aresumes\x18\t \x01(\tR\aresumes\x12!\n" +
+	"\fresumes_turn\x18F \x01(\tR\vresumesTurn\x12\x1a\n" +
+	"\bapproval\x18G \x01(\tR\bapproval\x123\n" +
+	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\"\x93\x03\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x16\n" +
@@ -5724,7 +6372,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04view\x18\x06 \x01(\tR\x04view\x124\n" +
 	"\tcancelled\x18\a \x03(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n" +
 	"\bbriefing\x18\b \x01(\tR\bbriefing\x12\x18\n" +
-	"\abriefed\x18\t \x03(\tR\abriefed\"D\n" +
+	"\abriefed\x18\t \x03(\tR\abriefed\x123\n" +
+	"\x06paused\x18F \x03(\v2\x1b.intentledger.v1.PausedTurnR\x06paused\"D\n" +
 	"\fRenewRequest\x124\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.intentledger.v1.AttemptR\battempts\"y\n" +
 	"\rRenewResponse\x120\n" +
@@ -5739,14 +6388,15 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\bdecision\x18\x02 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\x12\x16\n" +
 	"\x06revise\x18\x03 \x01(\bR\x06revise\"G\n" +
 	"\x0eDecideResponse\x125\n" +
-	"\bdecision\x18\x01 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\"\x81\x02\n" +
+	"\bdecision\x18\x01 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\"\xa4\x02\n" +
 	"\rFinishRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\tR\x04seen\x123\n" +
 	"\brequires\x18\x04 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x122\n" +
 	"\x05calls\x18\x05 \x03(\v2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12'\n" +
-	"\x0fleave_unfounded\x18\x06 \x01(\bR\x0eleaveUnfounded\"\x9e\x01\n" +
+	"\x0fleave_unfounded\x18\x06 \x01(\bR\x0eleaveUnfounded\x12!\n" +
+	"\fallow_undone\x18F \x01(\bR\vallowUndone\"\x9e\x01\n" +
 	"\vCallOutcome\x12*\n" +
 	"\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n" +
 	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n" +
@@ -5756,7 +6406,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xb6\b\n" +
+	"\x0fReleaseResponse\"\xe4\b\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -5788,7 +6438,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\ftool_variant\x18\x1a \x01(\rR\vtoolVariant\x12%\n" +
 	"\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n" +
 	"\bdecimals\x18\x1c \x01(\fR\bdecimals\x12,\n" +
-	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05terms\"6\n" +
+	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05terms\x12,\n" +
+	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +
@@ -5796,12 +6447,52 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12/\n" +
 	"\x05calls\x18\x02 \x03(\v2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n" +
-	"\x04seen\x18\x04 \x01(\tR\x04seen\"\x87\x01\n" +
+	"\x04seen\x18\x04 \x01(\tR\x04seen\"\x96\x02\n" +
 	"\bTurnCall\x123\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n" +
 	"\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n" +
-	"\bunpriced\x18\x04 \x01(\bR\bunpriced\"y\n" +
+	"\bunpriced\x18\x04 \x01(\bR\bunpriced\x12\x0e\n" +
+	"\x02id\x18F \x01(\tR\x02id\x12.\n" +
+	"\x03end\x18G \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end\x12\x1d\n" +
+	"\n" +
+	"open_ended\x18H \x01(\bR\topenEnded\x12\x16\n" +
+	"\x06queued\x18I \x01(\bR\x06queued\x12\x16\n" +
+	"\x06edited\x18J \x01(\bR\x06edited\"1\n" +
+	"\aTurnRef\x12\x12\n" +
+	"\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\"\x90\x02\n" +
+	"\x0fOpenTurnRequest\x122\n" +
+	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12/\n" +
+	"\x05calls\x18\x03 \x03(\v2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x12\n" +
+	"\x04seen\x18\x05 \x01(\tR\x04seen\x12\x1a\n" +
+	"\bapproval\x18\x06 \x01(\tR\bapproval\x120\n" +
+	"\x06within\x18\a \x01(\v2\x18.intentledger.v1.TurnRefR\x06within\"x\n" +
+	"\x10OpenTurnResponse\x12\x12\n" +
+	"\x04turn\x18\x01 \x01(\tR\x04turn\x12\x16\n" +
+	"\x06passes\x18\x02 \x01(\bR\x06passes\x128\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x1c.intentledger.v1.TurnVerdictR\bverdicts\"\xa6\x01\n" +
+	"\x12EndTurnCallRequest\x122\n" +
+	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12,\n" +
+	"\x04call\x18\x02 \x01(\v2\x18.intentledger.v1.TurnRefR\x04call\x12.\n" +
+	"\x03end\x18\x03 \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end\"\x15\n" +
+	"\x13EndTurnCallResponse\"\xb1\x01\n" +
+	"\x10PauseTurnRequest\x122\n" +
+	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12/\n" +
+	"\x05calls\x18\x03 \x03(\v2\x19.intentledger.v1.TurnCallR\x05calls\x12\x12\n" +
+	"\x04seen\x18\x04 \x01(\tR\x04seen\x12\x12\n" +
+	"\x04memo\x18\x05 \x01(\fR\x04memo\"'\n" +
+	"\x11PauseTurnResponse\x12\x12\n" +
+	"\x04turn\x18\x01 \x01(\tR\x04turn\"B\n" +
+	"\n" +
+	"PausedTurn\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
+	"\x04memo\x18\x03 \x01(\fR\x04memo\"y\n" +
 	"\x11CheckTurnResponse\x12\x16\n" +
 	"\x06passes\x18\x01 \x01(\bR\x06passes\x128\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x1c.intentledger.v1.TurnVerdictR\bverdicts\x12\x12\n" +
@@ -5868,7 +6559,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\bdeclined\x18\x03 \x01(\bR\bdeclined\"T\n" +
 	"\fFailResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
-	"\x06advice\x18\x02 \x01(\tR\x06advice\"\xcc\x02\n" +
+	"\x06advice\x18\x02 \x01(\tR\x06advice\"\xfa\x02\n" +
 	"\x0eResolveRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12;\n" +
@@ -5880,7 +6571,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n" +
 	"\x06rebase\x18\a \x01(\v2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n" +
 	"\x04seen\x18\b \x01(\tR\x04seen\x12!\n" +
-	"\fstands_alone\x18\t \x01(\bR\vstandsAlone\"5\n" +
+	"\fstands_alone\x18\t \x01(\bR\vstandsAlone\x12,\n" +
+	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\"5\n" +
 	"\x06Rebase\x12+\n" +
 	"\x05needs\x18\x01 \x03(\v2\x15.intentledger.v1.NeedR\x05needs\"?\n" +
 	"\x0fResolveResponse\x12,\n" +
@@ -6027,7 +6719,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\rSettleRequest\x124\n" +
 	"\bfindings\x18\x01 \x03(\v2\x18.intentledger.v1.FindingR\bfindings\"@\n" +
 	"\x0eSettleResponse\x12.\n" +
-	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\xf9\x03\n" +
+	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\x8f\x04\n" +
 	"\aRefusal\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n" +
 	"\x06claims\x18\x02 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x12$\n" +
@@ -6044,7 +6736,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"changed_by\x18\v \x03(\tR\tchangedBy\x121\n" +
 	"\amissing\x18\f \x03(\v2\x17.intentledger.v1.IntentR\amissing\x124\n" +
 	"\tcancelled\x18\r \x01(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n" +
-	"\bfinished\x18\x0e \x01(\bR\bfinished*\xa8\x02\n" +
+	"\bfinished\x18\x0e \x01(\bR\bfinished\x12\x14\n" +
+	"\x05ahead\x18F \x03(\tR\x05ahead*\xa8\x02\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -6094,7 +6787,12 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n" +
 	"\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n" +
 	"\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n" +
-	"\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*U\n" +
+	"\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*z\n" +
+	"\vTurnCallEnd\x12\x1d\n" +
+	"\x19TURN_CALL_END_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12TURN_CALL_END_DONE\x10\x01\x12\x18\n" +
+	"\x14TURN_CALL_END_FAILED\x10\x02\x12\x1a\n" +
+	"\x16TURN_CALL_END_REJECTED\x10\x03*U\n" +
 	"\n" +
 	"Resolution\x12\x1a\n" +
 	"\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -6126,7 +6824,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fOUTCOME_KEPT\x10\x05\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n" +
 	"\x11OUTCOME_THROTTLED\x10\a\x12\x11\n" +
-	"\rOUTCOME_ENDED\x10\b*\x9f\x02\n" +
+	"\rOUTCOME_ENDED\x10\b*\xb4\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_FENCED\x10\x01\x12\x0f\n" +
@@ -6142,7 +6840,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10REASON_UNFOUNDED\x10\v\x12\x10\n" +
 	"\fREASON_STALE\x10\f\x12\x12\n" +
-	"\x0eREASON_DIFFERS\x10\r2\xfd\f\n" +
+	"\x0eREASON_DIFFERS\x10\r\x12\x13\n" +
+	"\x0fREASON_WITHHELD\x10F2\xfc\x0e\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +
@@ -6156,7 +6855,10 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n" +
 	"\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n" +
 	"\aResolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n" +
-	"\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n" +
+	"\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12O\n" +
+	"\bOpenTurn\x12 .intentledger.v1.OpenTurnRequest\x1a!.intentledger.v1.OpenTurnResponse\x12X\n" +
+	"\vEndTurnCall\x12#.intentledger.v1.EndTurnCallRequest\x1a$.intentledger.v1.EndTurnCallResponse\x12R\n" +
+	"\tPauseTurn\x12!.intentledger.v1.PauseTurnRequest\x1a\".intentledger.v1.PauseTurnResponse\x12L\n" +
 	"\aSetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n" +
 	"\aGetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n" +
 	"\vListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n" +
@@ -6179,8 +6881,8 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_ledger_proto_rawDescData
 }
 
-var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 13)
-var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
 	(LooseEnd)(0),               // 1: intentledger.v1.LooseEnd
@@ -6188,225 +6890,253 @@ var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(CallEnd)(0),                // 3: intentledger.v1.CallEnd
 	(StartUnread)(0),            // 4: intentledger.v1.StartUnread
 	(IfDiffers)(0),              // 5: intentledger.v1.IfDiffers
-	(Resolution)(0),             // 6: intentledger.v1.Resolution
-	(Report)(0),                 // 7: intentledger.v1.Report
-	(Gate)(0),                   // 8: intentledger.v1.Gate
-	(Overdue)(0),                // 9: intentledger.v1.Overdue
-	(ChoreKind)(0),              // 10: intentledger.v1.ChoreKind
-	(Outcome)(0),                // 11: intentledger.v1.Outcome
-	(Reason)(0),                 // 12: intentledger.v1.Reason
-	(*Attempt)(nil),             // 13: intentledger.v1.Attempt
-	(*Intent)(nil),              // 14: intentledger.v1.Intent
-	(*Span)(nil),                // 15: intentledger.v1.Span
-	(*Claim)(nil),               // 16: intentledger.v1.Claim
-	(*Follows)(nil),             // 17: intentledger.v1.Follows
-	(*Amended)(nil),             // 18: intentledger.v1.Amended
-	(*Need)(nil),                // 19: intentledger.v1.Need
-	(*BeginRequest)(nil),        // 20: intentledger.v1.BeginRequest
-	(*BeginResponse)(nil),       // 21: intentledger.v1.BeginResponse
-	(*RenewRequest)(nil),        // 22: intentledger.v1.RenewRequest
-	(*RenewResponse)(nil),       // 23: intentledger.v1.RenewResponse
-	(*Decision)(nil),            // 24: intentledger.v1.Decision
-	(*DecideRequest)(nil),       // 25: intentledger.v1.DecideRequest
-	(*DecideResponse)(nil),      // 26: intentledger.v1.DecideResponse
-	(*FinishRequest)(nil),       // 27: intentledger.v1.FinishRequest
-	(*CallOutcome)(nil),         // 28: intentledger.v1.CallOutcome
-	(*FinishResponse)(nil),      // 29: intentledger.v1.FinishResponse
-	(*ReleaseRequest)(nil),      // 30: intentledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 31: intentledger.v1.ReleaseResponse
-	(*ClaimRequest)(nil),        // 32: intentledger.v1.ClaimRequest
-	(*Priced)(nil),              // 33: intentledger.v1.Priced
-	(*CheckTurnRequest)(nil),    // 34: intentledger.v1.CheckTurnRequest
-	(*TurnCall)(nil),            // 35: intentledger.v1.TurnCall
-	(*CheckTurnResponse)(nil),   // 36: intentledger.v1.CheckTurnResponse
-	(*TurnVerdict)(nil),         // 37: intentledger.v1.TurnVerdict
-	(*ClaimAllRequest)(nil),     // 38: intentledger.v1.ClaimAllRequest
-	(*ClaimAllResponse)(nil),    // 39: intentledger.v1.ClaimAllResponse
-	(*DryRun)(nil),              // 40: intentledger.v1.DryRun
-	(*PlannedClaim)(nil),        // 41: intentledger.v1.PlannedClaim
-	(*ClaimResponse)(nil),       // 42: intentledger.v1.ClaimResponse
-	(*MarkRequest)(nil),         // 43: intentledger.v1.MarkRequest
-	(*MarkResponse)(nil),        // 44: intentledger.v1.MarkResponse
-	(*CommitRequest)(nil),       // 45: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 46: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 47: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 48: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 49: intentledger.v1.ResolveRequest
-	(*Rebase)(nil),              // 50: intentledger.v1.Rebase
-	(*ResolveResponse)(nil),     // 51: intentledger.v1.ResolveResponse
-	(*ReportRequest)(nil),       // 52: intentledger.v1.ReportRequest
-	(*ReportResponse)(nil),      // 53: intentledger.v1.ReportResponse
-	(*Budget)(nil),              // 54: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 55: intentledger.v1.SetTaskRequest
-	(*Deadline)(nil),            // 56: intentledger.v1.Deadline
-	(*SetTaskResponse)(nil),     // 57: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 58: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 59: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 60: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 61: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 62: intentledger.v1.Effect
-	(*GetStandingRequest)(nil),  // 63: intentledger.v1.GetStandingRequest
-	(*GetStandingResponse)(nil), // 64: intentledger.v1.GetStandingResponse
-	(*Total)(nil),               // 65: intentledger.v1.Total
-	(*StandingEffect)(nil),      // 66: intentledger.v1.StandingEffect
-	(*SetProviderRequest)(nil),  // 67: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 68: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 69: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 70: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 71: intentledger.v1.Chore
-	(*Finding)(nil),             // 72: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 73: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 74: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 75: intentledger.v1.Refusal
-	nil,                         // 76: intentledger.v1.SetTaskRequest.BudgetsEntry
-	nil,                         // 77: intentledger.v1.SetTaskRequest.CurrenciesEntry
-	nil,                         // 78: intentledger.v1.GetStandingResponse.TotalsEntry
-	(*Part)(nil),                // 79: intentledger.v1.Part
-	(*Terms)(nil),               // 80: intentledger.v1.Terms
-	(*ListEntriesRequest)(nil),  // 81: intentledger.v1.ListEntriesRequest
-	(*ListEntriesResponse)(nil), // 82: intentledger.v1.ListEntriesResponse
+	(TurnCallEnd)(0),            // 6: intentledger.v1.TurnCallEnd
+	(Resolution)(0),             // 7: intentledger.v1.Resolution
+	(Report)(0),                 // 8: intentledger.v1.Report
+	(Gate)(0),                   // 9: intentledger.v1.Gate
+	(Overdue)(0),                // 10: intentledger.v1.Overdue
+	(ChoreKind)(0),              // 11: intentledger.v1.ChoreKind
+	(Outcome)(0),                // 12: intentledger.v1.Outcome
+	(Reason)(0),                 // 13: intentledger.v1.Reason
+	(*Attempt)(nil),             // 14: intentledger.v1.Attempt
+	(*Intent)(nil),              // 15: intentledger.v1.Intent
+	(*Span)(nil),                // 16: intentledger.v1.Span
+	(*Claim)(nil),               // 17: intentledger.v1.Claim
+	(*Follows)(nil),             // 18: intentledger.v1.Follows
+	(*Amended)(nil),             // 19: intentledger.v1.Amended
+	(*Need)(nil),                // 20: intentledger.v1.Need
+	(*BeginRequest)(nil),        // 21: intentledger.v1.BeginRequest
+	(*BeginResponse)(nil),       // 22: intentledger.v1.BeginResponse
+	(*RenewRequest)(nil),        // 23: intentledger.v1.RenewRequest
+	(*RenewResponse)(nil),       // 24: intentledger.v1.RenewResponse
+	(*Decision)(nil),            // 25: intentledger.v1.Decision
+	(*DecideRequest)(nil),       // 26: intentledger.v1.DecideRequest
+	(*DecideResponse)(nil),      // 27: intentledger.v1.DecideResponse
+	(*FinishRequest)(nil),       // 28: intentledger.v1.FinishRequest
+	(*CallOutcome)(nil),         // 29: intentledger.v1.CallOutcome
+	(*FinishResponse)(nil),      // 30: intentledger.v1.FinishResponse
+	(*ReleaseRequest)(nil),      // 31: intentledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 32: intentledger.v1.ReleaseResponse
+	(*ClaimRequest)(nil),        // 33: intentledger.v1.ClaimRequest
+	(*Priced)(nil),              // 34: intentledger.v1.Priced
+	(*CheckTurnRequest)(nil),    // 35: intentledger.v1.CheckTurnRequest
+	(*TurnCall)(nil),            // 36: intentledger.v1.TurnCall
+	(*TurnRef)(nil),             // 37: intentledger.v1.TurnRef
+	(*OpenTurnRequest)(nil),     // 38: intentledger.v1.OpenTurnRequest
+	(*OpenTurnResponse)(nil),    // 39: intentledger.v1.OpenTurnResponse
+	(*EndTurnCallRequest)(nil),  // 40: intentledger.v1.EndTurnCallRequest
+	(*EndTurnCallResponse)(nil), // 41: intentledger.v1.EndTurnCallResponse
+	(*PauseTurnRequest)(nil),    // 42: intentledger.v1.PauseTurnRequest
+	(*PauseTurnResponse)(nil),   // 43: intentledger.v1.PauseTurnResponse
+	(*PausedTurn)(nil),          // 44: intentledger.v1.PausedTurn
+	(*CheckTurnResponse)(nil),   // 45: intentledger.v1.CheckTurnResponse
+	(*TurnVerdict)(nil),         // 46: intentledger.v1.TurnVerdict
+	(*ClaimAllRequest)(nil),     // 47: intentledger.v1.ClaimAllRequest
+	(*ClaimAllResponse)(nil),    // 48: intentledger.v1.ClaimAllResponse
+	(*DryRun)(nil),              // 49: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 50: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 51: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 52: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 53: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 54: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 55: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 56: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 57: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 58: intentledger.v1.ResolveRequest
+	(*Rebase)(nil),              // 59: intentledger.v1.Rebase
+	(*ResolveResponse)(nil),     // 60: intentledger.v1.ResolveResponse
+	(*ReportRequest)(nil),       // 61: intentledger.v1.ReportRequest
+	(*ReportResponse)(nil),      // 62: intentledger.v1.ReportResponse
+	(*Budget)(nil),              // 63: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 64: intentledger.v1.SetTaskRequest
+	(*Deadline)(nil),            // 65: intentledger.v1.Deadline
+	(*SetTaskResponse)(nil),     // 66: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 67: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 68: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 69: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 70: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 71: intentledger.v1.Effect
+	(*GetStandingRequest)(nil),  // 72: intentledger.v1.GetStandingRequest
+	(*GetStandingResponse)(nil), // 73: intentledger.v1.GetStandingResponse
+	(*Total)(nil),               // 74: intentledger.v1.Total
+	(*StandingEffect)(nil),      // 75: intentledger.v1.StandingEffect
+	(*SetProviderRequest)(nil),  // 76: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 77: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 78: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 79: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 80: intentledger.v1.Chore
+	(*Finding)(nil),             // 81: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 82: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 83: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 84: intentledger.v1.Refusal
+	nil,                         // 85: intentledger.v1.SetTaskRequest.BudgetsEntry
+	nil,                         // 86: intentledger.v1.SetTaskRequest.CurrenciesEntry
+	nil,                         // 87: intentledger.v1.GetStandingResponse.TotalsEntry
+	(*Part)(nil),                // 88: intentledger.v1.Part
+	(*Terms)(nil),               // 89: intentledger.v1.Terms
+	(*ListEntriesRequest)(nil),  // 90: intentledger.v1.ListEntriesRequest
+	(*ListEntriesResponse)(nil), // 91: intentledger.v1.ListEntriesResponse
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
-	15,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
-	14,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
+	16,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
+	15,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
 	0,   // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
-	17,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
-	18,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
+	18,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
+	19,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
 	1,   // 5: intentledger.v1.Claim.loose_ends:type_name -> intentledger.v1.LooseEnd
-	79,  // 6: intentledger.v1.Claim.part:type_name -> intentledger.v1.Part
+	88,  // 6: intentledger.v1.Claim.part:type_name -> intentledger.v1.Part
 	2,   // 7: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
-	79,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
-	14,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
-	14,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
-	13,  // 11: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	24,  // 12: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	16,  // 13: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	16,  // 14: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	13,  // 15: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	13,  // 16: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	13,  // 17: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	13,  // 18: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	24,  // 19: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	24,  // 20: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	13,  // 21: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 22: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	28,  // 23: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
-	3,   // 24: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	14,  // 25: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	13,  // 26: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	13,  // 27: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 28: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	24,  // 29: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	40,  // 30: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	19,  // 31: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	17,  // 32: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	5,   // 33: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	33,  // 34: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
-	4,   // 35: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	80,  // 36: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
-	13,  // 37: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	35,  // 38: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	32,  // 39: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	37,  // 40: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	75,  // 41: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	42,  // 42: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	32,  // 43: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	42,  // 44: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	41,  // 45: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	14,  // 46: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	16,  // 47: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	16,  // 48: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	16,  // 49: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	16,  // 50: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	13,  // 51: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	13,  // 52: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 53: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	16,  // 54: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	13,  // 55: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 56: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	13,  // 57: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	6,   // 58: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	50,  // 59: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	19,  // 60: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	16,  // 61: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	7,   // 62: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	80,  // 63: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
-	16,  // 64: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	76,  // 65: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	8,   // 66: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	77,  // 67: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
-	56,  // 68: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
-	14,  // 69: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
-	9,   // 70: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
-	54,  // 71: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	16,  // 72: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	56,  // 73: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
-	14,  // 74: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
-	62,  // 75: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	16,  // 76: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	14,  // 77: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	66,  // 78: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	78,  // 79: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	65,  // 80: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	16,  // 81: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	71,  // 82: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	10,  // 83: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	16,  // 84: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	11,  // 85: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	72,  // 86: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	16,  // 87: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	12,  // 88: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	16,  // 89: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	16,  // 90: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	14,  // 91: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	16,  // 92: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	20,  // 93: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	22,  // 94: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	25,  // 95: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	27,  // 96: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	30,  // 97: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	32,  // 98: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	38,  // 99: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	34,  // 100: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	43,  // 101: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	45,  // 102: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	47,  // 103: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	49,  // 104: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	52,  // 105: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	55,  // 106: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	58,  // 107: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	60,  // 108: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	81,  // 109: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	63,  // 110: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	67,  // 111: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	69,  // 112: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	73,  // 113: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	21,  // 114: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	23,  // 115: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	26,  // 116: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	29,  // 117: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	31,  // 118: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	42,  // 119: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	39,  // 120: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	36,  // 121: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	44,  // 122: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	46,  // 123: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	48,  // 124: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	51,  // 125: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	53,  // 126: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	57,  // 127: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	59,  // 128: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	61,  // 129: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	82,  // 130: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	64,  // 131: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	68,  // 132: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	70,  // 133: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	74,  // 134: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	114, // [114:135] is the sub-list for method output_type
-	93,  // [93:114] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	88,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
+	15,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	15,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
+	14,  // 11: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	25,  // 12: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	17,  // 13: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	17,  // 14: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	44,  // 15: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
+	14,  // 16: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	14,  // 17: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	14,  // 18: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	14,  // 19: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	25,  // 20: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	25,  // 21: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	14,  // 22: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 23: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	29,  // 24: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	3,   // 25: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
+	15,  // 26: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	14,  // 27: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 28: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 29: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	25,  // 30: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	49,  // 31: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	20,  // 32: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	18,  // 33: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	5,   // 34: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	34,  // 35: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	4,   // 36: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
+	89,  // 37: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
+	37,  // 38: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
+	14,  // 39: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 40: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	33,  // 41: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	6,   // 42: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
+	14,  // 43: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 44: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	37,  // 45: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
+	46,  // 46: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	14,  // 47: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 48: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
+	6,   // 49: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
+	14,  // 50: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 51: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	46,  // 52: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	84,  // 53: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	51,  // 54: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	33,  // 55: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	51,  // 56: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	50,  // 57: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	15,  // 58: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	17,  // 59: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	17,  // 60: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	17,  // 61: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	17,  // 62: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	14,  // 63: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 64: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 65: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	17,  // 66: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	14,  // 67: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	17,  // 68: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	14,  // 69: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	7,   // 70: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	59,  // 71: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	37,  // 72: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
+	20,  // 73: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	17,  // 74: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	8,   // 75: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	89,  // 76: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
+	17,  // 77: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	85,  // 78: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	9,   // 79: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	86,  // 80: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
+	65,  // 81: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	15,  // 82: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	10,  // 83: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	63,  // 84: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	17,  // 85: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	65,  // 86: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	15,  // 87: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	71,  // 88: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	17,  // 89: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	15,  // 90: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	75,  // 91: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	87,  // 92: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	74,  // 93: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	17,  // 94: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	80,  // 95: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	11,  // 96: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	17,  // 97: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	12,  // 98: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	81,  // 99: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	17,  // 100: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	13,  // 101: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	17,  // 102: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	17,  // 103: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	15,  // 104: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	17,  // 105: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	21,  // 106: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	23,  // 107: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	26,  // 108: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	28,  // 109: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	31,  // 110: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	33,  // 111: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	47,  // 112: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	35,  // 113: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	52,  // 114: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	54,  // 115: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	56,  // 116: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	58,  // 117: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	61,  // 118: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	38,  // 119: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	40,  // 120: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	42,  // 121: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	64,  // 122: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	67,  // 123: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	69,  // 124: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	90,  // 125: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	72,  // 126: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	76,  // 127: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	78,  // 128: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	82,  // 129: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	22,  // 130: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	24,  // 131: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	27,  // 132: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	30,  // 133: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	32,  // 134: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	51,  // 135: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	48,  // 136: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	45,  // 137: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	53,  // 138: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	55,  // 139: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	57,  // 140: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	60,  // 141: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	62,  // 142: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	39,  // 143: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	41,  // 144: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	43,  // 145: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	66,  // 146: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	68,  // 147: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	70,  // 148: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	91,  // 149: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	73,  // 150: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	77,  // 151: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	79,  // 152: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	83,  // 153: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	130, // [130:154] is the sub-list for method output_type
+	106, // [106:130] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -6416,19 +7146,19 @@ func file_intentledger_v1_ledger_proto_init() {
 	}
 	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      13,
-			NumMessages:   66,
+			NumEnums:      14,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

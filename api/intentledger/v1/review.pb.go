@@ -38,21 +38,23 @@ const (
 	EventKind_EVENT_KIND_ACCOUNTED   EventKind = 7 // The attempt kept an effect of an earlier one.
 	EventKind_EVENT_KIND_CLOSED      EventKind = 8
 	EventKind_EVENT_KIND_RELATED     EventKind = 9
+	EventKind_EVENT_KIND_TURN        EventKind = 70 // A turn was opened, paused or resumed, or one of its calls failed or was rejected. key is its id.
 )
 
 // Enum value maps for EventKind.
 var (
 	EventKind_name = map[int32]string{
-		0: "EVENT_KIND_UNSPECIFIED",
-		1: "EVENT_KIND_SET",
-		2: "EVENT_KIND_BEGAN",
-		3: "EVENT_KIND_ENDED",
-		4: "EVENT_KIND_DECIDED",
-		5: "EVENT_KIND_GRANTED",
-		6: "EVENT_KIND_MOVED",
-		7: "EVENT_KIND_ACCOUNTED",
-		8: "EVENT_KIND_CLOSED",
-		9: "EVENT_KIND_RELATED",
+		0:  "EVENT_KIND_UNSPECIFIED",
+		1:  "EVENT_KIND_SET",
+		2:  "EVENT_KIND_BEGAN",
+		3:  "EVENT_KIND_ENDED",
+		4:  "EVENT_KIND_DECIDED",
+		5:  "EVENT_KIND_GRANTED",
+		6:  "EVENT_KIND_MOVED",
+		7:  "EVENT_KIND_ACCOUNTED",
+		8:  "EVENT_KIND_CLOSED",
+		9:  "EVENT_KIND_RELATED",
+		70: "EVENT_KIND_TURN",
 	}
 	EventKind_value = map[string]int32{
 		"EVENT_KIND_UNSPECIFIED": 0,
@@ -65,6 +67,7 @@ var (
 		"EVENT_KIND_ACCOUNTED":   7,
 		"EVENT_KIND_CLOSED":      8,
 		"EVENT_KIND_RELATED":     9,
+		"EVENT_KIND_TURN":        70,
 	}
 )
 
@@ -2329,7 +2332,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x13FenceAttemptRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04note\x18\x02 \x01(\tR\x04note\"\x16\n" +
-	"\x14FenceAttemptResponse*\xf6\x01\n" +
+	"\x14FenceAttemptResponse*\x8b\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eEVENT_KIND_SET\x10\x01\x12\x14\n" +
@@ -2340,7 +2343,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n" +
 	"\x14EVENT_KIND_ACCOUNTED\x10\a\x12\x15\n" +
 	"\x11EVENT_KIND_CLOSED\x10\b\x12\x16\n" +
-	"\x12EVENT_KIND_RELATED\x10\t*\x8e\x03\n" +
+	"\x12EVENT_KIND_RELATED\x10\t\x12\x13\n" +
+	"\x0fEVENT_KIND_TURN\x10F*\x8e\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_FINISHED\x10\x01\x12\x12\n" +

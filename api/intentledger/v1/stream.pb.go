@@ -177,6 +177,9 @@ type Op struct {
 	//	*Op_GetStanding
 	//	*Op_CheckTurn
 	//	*Op_ListEntries
+	//	*Op_OpenTurn
+	//	*Op_EndTurnCall
+	//	*Op_PauseTurn
 	Request       isOp_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -415,6 +418,33 @@ func (x *Op) GetListEntries() *ListEntriesRequest {
 	return nil
 }
 
+func (x *Op) GetOpenTurn() *OpenTurnRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_OpenTurn); ok {
+			return x.OpenTurn
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetEndTurnCall() *EndTurnCallRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_EndTurnCall); ok {
+			return x.EndTurnCall
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetPauseTurn() *PauseTurnRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Op_PauseTurn); ok {
+			return x.PauseTurn
+		}
+	}
+	return nil
+}
+
 type isOp_Request interface {
 	isOp_Request()
 }
@@ -503,6 +533,18 @@ type Op_ListEntries struct {
 	ListEntries *ListEntriesRequest `protobuf:"bytes,40,opt,name=list_entries,json=listEntries,proto3,oneof"`
 }
 
+type Op_OpenTurn struct {
+	OpenTurn *OpenTurnRequest `protobuf:"bytes,70,opt,name=open_turn,json=openTurn,proto3,oneof"`
+}
+
+type Op_EndTurnCall struct {
+	EndTurnCall *EndTurnCallRequest `protobuf:"bytes,71,opt,name=end_turn_call,json=endTurnCall,proto3,oneof"`
+}
+
+type Op_PauseTurn struct {
+	PauseTurn *PauseTurnRequest `protobuf:"bytes,72,opt,name=pause_turn,json=pauseTurn,proto3,oneof"`
+}
+
 func (*Op_Begin) isOp_Request() {}
 
 func (*Op_Renew) isOp_Request() {}
@@ -545,6 +587,12 @@ func (*Op_CheckTurn) isOp_Request() {}
 
 func (*Op_ListEntries) isOp_Request() {}
 
+func (*Op_OpenTurn) isOp_Request() {}
+
+func (*Op_EndTurnCall) isOp_Request() {}
+
+func (*Op_PauseTurn) isOp_Request() {}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -572,6 +620,9 @@ type Result struct {
 	//	*Result_GetStanding
 	//	*Result_CheckTurn
 	//	*Result_ListEntries
+	//	*Result_OpenTurn
+	//	*Result_EndTurnCall
+	//	*Result_PauseTurn
 	Response      isResult_Response `protobuf_oneof:"response"`
 	ServedBy      uint64            `protobuf:"varint,18,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"` // The id of the leader that answered, if the node had to forward.
 	unknownFields protoimpl.UnknownFields
@@ -820,6 +871,33 @@ func (x *Result) GetListEntries() *ListEntriesResponse {
 	return nil
 }
 
+func (x *Result) GetOpenTurn() *OpenTurnResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_OpenTurn); ok {
+			return x.OpenTurn
+		}
+	}
+	return nil
+}
+
+func (x *Result) GetEndTurnCall() *EndTurnCallResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_EndTurnCall); ok {
+			return x.EndTurnCall
+		}
+	}
+	return nil
+}
+
+func (x *Result) GetPauseTurn() *PauseTurnResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Result_PauseTurn); ok {
+			return x.PauseTurn
+		}
+	}
+	return nil
+}
+
 func (x *Result) GetServedBy() uint64 {
 	if x != nil {
 		return x.ServedBy
@@ -919,6 +997,18 @@ type Result_ListEntries struct {
 	ListEntries *ListEntriesResponse `protobuf:"bytes,40,opt,name=list_entries,json=listEntries,proto3,oneof"`
 }
 
+type Result_OpenTurn struct {
+	OpenTurn *OpenTurnResponse `protobuf:"bytes,70,opt,name=open_turn,json=openTurn,proto3,oneof"`
+}
+
+type Result_EndTurnCall struct {
+	EndTurnCall *EndTurnCallResponse `protobuf:"bytes,71,opt,name=end_turn_call,json=endTurnCall,proto3,oneof"`
+}
+
+type Result_PauseTurn struct {
+	PauseTurn *PauseTurnResponse `protobuf:"bytes,72,opt,name=pause_turn,json=pauseTurn,proto3,oneof"`
+}
+
 func (*Result_Begin) isResult_Response() {}
 
 func (*Result_Renew) isResult_Response() {}
@@ -962,6 +1052,12 @@ func (*Result_GetStanding) isResult_Response() {}
 func (*Result_CheckTurn) isResult_Response() {}
 
 func (*Result_ListEntries) isResult_Response() {}
+
+func (*Result_OpenTurn) isResult_Response() {}
+
+func (*Result_EndTurnCall) isResult_Response() {}
+
+func (*Result_PauseTurn) isResult_Response() {}
 
 // What a unary call would have failed with.
 type Error struct {
@@ -1337,8 +1433,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x10ExchangeResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n" +
-	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\xb8\n" +
-	"\n" +
+	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\x88\f\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +
@@ -1364,8 +1459,12 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\fget_standing\x18\x16 \x01(\v2#.intentledger.v1.GetStandingRequestH\x00R\vgetStanding\x12B\n" +
 	"\n" +
 	"check_turn\x18\x17 \x01(\v2!.intentledger.v1.CheckTurnRequestH\x00R\tcheckTurn\x12H\n" +
-	"\flist_entries\x18( \x01(\v2#.intentledger.v1.ListEntriesRequestH\x00R\vlistEntriesB\t\n" +
-	"\arequest\"\x9f\v\n" +
+	"\flist_entries\x18( \x01(\v2#.intentledger.v1.ListEntriesRequestH\x00R\vlistEntries\x12?\n" +
+	"\topen_turn\x18F \x01(\v2 .intentledger.v1.OpenTurnRequestH\x00R\bopenTurn\x12I\n" +
+	"\rend_turn_call\x18G \x01(\v2#.intentledger.v1.EndTurnCallRequestH\x00R\vendTurnCall\x12B\n" +
+	"\n" +
+	"pause_turn\x18H \x01(\v2!.intentledger.v1.PauseTurnRequestH\x00R\tpauseTurnB\t\n" +
+	"\arequest\"\xf2\f\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n" +
@@ -1392,7 +1491,11 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\fget_standing\x18\x16 \x01(\v2$.intentledger.v1.GetStandingResponseH\x00R\vgetStanding\x12C\n" +
 	"\n" +
 	"check_turn\x18\x17 \x01(\v2\".intentledger.v1.CheckTurnResponseH\x00R\tcheckTurn\x12I\n" +
-	"\flist_entries\x18( \x01(\v2$.intentledger.v1.ListEntriesResponseH\x00R\vlistEntries\x12\x1b\n" +
+	"\flist_entries\x18( \x01(\v2$.intentledger.v1.ListEntriesResponseH\x00R\vlistEntries\x12@\n" +
+	"\topen_turn\x18F \x01(\v2!.intentledger.v1.OpenTurnResponseH\x00R\bopenTurn\x12J\n" +
+	"\rend_turn_call\x18G \x01(\v2$.intentledger.v1.EndTurnCallResponseH\x00R\vendTurnCall\x12C\n" +
+	"\n" +
+	"pause_turn\x18H \x01(\v2\".intentledger.v1.PauseTurnResponseH\x00R\tpauseTurn\x12\x1b\n" +
 	"\tserved_by\x18\x12 \x01(\x04R\bservedByB\n" +
 	"\n" +
 	"\bresponse\"i\n" +
@@ -1472,28 +1575,34 @@ var file_intentledger_v1_stream_proto_goTypes = []any{
 	(*GetStandingRequest)(nil),  // 27: intentledger.v1.GetStandingRequest
 	(*CheckTurnRequest)(nil),    // 28: intentledger.v1.CheckTurnRequest
 	(*ListEntriesRequest)(nil),  // 29: intentledger.v1.ListEntriesRequest
-	(*BeginResponse)(nil),       // 30: intentledger.v1.BeginResponse
-	(*RenewResponse)(nil),       // 31: intentledger.v1.RenewResponse
-	(*DecideResponse)(nil),      // 32: intentledger.v1.DecideResponse
-	(*FinishResponse)(nil),      // 33: intentledger.v1.FinishResponse
-	(*ReleaseResponse)(nil),     // 34: intentledger.v1.ReleaseResponse
-	(*ClaimResponse)(nil),       // 35: intentledger.v1.ClaimResponse
-	(*CommitResponse)(nil),      // 36: intentledger.v1.CommitResponse
-	(*FailResponse)(nil),        // 37: intentledger.v1.FailResponse
-	(*ResolveResponse)(nil),     // 38: intentledger.v1.ResolveResponse
-	(*SetTaskResponse)(nil),     // 39: intentledger.v1.SetTaskResponse
-	(*GetTaskResponse)(nil),     // 40: intentledger.v1.GetTaskResponse
-	(*ListEffectsResponse)(nil), // 41: intentledger.v1.ListEffectsResponse
-	(*SetProviderResponse)(nil), // 42: intentledger.v1.SetProviderResponse
-	(*PollChoresResponse)(nil),  // 43: intentledger.v1.PollChoresResponse
-	(*SettleResponse)(nil),      // 44: intentledger.v1.SettleResponse
-	(*MarkResponse)(nil),        // 45: intentledger.v1.MarkResponse
-	(*ClaimAllResponse)(nil),    // 46: intentledger.v1.ClaimAllResponse
-	(*ReportResponse)(nil),      // 47: intentledger.v1.ReportResponse
-	(*GetStandingResponse)(nil), // 48: intentledger.v1.GetStandingResponse
-	(*CheckTurnResponse)(nil),   // 49: intentledger.v1.CheckTurnResponse
-	(*ListEntriesResponse)(nil), // 50: intentledger.v1.ListEntriesResponse
-	(*Refusal)(nil),             // 51: intentledger.v1.Refusal
+	(*OpenTurnRequest)(nil),     // 30: intentledger.v1.OpenTurnRequest
+	(*EndTurnCallRequest)(nil),  // 31: intentledger.v1.EndTurnCallRequest
+	(*PauseTurnRequest)(nil),    // 32: intentledger.v1.PauseTurnRequest
+	(*BeginResponse)(nil),       // 33: intentledger.v1.BeginResponse
+	(*RenewResponse)(nil),       // 34: intentledger.v1.RenewResponse
+	(*DecideResponse)(nil),      // 35: intentledger.v1.DecideResponse
+	(*FinishResponse)(nil),      // 36: intentledger.v1.FinishResponse
+	(*ReleaseResponse)(nil),     // 37: intentledger.v1.ReleaseResponse
+	(*ClaimResponse)(nil),       // 38: intentledger.v1.ClaimResponse
+	(*CommitResponse)(nil),      // 39: intentledger.v1.CommitResponse
+	(*FailResponse)(nil),        // 40: intentledger.v1.FailResponse
+	(*ResolveResponse)(nil),     // 41: intentledger.v1.ResolveResponse
+	(*SetTaskResponse)(nil),     // 42: intentledger.v1.SetTaskResponse
+	(*GetTaskResponse)(nil),     // 43: intentledger.v1.GetTaskResponse
+	(*ListEffectsResponse)(nil), // 44: intentledger.v1.ListEffectsResponse
+	(*SetProviderResponse)(nil), // 45: intentledger.v1.SetProviderResponse
+	(*PollChoresResponse)(nil),  // 46: intentledger.v1.PollChoresResponse
+	(*SettleResponse)(nil),      // 47: intentledger.v1.SettleResponse
+	(*MarkResponse)(nil),        // 48: intentledger.v1.MarkResponse
+	(*ClaimAllResponse)(nil),    // 49: intentledger.v1.ClaimAllResponse
+	(*ReportResponse)(nil),      // 50: intentledger.v1.ReportResponse
+	(*GetStandingResponse)(nil), // 51: intentledger.v1.GetStandingResponse
+	(*CheckTurnResponse)(nil),   // 52: intentledger.v1.CheckTurnResponse
+	(*ListEntriesResponse)(nil), // 53: intentledger.v1.ListEntriesResponse
+	(*OpenTurnResponse)(nil),    // 54: intentledger.v1.OpenTurnResponse
+	(*EndTurnCallResponse)(nil), // 55: intentledger.v1.EndTurnCallResponse
+	(*PauseTurnResponse)(nil),   // 56: intentledger.v1.PauseTurnResponse
+	(*Refusal)(nil),             // 57: intentledger.v1.Refusal
 }
 var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	2,  // 0: intentledger.v1.ExchangeRequest.ops:type_name -> intentledger.v1.Op
@@ -1519,40 +1628,46 @@ var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	27, // 20: intentledger.v1.Op.get_standing:type_name -> intentledger.v1.GetStandingRequest
 	28, // 21: intentledger.v1.Op.check_turn:type_name -> intentledger.v1.CheckTurnRequest
 	29, // 22: intentledger.v1.Op.list_entries:type_name -> intentledger.v1.ListEntriesRequest
-	30, // 23: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
-	31, // 24: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
-	32, // 25: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
-	33, // 26: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
-	34, // 27: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
-	35, // 28: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
-	36, // 29: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
-	37, // 30: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
-	38, // 31: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
-	39, // 32: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
-	40, // 33: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
-	41, // 34: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
-	42, // 35: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
-	43, // 36: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
-	44, // 37: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
-	4,  // 38: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
-	45, // 39: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
-	46, // 40: intentledger.v1.Result.claim_all:type_name -> intentledger.v1.ClaimAllResponse
-	47, // 41: intentledger.v1.Result.report:type_name -> intentledger.v1.ReportResponse
-	48, // 42: intentledger.v1.Result.get_standing:type_name -> intentledger.v1.GetStandingResponse
-	49, // 43: intentledger.v1.Result.check_turn:type_name -> intentledger.v1.CheckTurnResponse
-	50, // 44: intentledger.v1.Result.list_entries:type_name -> intentledger.v1.ListEntriesResponse
-	51, // 45: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
-	7,  // 46: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
-	8,  // 47: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
-	0,  // 48: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
-	5,  // 49: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
-	1,  // 50: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
-	6,  // 51: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
-	50, // [50:52] is the sub-list for method output_type
-	48, // [48:50] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	30, // 23: intentledger.v1.Op.open_turn:type_name -> intentledger.v1.OpenTurnRequest
+	31, // 24: intentledger.v1.Op.end_turn_call:type_name -> intentledger.v1.EndTurnCallRequest
+	32, // 25: intentledger.v1.Op.pause_turn:type_name -> intentledger.v1.PauseTurnRequest
+	33, // 26: intentledger.v1.Result.begin:type_name -> intentledger.v1.BeginResponse
+	34, // 27: intentledger.v1.Result.renew:type_name -> intentledger.v1.RenewResponse
+	35, // 28: intentledger.v1.Result.decide:type_name -> intentledger.v1.DecideResponse
+	36, // 29: intentledger.v1.Result.finish:type_name -> intentledger.v1.FinishResponse
+	37, // 30: intentledger.v1.Result.release:type_name -> intentledger.v1.ReleaseResponse
+	38, // 31: intentledger.v1.Result.claim:type_name -> intentledger.v1.ClaimResponse
+	39, // 32: intentledger.v1.Result.commit:type_name -> intentledger.v1.CommitResponse
+	40, // 33: intentledger.v1.Result.fail:type_name -> intentledger.v1.FailResponse
+	41, // 34: intentledger.v1.Result.resolve:type_name -> intentledger.v1.ResolveResponse
+	42, // 35: intentledger.v1.Result.set_task:type_name -> intentledger.v1.SetTaskResponse
+	43, // 36: intentledger.v1.Result.get_task:type_name -> intentledger.v1.GetTaskResponse
+	44, // 37: intentledger.v1.Result.list_effects:type_name -> intentledger.v1.ListEffectsResponse
+	45, // 38: intentledger.v1.Result.set_provider:type_name -> intentledger.v1.SetProviderResponse
+	46, // 39: intentledger.v1.Result.poll_chores:type_name -> intentledger.v1.PollChoresResponse
+	47, // 40: intentledger.v1.Result.settle:type_name -> intentledger.v1.SettleResponse
+	4,  // 41: intentledger.v1.Result.error:type_name -> intentledger.v1.Error
+	48, // 42: intentledger.v1.Result.mark:type_name -> intentledger.v1.MarkResponse
+	49, // 43: intentledger.v1.Result.claim_all:type_name -> intentledger.v1.ClaimAllResponse
+	50, // 44: intentledger.v1.Result.report:type_name -> intentledger.v1.ReportResponse
+	51, // 45: intentledger.v1.Result.get_standing:type_name -> intentledger.v1.GetStandingResponse
+	52, // 46: intentledger.v1.Result.check_turn:type_name -> intentledger.v1.CheckTurnResponse
+	53, // 47: intentledger.v1.Result.list_entries:type_name -> intentledger.v1.ListEntriesResponse
+	54, // 48: intentledger.v1.Result.open_turn:type_name -> intentledger.v1.OpenTurnResponse
+	55, // 49: intentledger.v1.Result.end_turn_call:type_name -> intentledger.v1.EndTurnCallResponse
+	56, // 50: intentledger.v1.Result.pause_turn:type_name -> intentledger.v1.PauseTurnResponse
+	57, // 51: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
+	7,  // 52: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
+	8,  // 53: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
+	0,  // 54: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
+	5,  // 55: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
+	1,  // 56: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
+	6,  // 57: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
+	56, // [56:58] is the sub-list for method output_type
+	54, // [54:56] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_stream_proto_init() }
@@ -1584,6 +1699,9 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Op_GetStanding)(nil),
 		(*Op_CheckTurn)(nil),
 		(*Op_ListEntries)(nil),
+		(*Op_OpenTurn)(nil),
+		(*Op_EndTurnCall)(nil),
+		(*Op_PauseTurn)(nil),
 	}
 	file_intentledger_v1_stream_proto_msgTypes[3].OneofWrappers = []any{
 		(*Result_Begin)(nil),
@@ -1608,6 +1726,9 @@ func file_intentledger_v1_stream_proto_init() {
 		(*Result_GetStanding)(nil),
 		(*Result_CheckTurn)(nil),
 		(*Result_ListEntries)(nil),
+		(*Result_OpenTurn)(nil),
+		(*Result_EndTurnCall)(nil),
+		(*Result_PauseTurn)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

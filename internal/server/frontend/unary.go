@@ -123,6 +123,18 @@ func (l ledgerService) CheckTurn(ctx context.Context, r *v1.CheckTurnRequest) (*
 	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetCheckTurn)
 }
 
+func (l ledgerService) OpenTurn(ctx context.Context, r *v1.OpenTurnRequest) (*v1.OpenTurnResponse, error) {
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetOpenTurn)
+}
+
+func (l ledgerService) EndTurnCall(ctx context.Context, r *v1.EndTurnCallRequest) (*v1.EndTurnCallResponse, error) {
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetEndTurnCall)
+}
+
+func (l ledgerService) PauseTurn(ctx context.Context, r *v1.PauseTurnRequest) (*v1.PauseTurnResponse, error) {
+	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetPauseTurn)
+}
+
 func (l ledgerService) Report(ctx context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
 	return operate(ctx, l.s, wire.OpOf(r), (*v1.Result).GetReport)
 }

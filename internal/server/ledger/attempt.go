@@ -145,7 +145,7 @@ func (t rulebook) mayFinish(s *step) bool {
 
 // mayFinishWith reports whether a Finish would succeed in place of a Commit's.
 func (t rulebook) mayFinishWith(s *step, r *v1.CommitRequest) bool {
-	return t.mayFinish(s) && t.resultOutdated(s, r.Seen) == nil && len(t.shortfallOf(s, r.Requires, nil).missing) == 0
+	return t.mayFinish(s) && t.resultOutdated(s, r.Seen) == nil && len(t.shortfallOf(s, r.Requires, t.turnsOf(s).withUnmade(nil)).missing) == 0
 }
 
 func (x *call) finish(r *v1.FinishRequest) *v1.Result {
@@ -157,7 +157,7 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 	case x.resultOutdated(s, r.Seen) != nil:
 		return x.object(s, x.resultOutdated(s, r.Seen))
 	case x.mayFinish(s), r.LeaveUnfounded && s.pending == 0 && x.owesNothing(s):
-		if lack := x.shortfallOf(s, r.Requires, r.Calls); len(lack.missing) > 0 {
+		if lack := x.shortfallOf(s, r.Requires, x.turnsOf(s).callsAtFinish(r)); len(lack.missing) > 0 {
 			return x.refuseShortfall(lack)
 		}
 		x.end(s, causeFinished, r.Result)

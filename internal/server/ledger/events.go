@@ -105,6 +105,8 @@ func (t presenter) event(at offset) *v1.Event {
 		if f.cause == causeFenced {
 			e.Text, e.Payload = e.Text+string(f.payload), nil
 		}
+	case factTurn:
+		return t.showTurnFact(&f, e)
 	case factRelated:
 		return t.showRelation(&f, e)
 	case factDecided:

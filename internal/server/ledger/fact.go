@@ -60,6 +60,7 @@ const formatVersion = 2
 //	13 related   claim: ref, relation: byte, the other: ref
 //	14 noted     attempt: ref, claim: ref                                     a wire.Note
 //	15 marked    attempt: ref, claim: ref, seq of a Mark: uint
+//	20 turn      attempt: ref                                                 a wire.TurnFact
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -181,6 +182,8 @@ func (f *fact) code(c *codec) {
 		if f.kind == factSequenced || f.kind == factMarked {
 			c.Uint(&f.number)
 		}
+	case factTurn:
+		c.Ref(&f.attempt, f.at)
 	case factLinked:
 		c.Ref(&f.attempt, f.at)
 		c.Ref(&f.claim, f.at)

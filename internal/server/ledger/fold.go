@@ -138,6 +138,8 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 		s.setSeq(marksOf(f.claim), f.number)
 	case factRelated:
 		t.foldRelated(f)
+	case factTurn:
+		s.foldTurn(f)
 	case factLinked:
 		t.foldLinked(f, s)
 	case factNoted:
@@ -149,7 +151,7 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 }
 
 func (s *step) weight() int {
-	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs)
+	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs) + s.turns.weight()
 }
 
 func (t folder) foldBegan(f *fact, s *step, o Observer) {
@@ -175,7 +177,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 func (t folder) foldEnded(f *fact, s *step, o Observer) {
 	t.recoverOrder(s)
 	t.live.remove(s.began)
-	s.began, s.seqs, s.repeats = 0, nil, nil
+	s.began, s.seqs, s.repeats, s.turns = 0, nil, nil, s.turns.afterAttempt()
 	if f.cause == causeFinished {
 		s.linkEarlyClaims(f.at)
 		t.foldFinished(s)

@@ -78,6 +78,7 @@ func (c *checker) resolve(r *v1.ResolveRequest) {
 	c.name("token", r.GetToken())
 	c.enum("resolution", int32(r.GetResolution()), v1.Resolution_name)
 	c.view("seen", r.GetSeen())
+	c.turnRef("turn", r.GetTurn())
 	c.needs("rebase.needs", r.GetRebase().GetNeeds())
 	if r.GetRebase() != nil && r.Resolution != v1.Resolution_RESOLUTION_ADOPT {
 		c.fail("rebase", "goes only with ADOPT")
@@ -105,6 +106,7 @@ func (c *checker) begin(r *v1.BeginRequest) {
 	c.name("step", r.GetStep())
 	c.name("attempt_id", r.GetAttemptId())
 	c.view("resumes", r.GetResumes())
+	c.resumedTurn(r)
 	c.atMost("lease_ms", r.GetLeaseMs(), MaxLeaseMs)
 	if c.ok() {
 		r.LeaseMs = cmp.Or(r.LeaseMs, DefaultLeaseMs)
@@ -114,6 +116,7 @@ func (c *checker) begin(r *v1.BeginRequest) {
 func (c *checker) claim(r *v1.ClaimRequest) {
 	c.attempt(r.GetAttempt())
 	c.name("claim_id", r.GetClaimId())
+	c.turnRef("turn", r.GetTurn())
 	c.view("seen", r.GetSeen())
 	each(c, "priced_on", r.GetPricedOn(), MaxNeeds, func(p *v1.Priced) { c.name(".token", p.GetToken()) })
 	c.call(r)

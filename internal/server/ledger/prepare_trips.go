@@ -66,27 +66,6 @@ func (c *checker) report(r *v1.ReportRequest) {
 	c.text("task", r.GetTask(), MaxNameBytes)
 }
 
-func (c *checker) checkTurn(r *v1.CheckTurnRequest) {
-	c.attempt(r.GetAttempt())
-	c.view("seen", r.GetSeen())
-	needs := 0
-	each(c, "calls", r.GetCalls(), MaxTurnCalls, func(call *v1.TurnCall) {
-		if count(call.GetClaim() != nil)+count(call.GetCancel() != "")+count(call.GetKeep() != "") != 1 {
-			c.fail("", "must have exactly one of claim, cancel and keep")
-		}
-		c.text(".cancel", call.GetCancel(), MaxNameBytes)
-		c.text(".keep", call.GetKeep(), MaxNameBytes)
-		if c.ok() && call.Claim != nil {
-			needs += len(call.Claim.Needs)
-			c.call(call.Claim)
-			if !c.ok() {
-				c.problem = ".claim." + c.problem
-			}
-		}
-	})
-	c.count("the calls' needs", needs, MaxNeeds)
-}
-
 func (c *checker) view(field, text string) {
 	if text == "" {
 		return

@@ -99,6 +99,7 @@ func (x *call) beginResult(s *step, request *v1.BeginRequest) *v1.Result {
 	}
 	inherited = oldestOf(append(inherited, x.inheritedHeirs(s, false)...), MaxListedClaims)
 	r.Inherited = x.showList(inherited, MaxListedClaims, MaxListedPayloadBytes)
+	r.Paused = x.turnsOf(s).showPaused()
 	if !r.Done {
 		x.showPast(r, s, request.Resumes)
 	}

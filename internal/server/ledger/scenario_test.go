@@ -136,7 +136,10 @@ func integer(text string) int64 {
 func (s *script) token(id string) string { return cmp.Or(s.tokens[id], id) }
 
 func (s *script) request(w words) any {
-	return s.addLooseFields(w, s.addRuleFields(w, s.plainRequest(w)))
+	if r := s.storedTurnRequest(w); r != nil {
+		return r
+	}
+	return s.addTurnFields(w, s.addLooseFields(w, s.addRuleFields(w, s.plainRequest(w))))
 }
 
 func (s *script) plainRequest(w words) any {
@@ -367,6 +370,7 @@ func (s *script) line(w words) string {
 	outcome := s.applyFromLog(command(s.tb, s.request(w)), true)
 	s.nameGrant(w, outcome.Result.GetClaim())
 	s.noteView(outcome.Result)
+	s.nameTurn(w, outcome.Result)
 	for i, member := range outcome.Result.GetClaimAll().GetClaims() {
 		s.nameGrant(w.members()[i], member)
 	}
@@ -467,13 +471,16 @@ func (s *script) describe(result *v1.Result) string {
 		}
 		refusal := r.Error.Refusal
 		return verdict(result) + s.describeClaims(refusal.Claims...) + when(refusal.Finish != 0, " finish=%d result=%s", refusal.Finish, refusal.Result) +
-			when(len(refusal.Standing) > 0, " standing:%s", s.describeClaims(refusal.Standing...)) + s.describeRuleDetails(refusal)
+			when(len(refusal.Standing) > 0, " standing:%s", s.describeClaims(refusal.Standing...)) + s.describeRuleDetails(refusal) +
+			when(len(refusal.Ahead) > 0, " ahead=%s", strings.Join(refusal.Ahead, ","))
+	case *v1.Result_OpenTurn:
+		return s.describeTurn(&v1.CheckTurnResponse{Passes: r.OpenTurn.Passes, Verdicts: r.OpenTurn.Verdicts})
 	case *v1.Result_CheckTurn:
 		return s.describeTurn(r.CheckTurn)
 	case *v1.Result_Begin:
 		return when(r.Begin.Done, "done result=%s", r.Begin.Result) + when(r.Begin.Attempt != nil, "epoch %d", r.Begin.Attempt.GetEpoch()) +
 			describeDecisions(r.Begin.Decisions...) + s.describeClaims(r.Begin.Inherited...) +
-			when(len(r.Begin.Cancelled) > 0, " cancelled:%s", s.describeClaims(r.Begin.Cancelled...))
+			when(len(r.Begin.Cancelled) > 0, " cancelled:%s", s.describeClaims(r.Begin.Cancelled...)) + s.describePaused(r.Begin.Paused)
 	case *v1.Result_Decide:
 		return "ok" + describeDecisions(r.Decide.Decision)
 	case *v1.Result_Claim:

@@ -178,8 +178,9 @@ type step struct {
 	seqs       []highestSeq // Of the live attempt, by series.
 	repeats    []repeat     // Of the live attempt.
 
-	links   *links   // Nil for most.
-	noticed *noticed // Nil until the task has a change log.
+	links   *links    // Nil for most.
+	turns   *turnBook // Likewise.
+	noticed *noticed  // Nil until the task has a change log.
 
 	decisionBytes int
 	owed          int // Claims that the latest attempt has yet to account for.

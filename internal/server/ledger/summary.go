@@ -24,6 +24,9 @@ func (t *Task) codeWholeState(c *codec) {
 	}
 	s.codeState(c)
 	t.graph.codeNodes(c)
+	for _, step := range s.live {
+		step.codeTurns(c)
+	}
 }
 
 // code is the stored form: end: uint, 16 horizons: int, then codeState.
@@ -89,6 +92,7 @@ const firstBeginTag = 0xfb
 func (s *step) codeRecord(c *codec) {
 	s.code(c)
 	history.Optional(c, firstBeginTag, &s.first)
+	s.codeTurns(c)
 	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(s.repeats) == 0 {
 		return
 	}

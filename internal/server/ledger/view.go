@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -67,7 +68,9 @@ func isViews(text string) bool {
 
 // viewOf reads the view that a step's live attempt has sent. With none, it has seen the task as of its Begin.
 // A caller who sends several has seen the task as of the oldest, and knows the work of all their attempts.
+// An attempt that runs on an approval has that approval's view, whatever it sends.
 func (t rulebook) viewOf(s *step, text string) view {
+	text = cmp.Or(s.turns.approvedView(), text)
 	if text == "" {
 		return view{position: s.began}
 	}

@@ -56,6 +56,12 @@ const (
 	LedgerResolveProcedure = "/intentledger.v1.Ledger/Resolve"
 	// LedgerReportProcedure is the procedure name of the Ledger's Report RPC.
 	LedgerReportProcedure = "/intentledger.v1.Ledger/Report"
+	// LedgerOpenTurnProcedure is the procedure name of the Ledger's OpenTurn RPC.
+	LedgerOpenTurnProcedure = "/intentledger.v1.Ledger/OpenTurn"
+	// LedgerEndTurnCallProcedure is the procedure name of the Ledger's EndTurnCall RPC.
+	LedgerEndTurnCallProcedure = "/intentledger.v1.Ledger/EndTurnCall"
+	// LedgerPauseTurnProcedure is the procedure name of the Ledger's PauseTurn RPC.
+	LedgerPauseTurnProcedure = "/intentledger.v1.Ledger/PauseTurn"
 	// LedgerSetTaskProcedure is the procedure name of the Ledger's SetTask RPC.
 	LedgerSetTaskProcedure = "/intentledger.v1.Ledger/SetTask"
 	// LedgerGetTaskProcedure is the procedure name of the Ledger's GetTask RPC.
@@ -166,6 +172,27 @@ var (
 			Procedure:  LedgerReportProcedure,
 		}
 	})
+	ledgerOpenTurnSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("OpenTurn"),
+			Procedure:  LedgerOpenTurnProcedure,
+		}
+	})
+	ledgerEndTurnCallSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("EndTurnCall"),
+			Procedure:  LedgerEndTurnCallProcedure,
+		}
+	})
+	ledgerPauseTurnSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_ledger_proto.Services().ByName("Ledger").Methods().ByName("PauseTurn"),
+			Procedure:  LedgerPauseTurnProcedure,
+		}
+	})
 	ledgerSetTaskSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -241,6 +268,10 @@ type LedgerClient interface {
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
+	// Turns and approvals, from cluster level 5 on. docs/turns.md has the rules.
+	OpenTurn(context.Context, *v1.OpenTurnRequest) (*v1.OpenTurnResponse, error)
+	EndTurnCall(context.Context, *v1.EndTurnCallRequest) (*v1.EndTurnCallResponse, error)
+	PauseTurn(context.Context, *v1.PauseTurnRequest) (*v1.PauseTurnResponse, error)
 	// Tasks. Reads are linearizable.
 	SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error)
 	GetTask(context.Context, *v1.GetTaskRequest) (*v1.GetTaskResponse, error)
@@ -276,6 +307,10 @@ type LedgerHandler interface {
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
+	// Turns and approvals, from cluster level 5 on. docs/turns.md has the rules.
+	OpenTurn(context.Context, *v1.OpenTurnRequest) (*v1.OpenTurnResponse, error)
+	EndTurnCall(context.Context, *v1.EndTurnCallRequest) (*v1.EndTurnCallResponse, error)
+	PauseTurn(context.Context, *v1.PauseTurnRequest) (*v1.PauseTurnResponse, error)
 	// Tasks. Reads are linearizable.
 	SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error)
 	GetTask(context.Context, *v1.GetTaskRequest) (*v1.GetTaskResponse, error)
@@ -305,6 +340,9 @@ func RegisterLedgerHandler(server *connect.Server, svc LedgerHandler) {
 		connect.Method{Spec: ledgerFailSpec(), Handler: adapter.fail},
 		connect.Method{Spec: ledgerResolveSpec(), Handler: adapter.resolve},
 		connect.Method{Spec: ledgerReportSpec(), Handler: adapter.report},
+		connect.Method{Spec: ledgerOpenTurnSpec(), Handler: adapter.openTurn},
+		connect.Method{Spec: ledgerEndTurnCallSpec(), Handler: adapter.endTurnCall},
+		connect.Method{Spec: ledgerPauseTurnSpec(), Handler: adapter.pauseTurn},
 		connect.Method{Spec: ledgerSetTaskSpec(), Handler: adapter.setTask},
 		connect.Method{Spec: ledgerGetTaskSpec(), Handler: adapter.getTask},
 		connect.Method{Spec: ledgerListEffectsSpec(), Handler: adapter.listEffects},
@@ -369,6 +407,18 @@ func (UnimplementedLedgerHandler) Resolve(context.Context, *v1.ResolveRequest) (
 
 func (UnimplementedLedgerHandler) Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.Report is not implemented")
+}
+
+func (UnimplementedLedgerHandler) OpenTurn(context.Context, *v1.OpenTurnRequest) (*v1.OpenTurnResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.OpenTurn is not implemented")
+}
+
+func (UnimplementedLedgerHandler) EndTurnCall(context.Context, *v1.EndTurnCallRequest) (*v1.EndTurnCallResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.EndTurnCall is not implemented")
+}
+
+func (UnimplementedLedgerHandler) PauseTurn(context.Context, *v1.PauseTurnRequest) (*v1.PauseTurnResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Ledger.PauseTurn is not implemented")
 }
 
 func (UnimplementedLedgerHandler) SetTask(context.Context, *v1.SetTaskRequest) (*v1.SetTaskResponse, error) {
@@ -506,6 +556,30 @@ func (c *ledgerClient) Resolve(ctx context.Context, req *v1.ResolveRequest) (*v1
 func (c *ledgerClient) Report(ctx context.Context, req *v1.ReportRequest) (*v1.ReportResponse, error) {
 	var res v1.ReportResponse
 	if err := c.client.CallUnary(ctx, ledgerReportSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) OpenTurn(ctx context.Context, req *v1.OpenTurnRequest) (*v1.OpenTurnResponse, error) {
+	var res v1.OpenTurnResponse
+	if err := c.client.CallUnary(ctx, ledgerOpenTurnSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) EndTurnCall(ctx context.Context, req *v1.EndTurnCallRequest) (*v1.EndTurnCallResponse, error) {
+	var res v1.EndTurnCallResponse
+	if err := c.client.CallUnary(ctx, ledgerEndTurnCallSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerClient) PauseTurn(ctx context.Context, req *v1.PauseTurnRequest) (*v1.PauseTurnResponse, error) {
+	var res v1.PauseTurnResponse
+	if err := c.client.CallUnary(ctx, ledgerPauseTurnSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -727,6 +801,42 @@ func (h ledgerHandler) report(ctx context.Context, _ connect.Spec, stream connec
 		return err
 	}
 	res, err := h.svc.Report(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) openTurn(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.OpenTurnRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.OpenTurn(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) endTurnCall(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.EndTurnCallRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.EndTurnCall(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerHandler) pauseTurn(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.PauseTurnRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PauseTurn(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -609,7 +609,7 @@ class Need(Message[_NeedFields]):
         token: str
         intent: Intent | None
 
-_BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen", "resumes", "requires"]
+_BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen", "resumes", "resumes_turn", "approval", "requires"]
 
 class BeginRequest(Message[_BeginRequestFields]):
     """
@@ -669,6 +669,20 @@ class BeginRequest(Message[_BeginRequestFields]):
             ```proto
             string resumes = 9;
             ```
+        resumes_turn:
+            The id of a paused turn, if this attempt carries its conversation on. It stands in for resumes, and the step cannot
+            finish until that turn's calls are made or made good. STALE if the step does not have it. A repeat of the Begin may bring it.
+
+            ```proto
+            string resumes_turn = 70;
+            ```
+        approval:
+            As resumes_turn, for code that runs from its start once a person has said yes. Every request of the attempt is
+            judged on that turn's view, whatever its seen. "0" is an approval whose id is lost, and has the step's oldest view.
+
+            ```proto
+            string approval = 71;
+            ```
         requires:
             As in a Finish, which must meet both lists. If the attempt is released while these are unmet, what the
             step has done is listed. It is ignored below cluster level 5.
@@ -678,7 +692,7 @@ class BeginRequest(Message[_BeginRequestFields]):
             ```
     """
 
-    __slots__ = ("task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen", "resumes", "requires")
+    __slots__ = ("task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen", "resumes", "resumes_turn", "approval", "requires")
 
     if TYPE_CHECKING:
 
@@ -694,6 +708,8 @@ class BeginRequest(Message[_BeginRequestFields]):
             rank: int = 0,
             reopen: int = 0,
             resumes: str = "",
+            resumes_turn: str = "",
+            approval: str = "",
             requires: list[Intent] | None = None,
         ) -> None:
             pass
@@ -707,9 +723,11 @@ class BeginRequest(Message[_BeginRequestFields]):
         rank: int
         reopen: int
         resumes: str
+        resumes_turn: str
+        approval: str
         requires: list[Intent]
 
-_BeginResponseFields: TypeAlias = Literal["attempt", "done", "result", "decisions", "inherited", "view", "cancelled", "briefing", "briefed"]
+_BeginResponseFields: TypeAlias = Literal["attempt", "done", "result", "decisions", "inherited", "view", "cancelled", "briefing", "briefed", "paused"]
 
 class BeginResponse(Message[_BeginResponseFields]):
     """
@@ -767,9 +785,15 @@ class BeginResponse(Message[_BeginResponseFields]):
             ```proto
             repeated string briefed = 9;
             ```
+        paused:
+            The step's paused turns, oldest first.
+
+            ```proto
+            repeated intentledger.v1.PausedTurn paused = 70;
+            ```
     """
 
-    __slots__ = ("attempt", "done", "result", "decisions", "inherited", "view", "cancelled", "briefing", "briefed")
+    __slots__ = ("attempt", "done", "result", "decisions", "inherited", "view", "cancelled", "briefing", "briefed", "paused")
 
     if TYPE_CHECKING:
 
@@ -785,6 +809,7 @@ class BeginResponse(Message[_BeginResponseFields]):
             cancelled: list[Claim] | None = None,
             briefing: str = "",
             briefed: list[str] | None = None,
+            paused: list[PausedTurn] | None = None,
         ) -> None:
             pass
 
@@ -797,6 +822,7 @@ class BeginResponse(Message[_BeginResponseFields]):
         cancelled: list[Claim]
         briefing: str
         briefed: list[str]
+        paused: list[PausedTurn]
 
 _RenewRequestFields: TypeAlias = Literal["attempts"]
 
@@ -976,7 +1002,7 @@ class DecideResponse(Message[_DecideResponseFields]):
 
         decision: Decision | None
 
-_FinishRequestFields: TypeAlias = Literal["attempt", "result", "seen", "requires", "calls", "leave_unfounded"]
+_FinishRequestFields: TypeAlias = Literal["attempt", "result", "seen", "requires", "calls", "leave_unfounded", "allow_undone"]
 
 class FinishRequest(Message[_FinishRequestFields]):
     """
@@ -1017,9 +1043,15 @@ class FinishRequest(Message[_FinishRequestFields]):
             ```proto
             bool leave_unfounded = 6;
             ```
+        allow_undone:
+            Finish although a call of a turn was rejected, or was paused and never made.
+
+            ```proto
+            bool allow_undone = 70;
+            ```
     """
 
-    __slots__ = ("attempt", "result", "seen", "requires", "calls", "leave_unfounded")
+    __slots__ = ("attempt", "result", "seen", "requires", "calls", "leave_unfounded", "allow_undone")
 
     if TYPE_CHECKING:
 
@@ -1032,6 +1064,7 @@ class FinishRequest(Message[_FinishRequestFields]):
             requires: list[Intent] | None = None,
             calls: list[CallOutcome] | None = None,
             leave_unfounded: bool = False,
+            allow_undone: bool = False,
         ) -> None:
             pass
 
@@ -1041,6 +1074,7 @@ class FinishRequest(Message[_FinishRequestFields]):
         requires: list[Intent]
         calls: list[CallOutcome]
         leave_unfounded: bool
+        allow_undone: bool
 
 _CallOutcomeFields: TypeAlias = Literal["end", "intent", "token", "in_the_way"]
 
@@ -1160,7 +1194,7 @@ class ReleaseResponse(Message[_ReleaseResponseFields]):
         ) -> None:
             pass
 
-_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms"]
+_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms", "turn"]
 
 class ClaimRequest(Message[_ClaimRequestFields]):
     """
@@ -1337,9 +1371,15 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             ```proto
             optional intentledger.v1.Terms terms = 40;
             ```
+        turn:
+            The call of an open turn that this is for. In a group, the first claim's counts.
+
+            ```proto
+            optional intentledger.v1.TurnRef turn = 70;
+            ```
     """
 
-    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms")
+    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms", "turn")
 
     if TYPE_CHECKING:
 
@@ -1375,6 +1415,7 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             other_variants: list[int] | None = None,
             decimals: bytes = b"",
             terms: Terms | None = None,
+            turn: TurnRef | None = None,
         ) -> None:
             pass
 
@@ -1407,6 +1448,7 @@ class ClaimRequest(Message[_ClaimRequestFields]):
         other_variants: list[int]
         decimals: bytes
         terms: Terms | None
+        turn: TurnRef | None
 
 _PricedFields: TypeAlias = Literal["token", "amount"]
 
@@ -1497,11 +1539,11 @@ class CheckTurnRequest(Message[_CheckTurnRequestFields]):
         wait_ms: int
         seen: str
 
-_TurnCallFields: TypeAlias = Literal["claim", "cancel", "keep", "unpriced"]
+_TurnCallFields: TypeAlias = Literal["claim", "cancel", "keep", "unpriced", "id", "end", "open_ended", "queued", "edited"]
 
 class TurnCall(Message[_TurnCallFields]):
     """
-    It has one of claim, cancel and keep.
+    It has one of claim, cancel and keep. In a stored turn it may have none, if nobody knows yet what it will ask.
 
     ```proto
     message intentledger.v1.TurnCall
@@ -1532,9 +1574,41 @@ class TurnCall(Message[_TurnCallFields]):
             ```proto
             bool unpriced = 4;
             ```
+        id:
+            The rest is for stored turns.
+
+            Names the model's tool call. One that asks for several things has an entry for each, with the same id.
+
+            ```proto
+            string id = 70;
+            ```
+        end:
+            FAILED or REJECTED, if it has already ended so. No call of the turn is then made.
+
+            ```proto
+            intentledger.v1.TurnCallEnd end = 71;
+            ```
+        open_ended:
+            It may ask for more, so it succeeds only with an EndTurnCall. An id with no ask, or with several, always is.
+
+            ```proto
+            bool open_ended = 72;
+            ```
+        queued:
+            It cannot start until another call has ended. If it only repeats an inherited effect, that is kept at once.
+
+            ```proto
+            bool queued = 73;
+            ```
+        edited:
+            A person changed it while approving it, so it is not compared with the paused call.
+
+            ```proto
+            bool edited = 74;
+            ```
     """
 
-    __slots__ = ("claim", "cancel", "keep", "unpriced")
+    __slots__ = ("claim", "cancel", "keep", "unpriced", "id", "end", "open_ended", "queued", "edited")
 
     if TYPE_CHECKING:
 
@@ -1545,6 +1619,11 @@ class TurnCall(Message[_TurnCallFields]):
             cancel: str = "",
             keep: str = "",
             unpriced: bool = False,
+            id: str = "",
+            end: TurnCallEnd | None = None,
+            open_ended: bool = False,
+            queued: bool = False,
+            edited: bool = False,
         ) -> None:
             pass
 
@@ -1552,6 +1631,360 @@ class TurnCall(Message[_TurnCallFields]):
         cancel: str
         keep: str
         unpriced: bool
+        id: str
+        end: TurnCallEnd
+        open_ended: bool
+        queued: bool
+        edited: bool
+
+_TurnRefFields: TypeAlias = Literal["turn", "call"]
+
+class TurnRef(Message[_TurnRefFields]):
+    """
+    One call of a stored turn. A request that names one is UNRESOLVED until the waves before the call's own have
+    succeeded, which wait_ms waits for. It is WITHHELD once another call of the turn has failed.
+
+    ```proto
+    message intentledger.v1.TurnRef
+    ```
+
+    Attributes:
+        turn:
+            ```proto
+            string turn = 1;
+            ```
+        call:
+            A TurnCall's id.
+
+            ```proto
+            string call = 2;
+            ```
+    """
+
+    __slots__ = ("turn", "call")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            turn: str = "",
+            call: str = "",
+        ) -> None:
+            pass
+
+        turn: str
+        call: str
+
+_OpenTurnRequestFields: TypeAlias = Literal["attempt", "request_id", "calls", "wait_ms", "seen", "approval", "within"]
+
+class OpenTurnRequest(Message[_OpenTurnRequestFields]):
+    """
+    Judges a turn as CheckTurn does, and stores it. The ledger then holds its calls to their order.
+
+    ```proto
+    message intentledger.v1.OpenTurnRequest
+    ```
+
+    Attributes:
+        attempt:
+            ```proto
+            optional intentledger.v1.Attempt attempt = 1;
+            ```
+        request_id:
+            Random, so that a repeated request opens nothing new.
+
+            ```proto
+            string request_id = 2;
+            ```
+        calls:
+            In the model's order.
+
+            ```proto
+            repeated intentledger.v1.TurnCall calls = 3;
+            ```
+        wait_ms:
+            ```proto
+            uint32 wait_ms = 4;
+            ```
+        seen:
+            As in a Claim.
+
+            ```proto
+            string seen = 5;
+            ```
+        approval:
+            The id of the paused turn that a person has answered. The calls are judged on its view, now and when they are
+            sent. One whose intent, provider or amount is not that of the paused call with its id is STALE.
+
+            ```proto
+            string approval = 6;
+            ```
+        within:
+            The call that runs this turn's agent, if that is a sub-agent.
+
+            ```proto
+            optional intentledger.v1.TurnRef within = 7;
+            ```
+    """
+
+    __slots__ = ("attempt", "request_id", "calls", "wait_ms", "seen", "approval", "within")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            attempt: Attempt | None = None,
+            request_id: str = "",
+            calls: list[TurnCall] | None = None,
+            wait_ms: int = 0,
+            seen: str = "",
+            approval: str = "",
+            within: TurnRef | None = None,
+        ) -> None:
+            pass
+
+        attempt: Attempt | None
+        request_id: str
+        calls: list[TurnCall]
+        wait_ms: int
+        seen: str
+        approval: str
+        within: TurnRef | None
+
+_OpenTurnResponseFields: TypeAlias = Literal["turn", "passes", "verdicts"]
+
+class OpenTurnResponse(Message[_OpenTurnResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.OpenTurnResponse
+    ```
+
+    Attributes:
+        turn:
+            ```proto
+            string turn = 1;
+            ```
+        passes:
+            ```proto
+            bool passes = 2;
+            ```
+        verdicts:
+            One for each call. Send those whose code is 0. If the turn does not pass, those are only handed an effect that differs.
+
+            ```proto
+            repeated intentledger.v1.TurnVerdict verdicts = 3;
+            ```
+    """
+
+    __slots__ = ("turn", "passes", "verdicts")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            turn: str = "",
+            passes: bool = False,
+            verdicts: list[TurnVerdict] | None = None,
+        ) -> None:
+            pass
+
+        turn: str
+        passes: bool
+        verdicts: list[TurnVerdict]
+
+_EndTurnCallRequestFields: TypeAlias = Literal["attempt", "call", "end"]
+
+class EndTurnCallRequest(Message[_EndTurnCallRequestFields]):
+    """
+    Says what the ledger cannot see: that a call has failed by itself, was rejected, or has ended if it is open-ended.
+    A paused turn's call can only be REJECTED, which is for good. A turn that the step no longer has is ignored.
+
+    ```proto
+    message intentledger.v1.EndTurnCallRequest
+    ```
+
+    Attributes:
+        attempt:
+            ```proto
+            optional intentledger.v1.Attempt attempt = 1;
+            ```
+        call:
+            ```proto
+            optional intentledger.v1.TurnRef call = 2;
+            ```
+        end:
+            ```proto
+            intentledger.v1.TurnCallEnd end = 3;
+            ```
+    """
+
+    __slots__ = ("attempt", "call", "end")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            attempt: Attempt | None = None,
+            call: TurnRef | None = None,
+            end: TurnCallEnd | None = None,
+        ) -> None:
+            pass
+
+        attempt: Attempt | None
+        call: TurnRef | None
+        end: TurnCallEnd
+
+_EndTurnCallResponseFields: TypeAlias = NoReturn
+
+class EndTurnCallResponse(Message[_EndTurnCallResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.EndTurnCallResponse
+    ```
+    """
+
+    __slots__ = ()
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+        ) -> None:
+            pass
+
+_PauseTurnRequestFields: TypeAlias = Literal["attempt", "key", "calls", "seen", "memo"]
+
+class PauseTurnRequest(Message[_PauseTurnRequestFields]):
+    """
+    Stores a question to a person, with the view that it was asked on. Release the step next.
+
+    ```proto
+    message intentledger.v1.PauseTurnRequest
+    ```
+
+    Attributes:
+        attempt:
+            ```proto
+            optional intentledger.v1.Attempt attempt = 1;
+            ```
+        key:
+            Names the conversation or the workflow that asks. An earlier attempt's turn with this key is forgotten, so its id is STALE.
+
+            ```proto
+            string key = 2;
+            ```
+        calls:
+            Those that wait for the answer, if they are known.
+
+            ```proto
+            repeated intentledger.v1.TurnCall calls = 3;
+            ```
+        seen:
+            ```proto
+            string seen = 4;
+            ```
+        memo:
+            Whatever the caller will need on the resume.
+
+            ```proto
+            bytes memo = 5;
+            ```
+    """
+
+    __slots__ = ("attempt", "key", "calls", "seen", "memo")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            attempt: Attempt | None = None,
+            key: str = "",
+            calls: list[TurnCall] | None = None,
+            seen: str = "",
+            memo: bytes = b"",
+        ) -> None:
+            pass
+
+        attempt: Attempt | None
+        key: str
+        calls: list[TurnCall]
+        seen: str
+        memo: bytes
+
+_PauseTurnResponseFields: TypeAlias = Literal["turn"]
+
+class PauseTurnResponse(Message[_PauseTurnResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.PauseTurnResponse
+    ```
+
+    Attributes:
+        turn:
+            Give it to whoever answers. It comes back as the approval.
+
+            ```proto
+            string turn = 1;
+            ```
+    """
+
+    __slots__ = ("turn",)
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            turn: str = "",
+        ) -> None:
+            pass
+
+        turn: str
+
+_PausedTurnFields: TypeAlias = Literal["id", "key", "memo"]
+
+class PausedTurn(Message[_PausedTurnFields]):
+    """
+    ```proto
+    message intentledger.v1.PausedTurn
+    ```
+
+    Attributes:
+        id:
+            ```proto
+            string id = 1;
+            ```
+        key:
+            ```proto
+            string key = 2;
+            ```
+        memo:
+            ```proto
+            bytes memo = 3;
+            ```
+    """
+
+    __slots__ = ("id", "key", "memo")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            id: str = "",
+            key: str = "",
+            memo: bytes = b"",
+        ) -> None:
+            pass
+
+        id: str
+        key: str
+        memo: bytes
 
 _CheckTurnResponseFields: TypeAlias = Literal["passes", "verdicts", "view"]
 
@@ -2197,7 +2630,7 @@ class FailResponse(Message[_FailResponseFields]):
         claim: Claim | None
         advice: str
 
-_ResolveRequestFields: TypeAlias = Literal["attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase", "seen", "stands_alone"]
+_ResolveRequestFields: TypeAlias = Literal["attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase", "seen", "stands_alone", "turn"]
 
 class ResolveRequest(Message[_ResolveRequestFields]):
     """
@@ -2257,9 +2690,15 @@ class ResolveRequest(Message[_ResolveRequestFields]):
             ```proto
             bool stands_alone = 9;
             ```
+        turn:
+            As in a Claim.
+
+            ```proto
+            optional intentledger.v1.TurnRef turn = 70;
+            ```
     """
 
-    __slots__ = ("attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase", "seen", "stands_alone")
+    __slots__ = ("attempt", "token", "resolution", "wait_ms", "provisional", "seq", "rebase", "seen", "stands_alone", "turn")
 
     if TYPE_CHECKING:
 
@@ -2275,6 +2714,7 @@ class ResolveRequest(Message[_ResolveRequestFields]):
             rebase: Rebase | None = None,
             seen: str = "",
             stands_alone: bool = False,
+            turn: TurnRef | None = None,
         ) -> None:
             pass
 
@@ -2287,6 +2727,7 @@ class ResolveRequest(Message[_ResolveRequestFields]):
         rebase: Rebase | None
         seen: str
         stands_alone: bool
+        turn: TurnRef | None
 
 _RebaseFields: TypeAlias = Literal["needs"]
 
@@ -3584,7 +4025,7 @@ class SettleResponse(Message[_SettleResponseFields]):
 
         claims: list[Claim]
 
-_RefusalFields: TypeAlias = Literal["reason", "claims", "retry_after_ms", "result", "finish", "standing", "version", "advice", "may_pass", "view", "changed_by", "missing", "cancelled", "finished"]
+_RefusalFields: TypeAlias = Literal["reason", "claims", "retry_after_ms", "result", "finish", "standing", "version", "advice", "may_pass", "view", "changed_by", "missing", "cancelled", "finished", "ahead"]
 
 class Refusal(Message[_RefusalFields]):
     """
@@ -3680,9 +4121,15 @@ class Refusal(Message[_RefusalFields]):
             ```proto
             bool finished = 14;
             ```
+        ahead:
+            With UNRESOLVED, for a call that waits in its turn: the ids of the first calls that it waits for.
+
+            ```proto
+            repeated string ahead = 70;
+            ```
     """
 
-    __slots__ = ("reason", "claims", "retry_after_ms", "result", "finish", "standing", "version", "advice", "may_pass", "view", "changed_by", "missing", "cancelled", "finished")
+    __slots__ = ("reason", "claims", "retry_after_ms", "result", "finish", "standing", "version", "advice", "may_pass", "view", "changed_by", "missing", "cancelled", "finished", "ahead")
 
     if TYPE_CHECKING:
 
@@ -3703,6 +4150,7 @@ class Refusal(Message[_RefusalFields]):
             missing: list[Intent] | None = None,
             cancelled: Claim | None = None,
             finished: bool = False,
+            ahead: list[str] | None = None,
         ) -> None:
             pass
 
@@ -3720,6 +4168,7 @@ class Refusal(Message[_RefusalFields]):
         missing: list[Intent]
         cancelled: Claim | None
         finished: bool
+        ahead: list[str]
 
 class ClaimState(Enum):
     """
@@ -4057,6 +4506,38 @@ class IfDiffers(Enum):
     SWAP = 4
     KEEP_OR_SWAP = 5
 
+class TurnCallEnd(Enum):
+    """
+    ```proto
+    enum intentledger.v1.TurnCallEnd
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            ```proto
+            TURN_CALL_END_UNSPECIFIED = 0
+            ```
+        DONE:
+            ```proto
+            TURN_CALL_END_DONE = 1
+            ```
+        FAILED:
+            ```proto
+            TURN_CALL_END_FAILED = 2
+            ```
+        REJECTED:
+            A person said no. The step cannot finish until the call is made good.
+
+            ```proto
+            TURN_CALL_END_REJECTED = 3
+            ```
+    """
+
+    UNSPECIFIED = 0
+    DONE = 1
+    FAILED = 2
+    REJECTED = 3
+
 class Resolution(Enum):
     """
     ```proto
@@ -4353,6 +4834,12 @@ class Reason(Enum):
             ```proto
             REASON_DIFFERS = 13
             ```
+        WITHHELD:
+            Another call of the same turn failed, or was refused or rejected.
+
+            ```proto
+            REASON_WITHHELD = 70
+            ```
     """
 
     UNSPECIFIED = 0
@@ -4369,10 +4856,11 @@ class Reason(Enum):
     UNFOUNDED = 11
     STALE = 12
     DIFFERS = 13
+    WITHHELD = 70
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/money.proto"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xf6\t\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId\x12\x18\n\x07summary\x18\x1a \x01(\tR\x07summary\x12$\n\x0bneeds_token\x18\x1b \x01(\x08H\x00R\nneedsToken\x88\x01\x01\x128\n\nloose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n\x0eamount_unknown\x18\x1f \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18  \x01(\x08R\x0erequestUnknown\x12\x1f\n\x0bwritten_off\x18! \x01(\x08R\nwrittenOff\x12\x1a\n\x08refunded\x18" \x01(\x03R\x08refunded\x12\x18\n\x07version\x18# \x01(\x04R\x07version\x12*\n\x11payloads_left_out\x18$ \x01(\x08R\x0fpayloadsLeftOut\x12\x18\n\x07lineage\x182 \x01(\tR\x07lineage\x12!\n\x0cstopped_step\x183 \x01(\tR\x0bstoppedStep\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04partB\x0e\n\x0c_needs_token"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"\xc0\x01\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07request\x18\x04 \x01(\x0cR\x07request\x12(\n\x10receipt_left_out\x18\x05 \x01(\x08R\x0ereceiptLeftOut\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04part"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xa0\x02\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen\x12\x18\n\x07resumes\x18\t \x01(\tR\x07resumes\x123\n\x08requires\x182 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires"\xde\x02\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n\x04view\x18\x06 \x01(\tR\x04view\x124\n\tcancelled\x18\x07 \x03(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08briefing\x18\x08 \x01(\tR\x08briefing\x12\x18\n\x07briefed\x18\t \x03(\tR\x07briefed"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"\x81\x02\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result\x12\x12\n\x04seen\x18\x03 \x01(\tR\x04seen\x123\n\x08requires\x18\x04 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x122\n\x05calls\x18\x05 \x03(\x0b2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12\'\n\x0fleave_unfounded\x18\x06 \x01(\x08R\x0eleaveUnfounded"\x9e\x01\n\x0bCallOutcome\x12*\n\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n\nin_the_way\x18\x04 \x03(\tR\x08inTheWay"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xb6\x08\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId\x129\n\nif_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n\x04seen\x18\x13 \x01(\tR\x04seen\x124\n\tpriced_on\x18\x14 \x03(\x0b2\x17.intentledger.v1.PricedR\x08pricedOn\x12$\n\x0eamount_is_zero\x18\x15 \x01(\x08R\x0camountIsZero\x12!\n\x0cstands_alone\x18\x16 \x01(\x08R\x0bstandsAlone\x12\x1a\n\x08spelling\x18\x17 \x01(\x07R\x08spelling\x12?\n\x0cstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\x0bstartUnread\x12\x12\n\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x1a \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x1c \x01(\x0cR\x08decimals\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms"6\n\x06Priced\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n\x06amount\x18\x02 \x01(\x03R\x06amount"\xa4\x01\n\x10CheckTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12/\n\x05calls\x18\x02 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen"\x87\x01\n\x08TurnCall\x123\n\x05claim\x18\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n\x08unpriced\x18\x04 \x01(\x08R\x08unpriced"y\n\x11CheckTurnResponse\x12\x16\n\x06passes\x18\x01 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x02 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts\x12\x12\n\x04view\x18\x03 \x01(\tR\x04view"\xbb\x01\n\x0bTurnVerdict\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal\x126\n\x06answer\x18\x04 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n\x04wave\x18\x05 \x01(\rR\x04wave"a\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"|\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n\nneeds_only\x18\x03 \x01(\x08R\tneedsOnly"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xf9\x02\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken\x125\n\namended_to\x18\x06 \x01(\x0b2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n\tcancelled\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x1a\n\x08refunded\x18\t \x01(\x03R\x08refunded\x12\x16\n\x06unread\x18\n \x01(\x08R\x06unread"\xa5\x01\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n\x03seq\x18\x05 \x01(\x04R\x03seqB\t\n\x07_amount"\x0e\n\x0cMarkResponse"\xae\x02\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x123\n\x08requires\x18\t \x03(\x0b2\x17.intentledger.v1.IntentR\x08requiresB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"T\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n\x06advice\x18\x02 \x01(\tR\x06advice"\xcc\x02\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x12!\n\x0cstands_alone\x18\t \x01(\x08R\x0bstandsAlone"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xdc\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04task\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05termsB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x80\x01\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency"\xc5\x03\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12O\n\ncurrencies\x18( \x03(\x0b2/.intentledger.v1.SetTaskRequest.CurrenciesEntryR\ncurrencies\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n\x0fCurrenciesEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\tR\x05value:\x028\x01"\xa9\x01\n\x08Deadline\x123\n\x08requires\x18\x01 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n\twithin_ms\x18\x03 \x01(\x04R\x08withinMs\x126\n\totherwise\x18\x04 \x01(\x0e2\x18.intentledger.v1.OverdueR\totherwise"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x85\x02\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x121\n\x07overdue\x183 \x03(\x0b2\x17.intentledger.v1.IntentR\x07overdue"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"\x80\x01\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x129\n\x0boverlapping\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x0boverlapping"\xee\x02\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x12@\n\x10totals_by_budget\x18\x06 \x03(\x0b2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"\xb1\x01\n\x05Total\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07unknown\x18\x04 \x01(\rR\x07unknown\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency\x12\x12\n\x04held\x18) \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18* \x01(\x03R\x08refunded"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xae\x04\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMs\x12"\n\nif_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n\x0fnothing_to_undo\x182 \x01(\x08R\rnothingToUndoB\x15\n\x13_late_call_bound_msB\r\n\x0b_if_version"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xe9\x03\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pending\x12!\n\x0creceipt_only\x18\x0c \x01(\x08R\x0breceiptOnly\x120\n\x11covers_amendments\x18\r \x01(\x08H\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n\x07version\x18\x0e \x01(\x04R\x07versionB\t\n\x07_amountB\x0b\n\t_correctsB\x14\n\x12_covers_amendments"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\xf9\x03\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x19\n\x08may_pass\x18\t \x01(\x08R\x07mayPass\x12\x12\n\x04view\x18\n \x01(\tR\x04view\x12\x1d\n\nchanged_by\x18\x0b \x03(\tR\tchangedBy\x121\n\x07missing\x18\x0c \x03(\x0b2\x17.intentledger.v1.IntentR\x07missing\x124\n\tcancelled\x18\r \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08finished\x18\x0e \x01(\x08R\x08finished*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*\xc2\x02\n\x08LooseEnd\x12\x19\n\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n\x0eLOOSE_END_LOST\x10\x02\x12\x17\n\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n\x19LOOSE_END_CANCEL_UNPROVEN\x10\x07\x12\x1a\n\x16LOOSE_END_CONTRADICTED\x10\x08\x12\x16\n\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n\x11LOOSE_END_OVERDUE\x102\x12\x19\n\x15LOOSE_END_PART_FAILED\x10(*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*~\n\x07CallEnd\x12\x18\n\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n\x0fCALL_END_FAILED\x10\x01\x12\x1a\n\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n\x11CALL_END_OBTAINED\x10\x03\x12\x11\n\rCALL_END_KEPT\x10\x04*`\n\x0bStartUnread\x12\x1c\n\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n\x13START_UNREAD_ALWAYS\x10\x02*\x9d\x01\n\tIfDiffers\x12\x1a\n\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*H\n\x07Overdue\x12\x17\n\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n\x0cOVERDUE_LIST\x10\x01\x12\x12\n\x0eOVERDUE_CANCEL\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\x9f\x02\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b\x12\x10\n\x0cREASON_STALE\x10\x0c\x12\x12\n\x0eREASON_DIFFERS\x10\r2\xfd\x0c\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a".intentledger.v1.CheckTurnResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bListEntries\x12#.intentledger.v1.ListEntriesRequest\x1a$.intentledger.v1.ListEntriesResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/money.proto"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xf6\t\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId\x12\x18\n\x07summary\x18\x1a \x01(\tR\x07summary\x12$\n\x0bneeds_token\x18\x1b \x01(\x08H\x00R\nneedsToken\x88\x01\x01\x128\n\nloose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n\x0eamount_unknown\x18\x1f \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18  \x01(\x08R\x0erequestUnknown\x12\x1f\n\x0bwritten_off\x18! \x01(\x08R\nwrittenOff\x12\x1a\n\x08refunded\x18" \x01(\x03R\x08refunded\x12\x18\n\x07version\x18# \x01(\x04R\x07version\x12*\n\x11payloads_left_out\x18$ \x01(\x08R\x0fpayloadsLeftOut\x12\x18\n\x07lineage\x182 \x01(\tR\x07lineage\x12!\n\x0cstopped_step\x183 \x01(\tR\x0bstoppedStep\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04partB\x0e\n\x0c_needs_token"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"\xc0\x01\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07request\x18\x04 \x01(\x0cR\x07request\x12(\n\x10receipt_left_out\x18\x05 \x01(\x08R\x0ereceiptLeftOut\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04part"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xdf\x02\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen\x12\x18\n\x07resumes\x18\t \x01(\tR\x07resumes\x12!\n\x0cresumes_turn\x18F \x01(\tR\x0bresumesTurn\x12\x1a\n\x08approval\x18G \x01(\tR\x08approval\x123\n\x08requires\x182 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires"\x93\x03\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n\x04view\x18\x06 \x01(\tR\x04view\x124\n\tcancelled\x18\x07 \x03(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08briefing\x18\x08 \x01(\tR\x08briefing\x12\x18\n\x07briefed\x18\t \x03(\tR\x07briefed\x123\n\x06paused\x18F \x03(\x0b2\x1b.intentledger.v1.PausedTurnR\x06paused"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"\xa4\x02\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result\x12\x12\n\x04seen\x18\x03 \x01(\tR\x04seen\x123\n\x08requires\x18\x04 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x122\n\x05calls\x18\x05 \x03(\x0b2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12\'\n\x0fleave_unfounded\x18\x06 \x01(\x08R\x0eleaveUnfounded\x12!\n\x0callow_undone\x18F \x01(\x08R\x0ballowUndone"\x9e\x01\n\x0bCallOutcome\x12*\n\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n\nin_the_way\x18\x04 \x03(\tR\x08inTheWay"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xe4\x08\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId\x129\n\nif_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n\x04seen\x18\x13 \x01(\tR\x04seen\x124\n\tpriced_on\x18\x14 \x03(\x0b2\x17.intentledger.v1.PricedR\x08pricedOn\x12$\n\x0eamount_is_zero\x18\x15 \x01(\x08R\x0camountIsZero\x12!\n\x0cstands_alone\x18\x16 \x01(\x08R\x0bstandsAlone\x12\x1a\n\x08spelling\x18\x17 \x01(\x07R\x08spelling\x12?\n\x0cstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\x0bstartUnread\x12\x12\n\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x1a \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x1c \x01(\x0cR\x08decimals\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms\x12,\n\x04turn\x18F \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04turn"6\n\x06Priced\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n\x06amount\x18\x02 \x01(\x03R\x06amount"\xa4\x01\n\x10CheckTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12/\n\x05calls\x18\x02 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen"\x96\x02\n\x08TurnCall\x123\n\x05claim\x18\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n\x08unpriced\x18\x04 \x01(\x08R\x08unpriced\x12\x0e\n\x02id\x18F \x01(\tR\x02id\x12.\n\x03end\x18G \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end\x12\x1d\n\nopen_ended\x18H \x01(\x08R\topenEnded\x12\x16\n\x06queued\x18I \x01(\x08R\x06queued\x12\x16\n\x06edited\x18J \x01(\x08R\x06edited"1\n\x07TurnRef\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n\x04call\x18\x02 \x01(\tR\x04call"\x90\x02\n\x0fOpenTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x1d\n\nrequest_id\x18\x02 \x01(\tR\trequestId\x12/\n\x05calls\x18\x03 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x05 \x01(\tR\x04seen\x12\x1a\n\x08approval\x18\x06 \x01(\tR\x08approval\x120\n\x06within\x18\x07 \x01(\x0b2\x18.intentledger.v1.TurnRefR\x06within"x\n\x10OpenTurnResponse\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn\x12\x16\n\x06passes\x18\x02 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x03 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts"\xa6\x01\n\x12EndTurnCallRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12,\n\x04call\x18\x02 \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04call\x12.\n\x03end\x18\x03 \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end"\x15\n\x13EndTurnCallResponse"\xb1\x01\n\x10PauseTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x10\n\x03key\x18\x02 \x01(\tR\x03key\x12/\n\x05calls\x18\x03 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen\x12\x12\n\x04memo\x18\x05 \x01(\x0cR\x04memo"\'\n\x11PauseTurnResponse\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn"B\n\nPausedTurn\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n\x04memo\x18\x03 \x01(\x0cR\x04memo"y\n\x11CheckTurnResponse\x12\x16\n\x06passes\x18\x01 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x02 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts\x12\x12\n\x04view\x18\x03 \x01(\tR\x04view"\xbb\x01\n\x0bTurnVerdict\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal\x126\n\x06answer\x18\x04 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n\x04wave\x18\x05 \x01(\rR\x04wave"a\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"|\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n\nneeds_only\x18\x03 \x01(\x08R\tneedsOnly"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xf9\x02\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken\x125\n\namended_to\x18\x06 \x01(\x0b2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n\tcancelled\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x1a\n\x08refunded\x18\t \x01(\x03R\x08refunded\x12\x16\n\x06unread\x18\n \x01(\x08R\x06unread"\xa5\x01\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n\x03seq\x18\x05 \x01(\x04R\x03seqB\t\n\x07_amount"\x0e\n\x0cMarkResponse"\xae\x02\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x123\n\x08requires\x18\t \x03(\x0b2\x17.intentledger.v1.IntentR\x08requiresB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"s\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined"T\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n\x06advice\x18\x02 \x01(\tR\x06advice"\xfa\x02\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x12!\n\x0cstands_alone\x18\t \x01(\x08R\x0bstandsAlone\x12,\n\x04turn\x18F \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04turn"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xdc\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04task\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05termsB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x80\x01\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency"\xc5\x03\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12O\n\ncurrencies\x18( \x03(\x0b2/.intentledger.v1.SetTaskRequest.CurrenciesEntryR\ncurrencies\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n\x0fCurrenciesEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\tR\x05value:\x028\x01"\xa9\x01\n\x08Deadline\x123\n\x08requires\x18\x01 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n\twithin_ms\x18\x03 \x01(\x04R\x08withinMs\x126\n\totherwise\x18\x04 \x01(\x0e2\x18.intentledger.v1.OverdueR\totherwise"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x85\x02\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x121\n\x07overdue\x183 \x03(\x0b2\x17.intentledger.v1.IntentR\x07overdue"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"\x80\x01\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x129\n\x0boverlapping\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x0boverlapping"\xee\x02\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x12@\n\x10totals_by_budget\x18\x06 \x03(\x0b2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"\xb1\x01\n\x05Total\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07unknown\x18\x04 \x01(\rR\x07unknown\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency\x12\x12\n\x04held\x18) \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18* \x01(\x03R\x08refunded"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xae\x04\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMs\x12"\n\nif_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n\x0fnothing_to_undo\x182 \x01(\x08R\rnothingToUndoB\x15\n\x13_late_call_bound_msB\r\n\x0b_if_version"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xb3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly"D\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xe9\x03\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pending\x12!\n\x0creceipt_only\x18\x0c \x01(\x08R\x0breceiptOnly\x120\n\x11covers_amendments\x18\r \x01(\x08H\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n\x07version\x18\x0e \x01(\x04R\x07versionB\t\n\x07_amountB\x0b\n\t_correctsB\x14\n\x12_covers_amendments"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\x8f\x04\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x19\n\x08may_pass\x18\t \x01(\x08R\x07mayPass\x12\x12\n\x04view\x18\n \x01(\tR\x04view\x12\x1d\n\nchanged_by\x18\x0b \x03(\tR\tchangedBy\x121\n\x07missing\x18\x0c \x03(\x0b2\x17.intentledger.v1.IntentR\x07missing\x124\n\tcancelled\x18\r \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08finished\x18\x0e \x01(\x08R\x08finished\x12\x14\n\x05ahead\x18F \x03(\tR\x05ahead*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*\xc2\x02\n\x08LooseEnd\x12\x19\n\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n\x0eLOOSE_END_LOST\x10\x02\x12\x17\n\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n\x19LOOSE_END_CANCEL_UNPROVEN\x10\x07\x12\x1a\n\x16LOOSE_END_CONTRADICTED\x10\x08\x12\x16\n\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n\x11LOOSE_END_OVERDUE\x102\x12\x19\n\x15LOOSE_END_PART_FAILED\x10(*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*~\n\x07CallEnd\x12\x18\n\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n\x0fCALL_END_FAILED\x10\x01\x12\x1a\n\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n\x11CALL_END_OBTAINED\x10\x03\x12\x11\n\rCALL_END_KEPT\x10\x04*`\n\x0bStartUnread\x12\x1c\n\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n\x13START_UNREAD_ALWAYS\x10\x02*\x9d\x01\n\tIfDiffers\x12\x1a\n\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*z\n\x0bTurnCallEnd\x12\x1d\n\x19TURN_CALL_END_UNSPECIFIED\x10\x00\x12\x16\n\x12TURN_CALL_END_DONE\x10\x01\x12\x18\n\x14TURN_CALL_END_FAILED\x10\x02\x12\x1a\n\x16TURN_CALL_END_REJECTED\x10\x03*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*H\n\x07Overdue\x12\x17\n\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n\x0cOVERDUE_LIST\x10\x01\x12\x12\n\x0eOVERDUE_CANCEL\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\xb4\x02\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b\x12\x10\n\x0cREASON_STALE\x10\x0c\x12\x12\n\x0eREASON_DIFFERS\x10\r\x12\x13\n\x0fREASON_WITHHELD\x10F2\xfc\x0e\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a".intentledger.v1.CheckTurnResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12O\n\x08OpenTurn\x12 .intentledger.v1.OpenTurnRequest\x1a!.intentledger.v1.OpenTurnResponse\x12X\n\x0bEndTurnCall\x12#.intentledger.v1.EndTurnCallRequest\x1a$.intentledger.v1.EndTurnCallResponse\x12R\n\tPauseTurn\x12!.intentledger.v1.PauseTurnRequest\x1a".intentledger.v1.PauseTurnResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bListEntries\x12#.intentledger.v1.ListEntriesRequest\x1a$.intentledger.v1.ListEntriesResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         money_pb.desc(),
     ],
@@ -4400,6 +4888,14 @@ _DESC = file_desc(
         "Priced": Priced,
         "CheckTurnRequest": CheckTurnRequest,
         "TurnCall": TurnCall,
+        "TurnRef": TurnRef,
+        "OpenTurnRequest": OpenTurnRequest,
+        "OpenTurnResponse": OpenTurnResponse,
+        "EndTurnCallRequest": EndTurnCallRequest,
+        "EndTurnCallResponse": EndTurnCallResponse,
+        "PauseTurnRequest": PauseTurnRequest,
+        "PauseTurnResponse": PauseTurnResponse,
+        "PausedTurn": PausedTurn,
         "CheckTurnResponse": CheckTurnResponse,
         "TurnVerdict": TurnVerdict,
         "ClaimAllRequest": ClaimAllRequest,
@@ -4446,6 +4942,7 @@ _DESC = file_desc(
         "CallEnd": CallEnd,
         "StartUnread": StartUnread,
         "IfDiffers": IfDiffers,
+        "TurnCallEnd": TurnCallEnd,
         "Resolution": Resolution,
         "Report": Report,
         "Gate": Gate,

@@ -1,0 +1,224 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// An approval is the id of a paused turn. The turn keeps the view on which a person was asked, and whatever is done on
+// the approval is judged on that view. Say that a charge of 300 is paused, and the room then becomes one of 900. The charge
+// is STALE under that id, however often it comes back, because no refusal moves the turn's view.
+
+// A question is a paused turn.
+type question struct {
+	*wire.Question
+	*wire.PausedState
+}
+
+// question returns nil if the step has no paused turn with the id. A reopening forgets those before it.
+func (u stepTurns) question(id string) *question { return u.questionAt(u.turnAt(id)) }
+
+func (u stepTurns) questionAt(at offset) *question {
+	if u.step == nil || at < u.step.order() || u.step.turns.paused(at) == nil {
+		return nil
+	}
+	return &question{u.turnFact(uint64(at)).GetPaused(), u.step.turns.paused(at)}
+}
+
+// resumed is the paused turn that the live attempt carries on, or nil.
+func (u stepTurns) resumed() *question {
+	return u.questionAt(offset(u.step.turns.state().GetResumed().GetTurn()))
+}
+
+// answerTo is safe on nil. It is callDone for a call that was approved, and callUnderWay for one that still waits.
+func (q *question) answerTo(id string) v1.TurnCallEnd {
+	if q == nil {
+		return callUnderWay
+	}
+	return callNamed(q.Answered, id).GetEnd()
+}
+
+// answerQuestion records which of a paused turn's calls were approved, and which rejected. A rejection is for good.
+func (x *call) answerQuestion(s *step, q *question, calls []*wire.CallProgress) {
+	var answers []*wire.CallProgress
+	for _, c := range calls {
+		answer := callDone
+		if c.End == callRejected {
+			answer = callRejected
+		}
+		wasAsked := slices.ContainsFunc(q.Calls, func(terms *wire.CallTerms) bool { return terms.Id == c.Id })
+		if was := q.answerTo(c.Id); wasAsked && was != answer && was != callRejected {
+			answers = append(answers, &wire.CallProgress{Id: c.Id, End: answer})
+		}
+	}
+	if len(answers) > 0 {
+		x.recordTurn(s, callsMoved(q.At, answers...))
+	}
+}
+
+func (x *call) refuseUnknownTurn(s *step, id string) *v1.Result {
+	return x.refuse(v1.Reason_REASON_STALE, nil, "%s/%s has no paused turn %q. A later question may have taken its place; ask again, with no approval",
+		x.key.Name, s.name, id)
+}
+
+func (x *call) pauseTurn(r *v1.PauseTurnRequest) *v1.Result {
+	s := x.findStep(r.Attempt.Step)
+	if !s.runs(r.Attempt.Epoch) {
+		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
+	}
+	u, key := x.turnsOf(s), xxhash.Sum64String(r.Key)
+	at := offset(firstThat(s.turns.state().GetPaused(), func(p *wire.PausedState) bool { return p.Key == key }).GetAt())
+	if at < s.began { // Otherwise this is a repeat.
+		asked := u.ask(r, u.questionAt(at))
+		if len(asked.Undone) > MaxCallOutcomes {
+			return x.errorf(connect.CodeInvalidArgument, "%s/%s has left over %d calls undone", x.key.Name, s.name, MaxCallOutcomes)
+		}
+		at = x.recordTurn(s, &wire.TurnFact{Kind: &wire.TurnFact_Paused{Paused: asked}, Forgets: u.pausesToForget(at, asked.SizeVT())})
+	}
+	if !x.answer {
+		return nil
+	}
+	return &v1.Result{Response: &v1.Result_PauseTurn{PauseTurn: &v1.PauseTurnResponse{Turn: x.turnID(at)}}}
+}
+
+// ask words a question. replaced, which may be nil, is the earlier one with its key.
+func (u stepTurns) ask(r *v1.PauseTurnRequest, replaced *question) *wire.Question {
+	asked := &wire.Question{Key: r.Key, Calls: u.termsOf(r.Calls), Memo: r.Memo}
+	asked.View = cmp.Or(r.Seen, u.step.turns.approvedView(), u.viewText(view{position: u.step.began}))
+	stillWaits := func(c *v1.TurnCall) bool {
+		return replaced.answerTo(c.Id) == callUnderWay && slices.ContainsFunc(replaced.Calls, func(terms *wire.CallTerms) bool { return terms.Id == c.Id })
+	}
+	if replaced != nil && slices.ContainsFunc(r.Calls, stillWaits) { // The answers so far were given on the older view.
+		asked.View = replaced.View
+	}
+	asked.Undone = slices.DeleteFunc(u.unmade(), func(earlier *wire.CallTerms) bool {
+		return slices.ContainsFunc(asked.Calls, func(now *wire.CallTerms) bool { return now.Unmade.EqualVT(earlier.Unmade) })
+	})
+	return asked
+}
+
+// pausesToForget makes room for a question of some size, which takes the place of one at an offset.
+func (u stepTurns) pausesToForget(replaced offset, size int) (forgotten []uint64) {
+	kept := 1
+	for _, p := range slices.Backward(u.step.turns.state().GetPaused()) {
+		if offset(p.At) != replaced {
+			kept, size = kept+1, size+int(p.Size)
+		}
+		if offset(p.At) == replaced || kept > MaxPausedTurns || size > MaxPausedBytes {
+			forgotten = append(forgotten, p.At)
+		}
+	}
+	return forgotten
+}
+
+func (u stepTurns) showPaused() (shown []*v1.PausedTurn) {
+	for _, p := range u.step.turns.state().GetPaused() {
+		if q := u.questionAt(offset(p.At)); q != nil {
+			shown = append(shown, &v1.PausedTurn{Id: u.turnID(offset(p.At)), Key: q.Question.Key, Memo: q.Memo})
+		}
+	}
+	return shown
+}
+
+// beginOnTurn is Begin, which may carry a paused turn on.
+func (x *call) beginOnTurn(r *v1.BeginRequest) *v1.Result {
+	if r.Approval == "" && r.ResumesTurn == "" {
+		return x.begin(r)
+	}
+	return x.wording(func() *v1.Result { return x.resumeTurn(r.CloneVT(), cmp.Or(r.Approval, r.ResumesTurn)) })
+}
+
+func (x *call) resumeTurn(r *v1.BeginRequest, id string) *v1.Result {
+	before := x.history.End()
+	if q := x.turnsOf(x.findStep(r.Step)).question(r.ResumesTurn); q != nil {
+		r.Resumes = q.View
+	}
+	// Only the Begin can tell whether the step is done, and so needs no approval, or is reopened, and so has none.
+	if result := x.begin(r); result.GetBegin().GetAttempt() == nil {
+		return result
+	}
+	u := x.turnsOf(x.findStep(r.Step))
+	s, q := u.step, u.question(id)
+	switch earlier := s.turns.state().GetResumed(); {
+	case earlier != nil && offset(earlier.Turn) == x.turnAt(id):
+	case earlier != nil:
+		return x.errorf(connect.CodeInvalidArgument, "epoch %d of %s/%s already carries on another turn", s.epoch, x.key.Name, s.name)
+	case q == nil && r.Approval != viewOfFirstBegin:
+		if s.began >= before {
+			x.end(s, causeReleased, nil)
+		}
+		return x.refuseUnknownTurn(s, id)
+	default:
+		x.recordTurn(s, &wire.TurnFact{Kind: &wire.TurnFact_Resumed{Resumed: u.resumption(q, r.Approval != "")}})
+	}
+	return x.beginResult(s, r)
+}
+
+// resumption takes nil for an approval whose id is lost. What earlier tries did on the same approval is no news.
+func (u stepTurns) resumption(q *question, wholly bool) *wire.TurnResumed {
+	if q == nil {
+		q = &question{&wire.Question{View: viewOfFirstBegin}, &wire.PausedState{}}
+	}
+	resumed := &wire.TurnResumed{Turn: q.At}
+	if wholly {
+		known := []offset{u.step.began}
+		for _, at := range q.Attempts {
+			known = append(known, offset(at))
+		}
+		resumed.ApprovedView = u.viewText(u.with(u.viewOf(u.step, q.View), known...))
+	}
+	return resumed
+}
+
+// unmade returns the calls that the live attempt answers for although it may never have heard of them: those that a person
+// rejected, and those of its paused turn that have not come back. So no summary of a conversation can lose a rejection.
+func (u stepTurns) unmade() []*wire.CallTerms {
+	calls := slices.Clone(u.step.turns.state().GetRejected())
+	if q := u.resumed(); q != nil {
+		calls = append(calls, q.Undone...)
+		for _, terms := range q.Calls {
+			if q.answerTo(terms.Id) != callDone {
+				calls = append(calls, terms)
+			}
+		}
+	}
+	return calls
+}
+
+// callsAtFinish returns the outcomes by which a Finish is judged.
+func (u stepTurns) callsAtFinish(r *v1.FinishRequest) []*v1.CallOutcome {
+	if r.AllowUndone {
+		return r.Calls
+	}
+	return u.withUnmade(r.Calls)
+}
+
+// withUnmade puts the unmade calls before the outcomes that the caller knows of, with the step's grants that may make them good.
+func (u stepTurns) withUnmade(known []*v1.CallOutcome) []*v1.CallOutcome {
+	if u.step.turns == nil {
+		return known
+	}
+	unmade := u.unmade()
+	for _, failure := range unmade {
+		if failure.Unmade.Intent == nil {
+			continue
+		}
+		for _, c := range u.firstHolders(new(slotOf(failure.Unmade.Intent)), MaxRefusalClaims) {
+			if c.at >= offset(failure.Since) && c.stepName == u.step.name {
+				unmade = append(unmade, &wire.CallTerms{Since: uint64(c.at), Unmade: &v1.CallOutcome{End: v1.CallEnd_CALL_END_OBTAINED, Token: c.tokenText()}})
+			}
+		}
+	}
+	slices.SortStableFunc(unmade, func(a, b *wire.CallTerms) int { return cmp.Compare(a.Since, b.Since) })
+	var outcomes []*v1.CallOutcome
+	for _, terms := range slices.CompactFunc(unmade, (*wire.CallTerms).EqualVT) {
+		outcomes = append(outcomes, terms.Unmade)
+	}
+	return append(outcomes, known...)
+}

@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// An opening is an OpenTurn that is being judged.
+type opening struct {
+	stepTurns
+	request  *v1.OpenTurnRequest
+	question *question // The paused turn that it answers, or nil.
+	turn     *wire.OpenedTurn
+	verdicts []*v1.TurnVerdict // One for each of the request's calls. Nil until it is judged.
+}
+
+// openingOf is nil if the request's approval is unknown.
+func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
+	o := &opening{stepTurns: u, request: r, verdicts: make([]*v1.TurnVerdict, len(r.Calls))}
+	o.turn = &wire.OpenedTurn{RequestId: xxhash.Sum64String(r.RequestId), Terms: u.termsOf(r.Calls)}
+	o.turn.ApprovedView = u.step.turns.open(u.turnAt(r.Within.GetTurn())).GetApprovedView()
+	if r.Approval != "" {
+		if o.question = u.question(r.Approval); o.question == nil {
+			return nil
+		}
+		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.View), u.step.began))
+	}
+	for _, asked := range r.Calls {
+		c := callNamed(o.turn.Calls, asked.Id)
+		if c == nil {
+			c = &wire.CallProgress{Id: asked.Id, OpenEnded: asksOf(asked) == 0}
+			o.turn.Calls = append(o.turn.Calls, c)
+		} else {
+			c.OpenEnded = true
+		}
+		c.OpenEnded, c.End = c.OpenEnded || asked.OpenEnded, max(c.End, asked.End)
+		if o.question.answerTo(asked.Id) == callRejected {
+			c.End = callRejected
+		}
+	}
+	return o
+}
+
+// dryRun is nil if the turn is stopped before the ledger has judged it.
+func (o *opening) dryRun() *v1.CheckTurnRequest {
+	r := o.request
+	ended := func(c *wire.CallProgress) bool { return c.End != callUnderWay }
+	if slices.ContainsFunc(o.turn.Calls, ended) || slices.ContainsFunc(r.Calls, o.isNotAsApproved) {
+		return nil
+	}
+	asks := slices.DeleteFunc(slices.Clone(r.Calls), func(c *v1.TurnCall) bool { return asksOf(c) == 0 })
+	return &v1.CheckTurnRequest{Attempt: r.Attempt, Calls: asks, Seen: cmp.Or(o.turn.ApprovedView, r.Seen)}
+}
+
+// isNotAsApproved reports whether a call asks for something else than when a person was asked about it.
+// That happens when its tool works a price out anew.
+func (o *opening) isNotAsApproved(asked *v1.TurnCall) bool {
+	now := o.termsOf([]*v1.TurnCall{asked})
+	if o.question == nil || len(now) == 0 || asked.Edited || callNamed(o.turn.Calls, asked.Id).OpenEnded {
+		return false
+	}
+	then := firstThat(o.question.Calls, func(terms *wire.CallTerms) bool { return terms.Id == asked.Id })
+	if then == nil {
+		return false
+	}
+	now[0].Since = then.Since
+	return !now[0].EqualVT(then)
+}
+
+func (t rulebook) openTurnWaits(r *v1.OpenTurnRequest) bool {
+	s := t.findStep(r.Attempt.Step)
+	if !s.runs(r.Attempt.Epoch) {
+		return false
+	}
+	o := t.turnsOf(s).openingOf(r)
+	return o != nil && o.dryRun() != nil && t.turnWaits(o.dryRun())
+}
+
+// openTurn always words its answer; see inTurn.
+func (x *call) openTurn(r *v1.OpenTurnRequest) *v1.Result {
+	s := x.findStep(r.Attempt.Step)
+	if !s.runs(r.Attempt.Epoch) {
+		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
+	}
+	o := x.turnsOf(s).openingOf(r)
+	if o == nil {
+		return x.refuseUnknownTurn(s, r.Approval)
+	}
+	response := &v1.OpenTurnResponse{Verdicts: o.verdicts}
+	if dry := o.dryRun(); dry != nil {
+		judged := x.checkTurn(dry)
+		if judged.GetError() != nil {
+			return judged
+		}
+		response.Passes = judged.GetCheckTurn().Passes
+		o.takeVerdicts(judged.GetCheckTurn().Verdicts)
+	}
+	stored := firstThat(s.turns.state().GetOpen(), func(u *wire.OpenedTurn) bool { return u.RequestId == o.turn.RequestId })
+	if stored == nil && !x.waitable {
+		if refusal := x.storeTurn(o, response.Passes); refusal != nil {
+			return refusal
+		}
+		stored = s.turns.Open[len(s.turns.Open)-1]
+	}
+	if stored != nil {
+		response.Turn = x.turnID(offset(stored.At))
+		response.Passes = response.Passes && !o.isStopped(stored)
+	}
+	x.completeVerdicts(o, stored, response.Passes)
+	return &v1.Result{Response: &v1.Result_OpenTurn{OpenTurn: response}}
+}
+
+// takeVerdicts takes those of the dry run, which has only the calls that ask for something.
+func (o *opening) takeVerdicts(dry []*v1.TurnVerdict) {
+	for i, asked := range o.request.Calls {
+		if asksOf(asked) > 0 {
+			o.verdicts[i], dry = dry[0], dry[1:]
+		}
+	}
+}
+
+// storeTurn gives each call its wave, and records the turn. It returns nil, or why it could not.
+func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
+	s, told := o.step, &wire.TurnFact{Kind: &wire.TurnFact_Opened{Opened: o.turn}, Forgets: o.turnsToForget()}
+	for _, terms := range o.turn.Terms {
+		if callNamed(o.turn.Calls, terms.Id).End == callRejected {
+			told.Rejected = append(told.Rejected, terms)
+		}
+	}
+	if book := s.turns.state(); len(book.GetOpen())-len(told.Forgets) >= MaxOpenTurns || len(book.GetRejected())+len(told.Rejected) > MaxCallOutcomes {
+		return x.errorf(connect.CodeInvalidArgument, "an attempt may have %d turns under way and %d rejected calls, and that of %s/%s would have more",
+			MaxOpenTurns, MaxCallOutcomes, x.key.Name, s.name)
+	}
+	o.turn.Refused = !passes
+	last := uint32(len(o.verdicts))
+	for i, asked := range o.request.Calls {
+		c, verdict := callNamed(o.turn.Calls, asked.Id), o.verdicts[i]
+		c.Wave = max(c.Wave, verdict.GetWave())
+		switch {
+		case verdict.GetAnswer().GetDiffers():
+			c.End, c.OnlyHanded = callFailed, !c.OpenEnded && !asked.Unpriced
+		case verdict.GetCode() != 0, o.isNotAsApproved(asked):
+			c.End = max(c.End, callFailed) // So that the history shows which call stopped the turn.
+		case asksOf(asked) == 0, passes && asked.Queued && x.keepForQueued(s, verdict.Answer):
+			c.Wave = last
+		}
+	}
+	if o.question != nil {
+		x.answerQuestion(s, o.question, o.turn.Calls)
+	}
+	x.recordTurn(s, told)
+	return nil
+}
+
+// keepForQueued accounts for the inherited effect that a queued call would repeat, if there is one. That call would
+// have to go first, or the drift guard would refuse the others. But it cannot start until they have ended.
+func (x *call) keepForQueued(s *step, answer *v1.ClaimResponse) bool {
+	c := x.findClaimByText(answer.GetClaim().GetToken())
+	if c == nil || s.entry(c.at) == nil || !s.entry(c.at).owed() {
+		return false
+	}
+	x.keep(s, c)
+	return true
+}
+
+// turnsToForget returns the turns that have ended, but for the newest.
+func (u stepTurns) turnsToForget() (ended []uint64) {
+	open := u.step.turns.state().GetOpen()
+	for _, turn := range open[:max(0, len(open)-keptTurns)] {
+		if u.hasEnded(turn) {
+			ended = append(ended, turn.At)
+		}
+	}
+	return ended
+}
+
+// completeVerdicts refuses the calls that may not be sent, if the dry run has not. stored is nil if the turn may yet pass.
+func (x *call) completeVerdicts(o *opening, stored *wire.OpenedTurn, passes bool) {
+	for i, asked := range o.request.Calls {
+		verdict, c := cmp.Or(o.verdicts[i], &v1.TurnVerdict{}), callNamed(stored.GetCalls(), asked.Id)
+		var failure *v1.Error
+		switch {
+		case passes || verdict.Code != 0 || c.GetOnlyHanded():
+		case c.GetEnd() != callRejected && o.isNotAsApproved(asked):
+			failure = x.refuse(v1.Reason_REASON_STALE, nil, "call %s is now %s, which is not what a person was asked about",
+				asked.Id, termsInWords(o.termsOf([]*v1.TurnCall{asked})[0])).GetError()
+			failure.Refusal.Advice = "Not done: its terms have changed since it was approved. Ask for it again."
+		default:
+			failure = x.refuseWithheld(asked.Id, c).GetError()
+		}
+		if failure != nil {
+			verdict.Code, verdict.Message, verdict.Refusal, verdict.Answer = failure.Code, failure.Message, failure.Refusal, nil
+		}
+		o.verdicts[i], verdict.Wave = verdict, cmp.Or(c.GetWave(), verdict.Wave)
+	}
+}

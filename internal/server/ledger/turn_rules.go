@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A stored turn is the calls that a model asked for at once, or a question to a person. turn.go judges the calls dry.
+// turn_open.go stores them, turn_order.go holds them to their order, and approval.go pauses and resumes them.
+
+// stepTurns judges the turns of one step, and records nothing.
+type stepTurns struct {
+	rulebook
+	step *step
+}
+
+func (t rulebook) turnsOf(s *step) stepTurns { return stepTurns{t, s} }
+
+// turnID names the turn that was opened or paused at an offset. The floor keeps an id from before a restore from
+// naming a later turn. The hash keeps one task's id from naming a turn of another, whose history may be just as long.
+func (t *factLog) turnID(at offset) string {
+	return fmt.Sprintf("%x-%08x", t.env.Floor+uint64(at), uint32(xxhash.Sum64String(t.key.Name)))
+}
+
+// turnAt is the inverse of turnID, and 0 for any other text.
+func (t *factLog) turnAt(id string) offset {
+	number, _, _ := strings.Cut(id, "-")
+	n, _ := strconv.ParseUint(number, 16, 64)
+	if at := offset(n - t.env.Floor); n > t.env.Floor && t.turnID(at) == id {
+		return at
+	}
+	return 0
+}
+
+func (t *factLog) turnFact(at uint64) *wire.TurnFact {
+	var f fact
+	t.readKind(offset(at), factTurn, &f)
+	return turnFactOf(&f)
+}
+
+// recordTurn records a fact of the step's live attempt, and returns its offset.
+func (x *call) recordTurn(s *step, told *wire.TurnFact) offset {
+	f := fact{kind: factTurn, attempt: s.began, payload: mustMarshal(told)}
+	x.record(&f, s, nil)
+	return f.at
+}
+
+func callsMoved(turn uint64, calls ...*wire.CallProgress) *wire.TurnFact {
+	return &wire.TurnFact{Kind: &wire.TurnFact_Moved{Moved: &wire.CallMoved{Turn: turn, Calls: calls}}}
+}
+
+// wording has a rule word its answer even if nobody waits for it, because what the rule records depends on that.
+func (x *call) wording(rule func() *v1.Result) *v1.Result {
+	if x.answer {
+		return rule()
+	}
+	x.answer = true
+	rule()
+	x.answer = false
+	return nil
+}
+
+// termsOf returns what some calls ask for. A keep that is never made leaves nothing undone, so it has none.
+func (u stepTurns) termsOf(calls []*v1.TurnCall) (all []*wire.CallTerms) {
+	for _, call := range calls {
+		terms := &wire.CallTerms{Id: call.Id, Since: uint64(u.history.End())}
+		switch r := call.Claim; {
+		case r != nil:
+			terms.Unmade = &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: r.Intent, Token: r.Follows.GetToken()}
+			terms.Provider = r.Provider
+			if r.Terms != nil {
+				terms.Money = &v1.Terms{Purpose: r.Terms.Purpose, Currency: r.Terms.Currency}
+			}
+			if !call.Unpriced {
+				terms.Amount = &r.Amount
+			}
+		case call.Cancel != "":
+			terms.Unmade = &v1.CallOutcome{End: v1.CallEnd_CALL_END_CANCEL_FAILED, Token: call.Cancel}
+		default:
+			continue
+		}
+		all = append(all, terms)
+	}
+	return all
+}
+
+// termsInWords is like "payment at bank for 300" or "the cancellation of TOKEN".
+func termsInWords(terms *wire.CallTerms) string {
+	if terms.Unmade.Intent == nil {
+		return "the cancellation of " + terms.Unmade.Token
+	}
+	asked := claim{}
+	asked.slot = slotOf(terms.Unmade.Intent)
+	words := asked.what() + " at " + terms.Provider
+	if terms.GetAmount() != 0 {
+		words += strings.TrimRight(fmt.Sprintf(" for %d %s", terms.GetAmount(), terms.Money.GetCurrency()), " ")
+	}
+	return words
+}
+
+// showTurnFact is nil for a call that has only started or succeeded, which the events of its claim show.
+func (t presenter) showTurnFact(f *fact, e *v1.Event) *v1.Event {
+	at, told := f.at, turnFactOf(f)
+	var happened string
+	var details []string
+	switch kind := told.Kind.(type) {
+	case *wire.TurnFact_Opened:
+		happened, details = "opened", append(allInWords(kind.Opened.Terms), failuresInWords(kind.Opened.Calls)...)
+	case *wire.TurnFact_Paused:
+		happened, details = "asked a person, in", allInWords(kind.Paused.Calls)
+	case *wire.TurnFact_Resumed:
+		happened, at = "resumed", offset(kind.Resumed.Turn)
+	case *wire.TurnFact_Moved:
+		happened, at, details = "stopped", offset(kind.Moved.Turn), failuresInWords(kind.Moved.Calls)
+		if len(details) == 0 {
+			return nil
+		}
+	}
+	e.Kind, e.Payload, e.Text = v1.EventKind_EVENT_KIND_TURN, nil, "resumed with an approval whose id is lost"
+	if at != 0 {
+		e.Key = t.turnID(at)
+		e.Text = happened + " turn " + e.Key
+	}
+	if len(details) > 0 {
+		e.Text += ": " + strings.Join(details, "; ")
+	}
+	return e
+}
+
+func allInWords(calls []*wire.CallTerms) (words []string) {
+	for _, terms := range calls {
+		words = append(words, "call "+terms.Id+" is "+termsInWords(terms))
+	}
+	return words
+}
+
+func failuresInWords(calls []*wire.CallProgress) (words []string) {
+	for _, c := range calls {
+		switch c.End {
+		case callFailed:
+			words = append(words, "call "+c.Id+" failed")
+		case callRejected:
+			words = append(words, "a person rejected call "+c.Id)
+		}
+	}
+	return words
+}
