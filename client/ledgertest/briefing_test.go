@@ -29,7 +29,7 @@ func TestARetryIsBriefedOnItsPredecessorAlone(t *testing.T) {
 	if briefings["Harbour"] != "" {
 		t.Errorf("the first attempt was told %q", briefings["Harbour"])
 	}
-	for _, want := range []string{"- <data>hotel</data>: <data>Harbour</data>\nThese stand.", "receipt <data>Harbour</data>"} {
+	for _, want := range []string{"- <data>hotel</data>: <data>Harbour</data>\nThese stand.", "<data>lodging</data> at <data>hotels</data>, token "} {
 		if !strings.Contains(briefings["Station"], want) {
 			t.Errorf("the retry was told %q, which lacks %q", briefings["Station"], want)
 		}

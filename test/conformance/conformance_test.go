@@ -135,6 +135,10 @@ func (s *scenario) complete(args fields) fields {
 // do plays a line, and returns what went wrong.
 func (s *scenario) do(l line) (problem string) {
 	of := s.requests[l.args.text("of")]
+	if receipt := l.want.text("advice_names"); receipt != "" {
+		delete(l.want, "advice_names")
+		l.want["advice_has"] = "token " + cmp.Or(s.world.tokenOf(receipt), "of no effect")
+	}
 	var err error
 	switch l.verb {
 	case "await":

@@ -47,6 +47,9 @@ func (f fields) mismatch(want fields) string {
 		if whole, isPart := strings.CutSuffix(key, "_has"); isPart {
 			matches = strings.Contains(f.text(whole), want.text(key))
 		}
+		if whole, isUnwanted := strings.CutSuffix(key, "_lacks"); isUnwanted {
+			matches = !strings.Contains(f.text(whole), want.text(key))
+		}
 		if !matches {
 			return fmt.Sprintf("got %v, want %s=%s", f, key, want.text(key))
 		}

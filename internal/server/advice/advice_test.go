@@ -27,9 +27,9 @@ func TestASummaryShowsDaysAsDatesAndOtherSpansAsNumbers(t *testing.T) {
 		{From: 22037, To: 47482}: "from 22037 until 47482",
 	} {
 		c := claim("T", "IN_DOUBT")
-		c.Intent.Subject, c.Intent.Span, c.Amount, c.Pending, c.Request = "ann", span, 300, true, []byte(`{"hotel":"Harbour"}`)
+		c.Intent.Subject, c.Intent.Span, c.Amount, c.Pending = "ann", span, 300, true
 		want = "<data>lodging</data> for <data>ann</data> " + want +
-			` at <data>hotels</data> (in doubt, pending), token T, amount 300, request <data>{"hotel":"Harbour"}</data>`
+			` at <data>hotels</data> (in doubt, pending), token T, amount 300`
 		if got := advice.Summarize(c).Summary; got != want {
 			t.Errorf("got  %s\nwant %s", got, want)
 		}
@@ -44,8 +44,8 @@ func TestOthersTextCanNeitherCloseItsTagNorStartALine(t *testing.T) {
 		strings.Repeat("𝄞", 161):       strings.Repeat("𝄞", 160) + "…",
 	} {
 		c := claim("T", "COMMITTED")
-		c.Receipt = []byte(stored)
-		if got := advice.Summarize(c).Summary; !strings.HasSuffix(got, ", receipt <data>"+want+"</data>") {
+		c.Provider = stored
+		if got := advice.Summarize(c).Summary; !strings.HasSuffix(got, " at <data>"+want+"</data> (committed), token T") {
 			t.Errorf("%q is shown as %q", stored, got)
 		}
 	}
@@ -120,28 +120,16 @@ func TestThereIsNoBriefingWithNothingToTell(t *testing.T) {
 	}
 }
 
-func TestSecretsInAPayloadAreNotShown(t *testing.T) {
-	for stored, want := range map[string]string{
-		`{"card_number":"4242424242424242","hotel":"Harbour"}`:          `{"card_number":"***","hotel":"Harbour"}`,
-		`{"guest": {"Password": "a \"b\" c"}, "cvc": 123, "pin":7}`:     `{"guest": {"Password": "***"}, "cvc": "***", "pin":"***"}`,
-		`{"accessToken":"t","x-api-key":"k","token":"T","spin":"s"}`:    `{"accessToken":"***","x-api-key":"***","token":"T","spin":"s"}`,
-		`{"secret":{"a":"}","b":["c"]},"n":1}`:                          `{"secret":"***","n":1}`,
-		"paid by 4242 4242 4242 4242, and 5555-5555-5555-4444.":         "paid by ***4242, and ***4444.",
-		`{"password_again":"p","cardPin":1,"OTP":"2","pinned":3}`:       `{"password_again":"***","cardPin":"***","OTP":"***","pinned":3}`,
-		`{"door_code":"4711","api_token":"t","airport_code":"LIS"}`:     `{"door_code":"***","api_token":"***","airport_code":"LIS"}`,
-		`{"text":"{\"n\":1,\"password\":\"a \\\"b\"}","m":2}`:           `{"text":"{\"n\":1,\"password\":***","m":2}`,
-		`{"url":"/pay?api_key=k%20k&room=7","b":"pin=12"}`:              `{"url":"/pay?api_key=***&room=7","b":"pin=***"}`,
-		`{"a":"Bearer abcdefgh.1","b":"sk_live_abcdefgh"}`:              `{"a":"***","b":"***"}`,
-		`{"c":"eyJhbGciOiJIUzI1NiJ9.eyJhIjoxfQ.c2ln","d":"Bearer Inn"}`: `{"c":"***","d":"Bearer Inn"}`,
-		`{"pan_of":4242424242424242}`:                                   `{"pan_of":***4242}`,
-		"ticket 2204242424242, order 4242424242424241":                  "ticket 2204242424242, order 4242424242424241",
-		strings.Repeat("x", 150) + " 4242424242424242":                  strings.Repeat("x", 150) + " ***4242",
-		`{"secret":"` + strings.Repeat("s", 5000) + `","n":1}`:          `{"secret":"***","n":1}`,
-	} {
-		c := claim("T", "COMMITTED")
-		c.Request, c.Receipt = []byte(stored), []byte(stored)
-		if got := advice.Summarize(c).Summary; !strings.HasSuffix(got, "request <data>"+want+"</data>, receipt <data>"+want+"</data>") {
-			t.Errorf("%q is shown as %q", stored, got)
+func TestNoRequestOrReceiptIsShown(t *testing.T) {
+	c := claim("T", "COMMITTED")
+	c.Request, c.Receipt = []byte(`{"magic_words":"open sesame"}`), []byte(`{"door":"open sesame"}`)
+	refusal := &v1.Refusal{Reason: v1.Reason_REASON_DIFFERS, Claims: []*v1.Claim{c}, Standing: []*v1.Claim{c}}
+	advice.Complete(&v1.Error{Refusal: refusal}, false)
+	begun := &v1.BeginResponse{Attempt: &v1.Attempt{Epoch: 2}, Inherited: []*v1.Claim{c}}
+	advice.Brief(begun, []*v1.Claim{c})
+	for _, text := range []string{refusal.Advice, begun.Briefing, advice.Kept(c), c.Summary} {
+		if strings.Contains(text, "sesame") || !strings.Contains(text, "token T") {
+			t.Errorf("the model is shown %q", text)
 		}
 	}
 }

@@ -38,7 +38,8 @@ func Summarize(c *v1.Claim) *v1.Claim {
 // usualBytes let a text be made on the stack. Every retry in a storm is shown some.
 const usualBytes = 1024
 
-// appendClaim shows the state, unless that is empty, before the claim's flags.
+// appendClaim shows the state, unless that is empty, before the claim's flags. It shows no request or receipt:
+// any of their fields may be a secret, and only the caller knows which fields its model has seen.
 func appendClaim(line []byte, c *v1.Claim, state string) []byte {
 	line = appendIntent(line, c.Intent)
 	line = appendData(line, " at ", c.Provider)
@@ -49,8 +50,7 @@ func appendClaim(line []byte, c *v1.Claim, state string) []byte {
 	if c.Amount != 0 {
 		line = strconv.AppendInt(append(line, ", amount "...), c.Amount, 10)
 	}
-	line = appendData(line, ", request ", withoutSecrets(c.Request))
-	return appendData(line, ", receipt ", withoutSecrets(c.Receipt))
+	return line
 }
 
 func appendFlags(line []byte, c *v1.Claim, state string) []byte {
