@@ -29,7 +29,8 @@ var errHungUp = errors.New("the client closed the connection")
 // and headers go nowhere, since a stream reports its errors in its last message.
 func Serve(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor != 1 || !strings.EqualFold(r.Header.Get("Upgrade"), Protocol) {
+		// HTTP/1.0 has no upgrades (RFC 9110, 7.8), and HTTP/2 needs none.
+		if r.ProtoMajor != 1 || r.ProtoMinor == 0 || !strings.EqualFold(r.Header.Get("Upgrade"), Protocol) {
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -2,7 +2,10 @@ package frontend
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -124,5 +127,43 @@ func TestUpgradedStreamRunsNothingOnceItsKeyIsRevoked(t *testing.T) {
 	_ = s.Send(frameOf(read(2))) // The stream may have ended already.
 	if err := endOf(s); connect.CodeOf(err) != connect.CodeUnauthenticated || f.fake.submits.Load() != 1 {
 		t.Errorf("ended with %v after %d submits", err, f.fake.submits.Load())
+	}
+}
+
+// askForUpgrade sends the request and a message with flags, which ends the stream. It returns all that comes back.
+func (f *fixture) askForUpgrade(conn net.Conn, version string) string {
+	must(fmt.Fprintf(conn, "POST %s HTTP/%s\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\nContent-Type: %s\r\n\r\n\x01\x00\x00\x00\x00",
+		ledgerv1connect.StreamExchangeProcedure, version, f.firstKey, duplex.Protocol, duplex.ContentType))
+	return string(must(io.ReadAll(conn)))
+}
+
+func TestAnUpgradeIsIgnoredInHTTP10(t *testing.T) {
+	f := start(t, setup{answer: answerAll})
+	conn := must(net.Dial("tcp", f.addr))
+	defer conn.Close()
+	if answer := f.askForUpgrade(conn, "1.0"); !strings.HasPrefix(answer, "HTTP/1.0 ") || strings.Contains(answer, " 101 ") {
+		t.Errorf("answered %q", answer)
+	}
+}
+
+// cutConn makes an error of the end of TCP, which Go's TLS would otherwise take for a close_notify.
+type cutConn struct{ net.Conn }
+
+func (c cutConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if err != nil {
+		err = errors.New("the connection ended without close_notify")
+	}
+	return n, err
+}
+
+func TestAnUpgradedStreamEndsWithCloseNotify(t *testing.T) {
+	f := start(t, setup{answer: answerAll, secure: true})
+	trust := f.trust.Clone()
+	trust.ServerName, trust.NextProtos = "127.0.0.1", nil
+	conn := tls.Client(cutConn{must(net.Dial("tcp", f.addr))}, trust)
+	defer conn.Close()
+	if answer := f.askForUpgrade(conn, "1.1"); !strings.Contains(answer, "a message has flags") {
+		t.Errorf("answered %q", answer)
 	}
 }

@@ -23,7 +23,8 @@ import (
 type upgraded struct {
 	*exchange
 	arrival
-	partial []byte // The start of a frame whose end has yet to come.
+	partial []byte    // The start of a frame whose end has yet to come.
+	secure  *tls.Conn // Nil without TLS.
 }
 
 // takeUpgraded serves the streams that have come by an upgrade, in binary. It leaves all else to next.
@@ -47,11 +48,11 @@ func (s *Server) takeUpgraded(next http.Handler) http.Handler {
 
 // serveUpgraded returns at once. early is what net/http has read beyond the request.
 func (s *Server) serveUpgraded(req *request, conn net.Conn, early []byte) {
+	u := &upgraded{arrival: arrival{quota: req.share.arriving}}
 	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+		conn, u.secure = secure.NetConn(), secure
 		conn.(*connection).Start(secure)
 	}
-	u := &upgraded{arrival: arrival{quota: req.share.arriving}}
 	x, ctx := s.newExchange(s.life, req, &u.arrival)
 	sets := s.host.Sockets()
 	x.conn, x.set = conn.(*connection).Conn, sets[s.upgrades.Add(1)%uint64(len(sets))]
@@ -87,7 +88,16 @@ func (u *upgraded) finish(why error) {
 	u.close()
 	var last lastMessage
 	refuse(&last, &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {duplex.ContentType}}}, why)
-	_ = u.conn.Send(last.Bytes())
+	if u.conn.Send(last.Bytes()) == nil && u.secure != nil {
+		u.sendCloseNotify()
+	}
+}
+
+// sendCloseNotify lets the client tell the end of the stream from a connection that was cut (RFC 8446, 6.1).
+func (u *upgraded) sendCloseNotify() {
+	_ = u.secure.CloseWrite()                // This only queues the alert,
+	_ = u.conn.SetWriteDeadline(time.Time{}) // and sets a deadline that has passed.
+	_ = u.conn.Send(nil)
 }
 
 // A lastMessage takes the frame with which Connect ends a stream.
