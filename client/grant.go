@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -54,16 +56,15 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 		Fence: c.Fence, Request: e.Request, Amount: e.Amount, Needs: granted.Needs, Amended: c.Amended, Refunded: c.Refunded,
 		attempt: a, ctx: f.ctx, seen: f.seen, token: c.Token,
 	}
-	g.needed = granted.Unread || granted.NeedsToken || a.client.needsToken(e.Provider)
-	g.needed = g.needed && a.standIn == nil // An observed tool may still send a key of its own.
+	g.needed = granted.Unread
 	if !g.needed {
 		return g
 	}
-	if !granted.Unread { // The cluster is of an older release.
-		go func() { _ = g.mark(false) }()
-	}
 	// A Call that ignores its context would otherwise hold the slot after its caller has given up.
 	context.AfterFunc(g.ctx, func() {
+		if g.isFenced() && g.asked.Load() { // It is too late to decline, so the answer to the read decides.
+			return
+		}
 		if g.leaveUnread(tokenSealed) {
 			_, _ = a.fail(g.ctx, g.token, true) // It is sent again when Call returns.
 		}
@@ -104,7 +105,7 @@ func (g *Grant) read() error {
 	if g.needed && g.state.Load() == tokenUnread {
 		// Until the ledger knows of the read, it would void the claim of a call that went out.
 		g.asked.Store(true)
-		if err := g.mark(true); err != nil && g.sealIfUnused() {
+		if err := g.markRead(); err != nil && g.sealIfUnused() {
 			return fmt.Errorf("%w: %w", ErrSealed, err)
 		}
 	}
@@ -135,11 +136,27 @@ func (g *Grant) Charged(amount int64) error {
 // no Needs until a check or a Report confirms it. A swap waits for that before it cancels anything.
 func (g *Grant) Pending() { g.pending = true }
 
-func (g *Grant) mark(read bool) error {
-	req := &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token, Read: read}
-	_, err := g.attempt.do(g.ctx, &v1.Op{Request: &v1.Op_Mark{Mark: req}})
+// markRead goes on waiting for its answer after the attempt is fenced. If the read came before the fence, a check
+// will complete the call, so the tool must not be told that nothing will be sent.
+func (g *Grant) markRead() error {
+	if g.ctx.Err() != nil {
+		return context.Cause(g.ctx)
+	}
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(g.ctx))
+	defer stop(nil)
+	defer context.AfterFunc(g.ctx, func() {
+		if g.isFenced() {
+			time.AfterFunc(grace, func() { stop(context.Cause(g.ctx)) })
+		} else {
+			stop(context.Cause(g.ctx))
+		}
+	})()
+	req := &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token, Read: true}
+	_, err := g.attempt.do(ctx, &v1.Op{Request: &v1.Op_Mark{Mark: req}})
 	return err
 }
+
+func (g *Grant) isFenced() bool { return errors.Is(context.Cause(g.ctx), ErrFenced) }
 
 // leaveUnread takes a token that has not been read to a final state. It reports whether it did.
 func (g *Grant) leaveUnread(to int32) bool {

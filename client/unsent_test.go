@@ -185,11 +185,10 @@ func onlyAReadOfANeededTokenIsMarked(t *trip) {
 }
 
 // Each attempt is fenced at about the time that its call reads its token. A call that was sent must be
-// on record, and one that was not sent must not, unless a copy of the mark that it was read went unanswered,
-// or the news of the fence overtook the answer that accepted it.
+// on record, and one that was not sent must not, unless a copy of the mark that it was read went unanswered.
 func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 	const calls = 300
-	var charged, perhapsRead, markAccepted sync.Map
+	var charged, perhapsRead sync.Map
 	bank := client.Provider{Name: t.task + "/bank", Check: checks.Idempotent{
 		KeyLifetime: time.Hour,
 		Repeat: func(_ context.Context, c *client.Claim) ([]byte, error) {
@@ -202,8 +201,6 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 	traced := connectTo(t, client.Options{Addrs: t.addrs, Trace: func(_ context.Context, e client.TraceEvent) {
 		if mark := e.Op.GetMark(); mark.GetRead() && e.Err != nil && (e.Result == nil || e.Sends > 1) {
 			perhapsRead.Store(mark.Attempt.Task, true)
-		} else if mark.GetRead() && e.Err == nil {
-			markAccepted.Store(mark.Attempt.Task, true)
 		}
 	}})
 	var all sync.WaitGroup
@@ -212,7 +209,7 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 			step := client.Step{Task: fmt.Sprint(t.task, "/", i), Name: "pay", Takeover: true}
 			retried, sent := make(chan []*client.Claim, 1), false
 			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
-			charge.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
+			charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 				time.Sleep(time.Duration(i) * time.Millisecond)
 				go func() {
 					var standing []*client.Claim
@@ -230,8 +227,6 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 				_, err := g.ReadToken()
 				if sent = err == nil; sent {
 					charged.Store(step.Task, true)
-				} else if _, accepted := markAccepted.Load(step.Task); accepted && errors.Is(context.Cause(ctx), client.ErrFenced) {
-					perhapsRead.Store(step.Task, true)
 				}
 				retried <- <-retried // The first attempt says nothing more until it is fenced.
 				return nil, errTimeout
