@@ -17,6 +17,11 @@ func TestSuccessNeedsEvidence(t *testing.T) {
 		"plain text, where a search can tell":     noBooking("The rates did not load", "providers.harbour.cancel"),
 		"text that reports an error":              noBooking("Error: no rates", "providers.harbour.cancel", "providers.harbour.check", "providers.harbour.late_call_bound"),
 		"fields that report an error":             noBooking(`{"id": "B1", "success": false}`),
+		"a status that is no success":             noBooking(`{"id": "R1", "status": "sold_out"}`),
+		"the same, with nothing to cancel by":     noBooking(`{"status": "sold_out"}`, "providers.harbour.cancel"),
+		"the same, with no search":                noBooking(`{"status": "sold_out"}`, "providers.harbour.cancel", "providers.harbour.check", "providers.harbour.late_call_bound"),
+		"fields that say nothing":                 noBooking(`{"rooms_left": 0}`, "providers.harbour.cancel", "providers.harbour.check", "providers.harbour.late_call_bound"),
+		"an odd status that the search confirms":  oddStatusConfirmed,
 		"plain text that the search confirms":     plainTextConfirmed,
 		"a decline in wrapped JSON":               wrappedDecline,
 		"a record that the tool calls pending":    pendingRecord,
@@ -57,6 +62,14 @@ func plainTextConfirmed(w *world, _ *cards) {
 	a.expect(harbour("Quayside"), `ok: .*"id":"B1".*Enjoy your stay`)
 	a.expect(tool("harbour_cancel", object{"id": "B1"}), "ok: Cancelled")
 	w.holds()
+}
+
+func oddStatusConfirmed(w *world, _ *cards) {
+	w.answeredWith(`"result": {"content": [{"type": "text", "text": "{\"id\": \"B1\", \"status\": \"HK\"}"}]}`, true)
+	a := w.start()
+	a.expect(harbour("Quayside"), `ok: \{"id": "B1", "status": "HK"\}\n$`)
+	a.expect(harbour("Quayside"), `ok: .*HK.*already made`)
+	w.holds("Quayside")
 }
 
 func wrappedDecline(w *world, c *cards) {

@@ -2,6 +2,7 @@ package mcp
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -14,13 +15,14 @@ import (
 
 func TestAChoreTakesItsInputsFromTheClaim(t *testing.T) {
 	runWithCards(t, map[string]func(*world, *cards){
-		"a variable is that of the proxy that booked": variablesOfTheBooker,
-		"a credential is not stored":                  credentialNotStored,
-		"an amended effect has its first arguments":   firstArguments,
-		"a receipt is the answer's own JSON":          plainReceipt,
-		"a claim of release 0.2 is replayed":          claimOfOldRelease,
-		"a repeat with other variables is replayed":   repeatWithOtherVariables,
-		"a claim of an SDK is cancelled":              claimOfAnSDK,
+		"a variable is that of the proxy that booked":    variablesOfTheBooker,
+		"a credential is not stored":                     credentialNotStored,
+		"an amended effect has its first arguments":      firstArguments,
+		"a receipt is the answer's own JSON":             plainReceipt,
+		"a claim of release 0.2 is replayed":             claimOfOldRelease,
+		"a repeat with other variables is replayed":      repeatWithOtherVariables,
+		"the model is shown no other program's payloads": payloadsOfOthers,
+		"a claim of an SDK is cancelled":                 claimOfAnSDK,
 	})
 }
 
@@ -59,6 +61,7 @@ func (w *world) firstEffect() *client.Claim {
 
 func variablesOfTheBooker(w *world, _ *cards) {
 	cancels := w.recordCancels(`{"id": "{result.id}", "order": "{env.ORDER_ID}"}`)
+	w.set("variables", `{"ORDER_ID": "stored"}`)
 	w.env = []string{"ORDER_ID=1"}
 	booker := w.start()
 	booker.expect(harbour("Quayside"), "ok")
@@ -71,6 +74,7 @@ func variablesOfTheBooker(w *world, _ *cards) {
 
 func repeatWithOtherVariables(w *world, c *cards) {
 	w.set("providers.cards.cancel.arguments", `{"id": "{result.id}", "reason": "{env.WORKER}"}`)
+	w.set("variables", `{"WORKER": "stored"}`)
 	w.env = []string{"WORKER=1"}
 	a := w.bookAndPay()
 	a.expect(refund(5000), "ok")
@@ -84,8 +88,12 @@ func repeatWithOtherVariables(w *world, c *cards) {
 }
 
 func credentialNotStored(w *world, _ *cards) {
-	cancels := w.recordCancels(`{"id": "{result.id}", "key": "{env.HOTELS_API_KEY}"}`)
-	w.env = []string{"HOTELS_API_KEY=hunter2"}
+	cancels := w.recordCancels(`{"id": "{result.id}", "key": "{env.STRIPE_KEY}"}`)
+	w.env = []string{"STRIPE_KEY=hunter2"}
+	if out, err := w.command("--check").CombinedOutput(); err == nil || !strings.Contains(string(out), `add "variables": {"STRIPE_KEY": "secret"}`) {
+		w.Fatalf("a variable that the file does not declare gave %v: %s", err, out)
+	}
+	w.set("variables", `{"STRIPE_KEY": "secret"}`)
 	a := w.start()
 	a.expect(harbour("Quayside"), "ok")
 	if request := string(w.firstEffect().Request); strings.Contains(request, "hunter2") {
@@ -152,4 +160,22 @@ func claimOfAnSDK(w *world, _ *cards) {
 	w.start()
 	w.cancelElsewhere("trip-"+w.trip, w.record("trip-"+w.trip, `{"hotel": "Quayside"}`, `{"id": 9007199254740}`))
 	w.cancelledWith(cancels, `{"hotel":"Quayside","id":9007199254740}`)
+}
+
+func payloadsOfOthers(w *world, _ *cards) {
+	for request, want := range map[string]string{
+		`{"hotel": "Quayside", "magic_words": "sesame"}`:                                        `for 42050 in minor units. To cancel: harbour_cancel {"id":"B1"}`,
+		`{"tool": "harbour_book", "arguments": {"hotel": "Quayside", "magic_words": "sesame"}}`: `by harbour_book {"hotel":"Quayside"}. Result: {"id": "B1"}`,
+	} {
+		trip, receipt := rand.Text(), `{"id": "B1"}`
+		if !strings.Contains(request, "harbour_book") {
+			receipt = `{"id": "B1", "door": "sesame"}`
+		}
+		w.env = []string{"TRIP_ID=" + trip}
+		a := w.start()
+		w.record("trip-"+trip, request, receipt)
+		if told := a.call(w.Context(), harbour("Dockside")); strings.Contains(told, "sesame") || !strings.Contains(told, want) {
+			w.Errorf("the model was told %q, want %q", told, want)
+		}
+	}
 }

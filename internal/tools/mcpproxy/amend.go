@@ -32,7 +32,7 @@ func (c *call) findTarget(ctx context.Context) (*client.Claim, error) {
 	case len(candidates) == 0:
 		return nil, correction{notDone("task %q has nothing on record that this tool can change. If a call's outcome is still unknown, repeat that call first.", clip(c.step.Task))}
 	case len(picked) == 0:
-		return nil, correction{notDone("these arguments name nothing that stands. You have:\n%s", c.config.describe(candidates, c.taskArguments()))}
+		return nil, correction{notDone("these arguments name nothing that stands. You have:\n%s", c.describe(candidates, c.taskArguments()))}
 	case len(picked) > 1:
 		return nil, correction{notDone("these arguments fit %d effects, so none was changed. Tell the user.", len(picked))}
 	}
@@ -119,7 +119,7 @@ func (t *tool) newTotal(effect *client.Claim, stated int64) (int64, error) {
 
 func (c *call) changedAlready(now *client.Claim) *mcp.CallToolResult {
 	return notDone("this has been changed already, and is now:\n%s\nIf that meets the need, use it. Only if you need a further change on top of it, call again with %q: %q.",
-		c.config.describe([]*client.Claim{now}, c.taskArguments()), inAdditionTo, now.Token)
+		c.describe([]*client.Claim{now}, c.taskArguments()), inAdditionTo, now.Token)
 }
 
 // refuseAmendment is nil unless the refusal concerns the effect that the call would change.

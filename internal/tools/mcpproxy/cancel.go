@@ -194,7 +194,7 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 	switch {
 	case len(picked) == 1 && p.hasUnseenAmendment(picked[0]) && cited != picked[0].Token:
 		return notDone("it has been changed since it was made, perhaps by someone else, and is now:\n%s\nOnly if you want to cancel it even so, call again with %q: %q.",
-			p.config.describe(picked, taskArgs), despite, picked[0].Token), false
+			p.describe(picked, taskArgs), despite, picked[0].Token), false
 	case len(picked) == 1:
 		result := p.undo(ctx, picked[0], claims)
 		if result.IsError {
@@ -208,7 +208,7 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 	case len(standing) == 0:
 		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task)), false
 	}
-	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.config.describe(standing, taskArgs)), false
+	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.describe(standing, taskArgs)), false
 }
 
 // hasUnseenAmendment does for a cancel what the ledger cannot: its step counts on nothing.
@@ -224,7 +224,7 @@ func (p *Proxy) cancelAgain(ctx context.Context, gone *client.Claim, standing []
 	})
 	if len(successors) > 0 && !p.session.madeChanges(gone.Task, gone) {
 		return notDone("it had been cancelled already, and this was arranged after it and still stands:\n%s\nAsk the user before you cancel that too.",
-			p.config.describe(successors, taskArgs))
+			p.describe(successors, taskArgs))
 	}
 	p.session.noteChanges(gone.Task, gone)
 	return p.withConsequences(ctx, textResult("It was already cancelled."), gone.Task, taskArgs, nil, "")

@@ -20,6 +20,7 @@ type Config struct {
 	Upstream           upstreamConfig       `json:"upstream"`
 	Task               template             `json:"task"`
 	Budgets            map[string]int64     `json:"budgets"`
+	Variables          map[string]string    `json:"variables"`
 	Tools              map[string]*tool     `json:"tools"`
 	Providers          map[string]*provider `json:"providers"`
 	ReadOnly           []string             `json:"read_only"`
@@ -144,6 +145,7 @@ func sorted[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m))
 // validate checks all that can be checked without the upstream, and fills in defaults.
 func (c *Config) validate() error {
 	var m mistakes
+	c.validateVariables(&m)
 	c.Upstream.validate(&m)
 	m.add(len(c.Tools) == 0, "tools", "name at least one tool to protect")
 	m.add(c.Task == nil, "task", `is needed, such as "trip-{env.TRIP_ID}"`)

@@ -3,6 +3,7 @@ package mcpproxy
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -13,15 +14,18 @@ import (
 const maxListed = 5
 
 // describe gives each of the newest effects a line, with the call that cancels it.
-func (c *Config) describe(claims []*client.Claim, taskArgs object) string {
+func (p *Proxy) describe(claims []*client.Claim, taskArgs object) string {
 	var lines []string
 	if extra := len(claims) - maxListed; extra > 0 {
 		lines, claims = append(lines, fmt.Sprintf("- %d older ones", extra)), claims[extra:]
 	}
 	for _, claim := range claims {
 		line := "- " + describeIntent(claim.Intent) + " at " + claim.Provider
-		if req, err := journaled(claim); err == nil {
+		req, shown := p.shownCall(claim)
+		if shown {
 			line += fmt.Sprintf(", by %s %s", req.Tool, clip(string(encode(req.Arguments))))
+		} else if claim.Amount != 0 {
+			line += fmt.Sprintf(", for %d in minor units", claim.Amount)
 		}
 		if len(claim.Amended) > 0 {
 			line += fmt.Sprintf(", changed since it was made, to a total of %d in minor units", claim.Amount)
@@ -32,8 +36,10 @@ func (c *Config) describe(claims []*client.Claim, taskArgs object) string {
 		if claim.Unfounded && stands(claim) {
 			line += ", for something that has since been cancelled or changed"
 		}
-		line += ". Result: " + strings.Join(strings.Fields(clip(stored(claim.Receipt).text())), " ")
-		if u, args := c.cancelCall(claim); u != nil && !isCancelled(claim) {
+		if shown { // A repeat of the call would be given the same.
+			line += ". Result: " + strings.Join(strings.Fields(clip(stored(claim.Receipt).text())), " ")
+		}
+		if u, args := p.config.cancelCall(claim); u != nil && !isCancelled(claim) {
 			args = u.naming(args)
 			for name, value := range taskArgs {
 				args[name] = cmp.Or(args[name], value)
@@ -43,6 +49,20 @@ func (c *Config) describe(claims []*client.Claim, taskArgs object) string {
 		lines = append(lines, line)
 	}
 	return strings.Join(lines, "\n")
+}
+
+// shownCall returns a claim's call with only the arguments that this proxy's model is offered. It is false if none of this
+// proxy's tools made the claim: another program's request and receipt may hold anything, secrets included.
+func (p *Proxy) shownCall(claim *client.Claim) (req request, shown bool) {
+	req, _ = journaled(claim)
+	t, listed := p.config.toolOf(claim), p.catalog.Load().tools[req.Tool]
+	if t == nil || listed == nil {
+		return request{}, false
+	}
+	schema, _ := listed.InputSchema.(object)
+	offered, _ := t.inputSchema(schema)["properties"].(object)
+	maps.DeleteFunc(req.Arguments, func(name string, _ any) bool { return offered[name] == nil })
+	return req, true
 }
 
 func describeIntent(intent *client.Intent) string {

@@ -17,7 +17,7 @@ import (
 type request struct {
 	Tool      string `json:"tool"`
 	Arguments object `json:"arguments"`
-	// Env has the environment variables that the provider's check and cancel read.
+	// Env has the environment variables that the provider's check and cancel read, less the secret ones.
 	Env object `json:"env,omitempty"`
 	// Key is set in observe-only mode, to what the agent sent in the token's place. It is empty if that was nothing.
 	Key *string `json:"key,omitempty"`

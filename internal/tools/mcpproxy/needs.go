@@ -54,14 +54,14 @@ func (c *call) standingNeeds(all []*client.Claim) []*client.Claim {
 }
 
 func (c *call) refuseUnfounded(ctx context.Context, effect *client.Claim) *mcp.CallToolResult {
-	text := c.config.describe([]*client.Claim{effect}, c.taskArguments()) + "\n" + putItRight
+	text := c.describe([]*client.Claim{effect}, c.taskArguments()) + "\n" + putItRight
 	if c.tool.Needs != nil && c.repeats(effect) {
 		claims, err := c.claims(ctx, c.step.Task)
 		if err != nil {
 			return unreadLedger(err)
 		}
 		if needs := c.standingNeeds(claims); len(needs) > 0 {
-			text += "\nWhat stands now:\n" + c.config.describe(needs, c.taskArguments())
+			text += "\nWhat stands now:\n" + c.describe(needs, c.taskArguments())
 		}
 		token := c.keepToken(effect, claims)
 		c.session.noteOffered(c.step.Task, token)
@@ -82,7 +82,7 @@ func (c *call) refuseUnmet(ctx context.Context, unsettled []*client.Claim) *mcp.
 	}
 	claims, err := c.claims(ctx, c.step.Task)
 	if standing := where(claims, stands); len(standing) > 0 {
-		text += "\nYou have:\n" + c.config.describe(standing, c.taskArguments())
+		text += "\nYou have:\n" + c.describe(standing, c.taskArguments())
 	} else if err == nil {
 		text += "\nNothing stands in this task."
 	}
@@ -102,11 +102,11 @@ func (p *Proxy) withConsequences(ctx context.Context, result *mcp.CallToolResult
 	}
 	if gone := where(claims, func(c *client.Claim) bool { return stood[c.Token] && isCancelled(c) }); len(gone) > 0 {
 		p.session.noteChanges(task, gone...)
-		result = withNote(result, "This is being cancelled as well, with no call from you:\n"+p.config.describe(gone, taskArgs))
+		result = withNote(result, "This is being cancelled as well, with no call from you:\n"+p.describe(gone, taskArgs))
 	}
 	if left := where(claims, func(c *client.Claim) bool { return c.Unfounded && stands(c) }); len(left) > 0 {
 		result = withNote(result, "Still to be dealt with: this stands, but what it was for has been cancelled or changed:\n"+
-			p.config.describe(left, taskArgs)+"\n"+putItRight)
+			p.describe(left, taskArgs)+"\n"+putItRight)
 	}
 	return result
 }

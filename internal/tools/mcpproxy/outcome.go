@@ -57,7 +57,7 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 		withNote(result, fmt.Sprintf("The call had no clear answer (%s), but the provider has confirmed that it took effect. Above is the provider's record.", clip(a.text())))
 	}
 	if done.AmendedTo != nil {
-		withNote(result, "It has been changed since, and is now:\n"+c.config.describe(c.whole(ctx, []*client.Claim{now}), c.taskArguments()))
+		withNote(result, "It has been changed since, and is now:\n"+c.describe(c.whole(ctx, []*client.Claim{now}), c.taskArguments()))
 		if c.tool.Amends != nil && c.tool.Adds == nil && c.tool.Subtracts == nil {
 			withNote(result, fmt.Sprintf("Only if you need to change it back, call again with %q: %q.", inAdditionTo, now.Token))
 		}

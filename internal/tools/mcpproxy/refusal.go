@@ -53,7 +53,9 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 		return notDone("this was done earlier and then cancelled, perhaps on purpose. Do not pay for it or arrange it again. Tell the user. %s", c.standsNow(err))
 	case finished:
 		return notDone("this part of the task has already been finished. Do not repeat this call. Tell the user.")
-	case errors.Is(err, client.ErrTaskClosed), errors.Is(err, client.ErrStale), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):
+	case errors.Is(err, client.ErrStale):
+		return withNote(advised(err), c.standsNow(err))
+	case errors.Is(err, client.ErrTaskClosed), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):
 		return advised(err)
 	case errors.Is(err, client.ErrConflict) && slices.ContainsFunc(holders, isCancelled):
 		return notDone("someone else has already changed this. Do not arrange another. Tell the user. %s", c.standsNow(err))
@@ -64,11 +66,11 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	case errors.Is(err, client.ErrDiffers) && holders[0].Unfounded:
 		return c.refuseUnfounded(ctx, holders[0])
 	case errors.Is(err, client.ErrDiffers), errors.Is(err, client.ErrConflict):
-		list := c.config.describe(c.whole(ctx, holders), c.taskArguments())
+		list := c.describe(c.whole(ctx, holders), c.taskArguments())
 		return notDone("you already have this instead:\n%s\nUse it, or if you really want a change, cancel it first and then call again.", list)
 	case errors.Is(err, client.ErrDrift):
 		own := c.onRecord(ctx, holders, func(e *client.Claim) bool { return e.Step == c.step.Name && stands(e) || hasToken(holders, e.Token) })
-		list, latest := c.config.describe(own, c.taskArguments()), own[len(own)-1].Token
+		list, latest := c.describe(own, c.taskArguments()), own[len(own)-1].Token
 		return notDone("you already have this:\n%s\nIf that meets the need, use it. Only if you need one more as well, call again with %q: %q.", list, inAdditionTo, latest)
 	case errors.Is(err, client.ErrUnresolved):
 		what := "an earlier call"
@@ -97,7 +99,7 @@ func (c *call) standsNow(err error) string {
 	if !ok || len(refusal.Standing) == 0 {
 		return "Nothing stands in its place."
 	}
-	return "What stands now:\n" + c.config.describe(refusal.Standing, c.taskArguments())
+	return "What stands now:\n" + c.describe(refusal.Standing, c.taskArguments())
 }
 
 // taskArguments are the call's values for the top-level task's placeholders.

@@ -110,24 +110,11 @@ func (a *arguments) UnmarshalJSON(data []byte) (err error) {
 	*a = mapLeaves(doc, func(v any) any {
 		if text, ok := v.(string); ok {
 			t, bad := parseTemplate(text)
-			v, err = t.withVariablesFromClaim(), cmp.Or(err, bad)
+			v, err = t, cmp.Or(err, bad)
 		}
 		return v
 	}).(object)
 	return err
-}
-
-// credential matches the names of variables that must not be stored in a claim.
-var credential = regexp.MustCompile(`(?i)SECRET|PASSW(OR)?D|(API|ACCESS|PRIVATE)_?KEY|(API|ACCESS|AUTH|BEARER)_?TOKEN`)
-
-// withVariablesFromClaim turns environment variables back into placeholders, which a claim fills.
-func (t template) withVariablesFromClaim() template {
-	for i, p := range t {
-		if p.source == "" && p.path != "" && !credential.MatchString(p.path) {
-			t[i] = part{source: fromEnv, path: p.path}
-		}
-	}
-	return t
 }
 
 // variesByEffect reports whether a part of an arguments document draws on a claim's own call.

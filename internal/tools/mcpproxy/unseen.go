@@ -49,9 +49,9 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 	case c.doubtsNeeds(needs, failed):
 		token = c.needsToken(slices.Concat(needs, revived), failed)
 		refusal = notDone("this call is for the following, which may not be what you asked for or last saw:\n%s\nCheck its amount against that, and correct it if need be. Then call again with %q: %q.",
-			c.config.describe(needs, c.taskArguments()), despite, token)
+			c.describe(needs, c.taskArguments()), despite, token)
 		if len(gone) > 0 {
-			withNote(refusal, "Ask the user first, since someone else has cancelled this, perhaps on purpose:\n"+c.config.describe(gone, c.taskArguments()))
+			withNote(refusal, "Ask the user first, since someone else has cancelled this, perhaps on purpose:\n"+c.describe(gone, c.taskArguments()))
 		}
 	case len(gone) > 0:
 		token = gone[len(gone)-1].Token
@@ -94,7 +94,7 @@ func (c *call) refuseAfterFailure() *mcp.CallToolResult {
 
 func (c *call) refuseChanged(effects []*client.Claim, standing, token string) *mcp.CallToolResult {
 	return notDone("someone else has cancelled or changed this, perhaps on purpose:\n%s\n%s\nAsk the user. Only if this call is still wanted, call again with %q: %q.",
-		c.config.describe(effects, c.taskArguments()), standing, despite, token)
+		c.describe(effects, c.taskArguments()), standing, despite, token)
 }
 
 // revived returns the step's cancelled effects that the call would bring back: those that this

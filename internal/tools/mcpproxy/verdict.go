@@ -1,11 +1,14 @@
 package mcpproxy
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"regexp"
 	"slices"
 
 	"intentledger/client"
+	"intentledger/client/checks"
 )
 
 var errUnclear = errors.New("the tool's answer shows neither success nor a decline")
@@ -35,21 +38,42 @@ func (t *tool) accepted(a answer) bool { return t.Done.match(a) || t.Pending.mat
 // declined is false for an answer that is also done: the rules contradict each other there.
 func (t *tool) declined(a answer) bool { return t.Declined.matchNegative(a) && !t.accepted(a) }
 
-// showsEffect judges an answer for a tool that has no done. Many servers report a failure
-// without isError, so the lack of that flag proves nothing.
+// showsEffect judges an answer for a tool that has no done. Many servers report a failure without isError, as
+// {"status": "sold_out"} does. So the answer must say that it has succeeded, or a search must have found the effect.
 func (t *tool) showsEffect(a answer) bool {
-	doc := a.document()
-	switch {
-	case a.unconfirmed, reportsFailure(a):
+	if !t.mayShowEffect(a) {
 		return false
-	case len(t.namingFields) > 0:
-		return !slices.ContainsFunc(t.namingFields, func(path string) bool { return isBlank(at(doc, path)) })
-	case t.searchable:
-		// The search can vouch for an answer that has no fields.
-		fields, _ := a.value().(object)
-		return len(with(fields, "result", nil)) > 0
 	}
-	return true
+	doc := a.document()
+	if status := cmp.Or(scalar(at(doc, "status")), scalar(at(doc, "state"))); status != "" {
+		return a.found || successWords.MatchString(status)
+	}
+	return a.found || len(t.namingFields) > 0 || at(doc, "success") == true || at(doc, "ok") == true
+}
+
+// mayShowEffect reports whether an answer could serve as the effect's receipt.
+func (t *tool) mayShowEffect(a answer) bool {
+	lacks := func(path string) bool { return isBlank(at(a.document(), path)) }
+	return !a.failed() && !a.unconfirmed && !reportsFailure(a) && !slices.ContainsFunc(t.namingFields, lacks)
+}
+
+// lacksEvidence reports that only the wording of an answer can show that the tool has succeeded.
+func (t *tool) lacksEvidence() bool {
+	return t.Done == nil && !t.searchable && len(t.namingFields) == 0
+}
+
+// searched asks the provider about an answer that shows neither success nor failure. If the effect is there, the
+// answer stands as its result. Otherwise the call is in doubt, and the ledger has it checked in the usual way.
+func (c *call) searched(ctx context.Context, a answer, token string) answer {
+	t := c.tool
+	if t.Done != nil || !t.searchable || !t.mayShowEffect(a) || t.succeeded(a) || t.Declined.match(a) {
+		return a
+	}
+	d := duties{c.Proxy, c.config.Providers[t.Provider], t.Provider}
+	claim := &client.Claim{Task: c.step.Task, Provider: t.Provider, Token: token, Request: c.effect.Request}
+	_, found, err := d.search(slices.Concat(d.Check.Absent, d.Check.Barred))(ctx, claim)
+	a.found = found && (err == nil || errors.Is(err, checks.ErrConfirmed))
+	return a
 }
 
 // findEvidence notes what the rest of the file says about the answers of a tool that books.
@@ -69,6 +93,8 @@ func (t *tool) findEvidence(c *Config) {
 	}
 	slices.Sort(t.namingFields)
 }
+
+var successWords = regexp.MustCompile(`(?i)^(ok|success|successful|succeeded|confirmed|booked|reserved|charged|paid|captured|refunded|released|sent)$`)
 
 var failureWords = regexp.MustCompile(`(?i)^\W*(\w*error|\w*exception|traceback|fail(ed|ure)?|declined|rejected|denied|sorry|unable|cannot|could not)\b`)
 
