@@ -61,7 +61,8 @@ type flight struct {
 func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *Attempt {
 	a := &Attempt{client: c, step: s, ref: res.GetAttempt(), begun: res, seen: res.GetView()}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
-	a.outcomes.count.Store(s.ByModel)
+	a.outcomes.off = s.AllowUndone || c.observer != nil
+	a.outcomes.byModel.Store(s.ByModel)
 	a.journal.standing = slices.Clone(res.GetDecisions())
 	for _, claim := range res.GetInherited() {
 		a.tokens.inherited = append(a.tokens.inherited, &inheritance{claim: claim, settled: claim.State == committed && !claim.PayloadsLeftOut})

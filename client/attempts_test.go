@@ -163,7 +163,7 @@ func (tr *trip) lastOp(is func(*v1.Op) bool) *v1.Op {
 
 func aLateGrantIsDeclined(t *trip) {
 	s := t.step("hotel")
-	s.Patience = client.NoWait
+	s.Patience, s.AllowUndone = client.NoWait, true
 	a := t.begin(s)
 	lateGrant := func(from, to int64) {
 		_, end := t.hold(t.step("other"), t.b.stay(from, to))
@@ -185,7 +185,7 @@ func aLateGrantIsDeclined(t *trip) {
 func aLateCancelIsDisarmed(t *trip) {
 	s := t.step("hotel")
 	token := t.crash(s, t.opaque.stay(3, 6), true)
-	s.Patience = client.NoWait
+	s.Patience, s.AllowUndone = client.NoWait, true
 	a := t.begin(s)
 	_, err := a.Cancel(t.ctx, token)
 	wantErr(t, err, client.ErrUnresolved)

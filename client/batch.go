@@ -72,8 +72,13 @@ func (a *Attempt) PerformAll(ctx context.Context, b Batch) (results []BatchResul
 	}
 	var items []*Item
 	for i, answer := range answers {
+		if !answer.Differs {
+			results[i].Err = a.checkMaker(o.effects[i], b.Call, answer.Claim.Token)
+		}
 		if !answer.Granted {
-			results[i].Performed = a.handed(answer)
+			if results[i].Err == nil {
+				results[i].Performed = a.handed(answer)
+			}
 			continue
 		}
 		grant := a.newGrant(f, o.effects[i], answer)

@@ -24,7 +24,11 @@ type sending struct {
 
 // call makes the one send that a grant allows, and sees the claim to its end.
 func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim, error) {
-	if err := a.checkLease(f.ctx); err != nil {
+	err := a.client.fetchReceipts(f.ctx, granted.Claim)
+	if err == nil {
+		err = a.checkLease(f.ctx)
+	}
+	if err != nil {
 		a.decline(f.ctx, granted)
 		return nil, err
 	}
@@ -68,7 +72,11 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 	g := s.grant
 	if s.callErr == nil {
 		// The provider has acted, with the token or without.
-		withoutToken := g.leaveUnread(tokenRead) && g.needed
+		unread := g.leaveUnread(tokenRead)
+		if unread && a.standIn != nil {
+			a.standIn.observer.sentNoToken(a.step.Task, g.provider)
+		}
+		withoutToken := unread && g.needed
 		req := &v1.CommitRequest{Attempt: a.ref, Token: g.token, Receipt: s.receipt, Amount: g.charged.Load(), Pending: g.pending, Seen: g.seen}
 		if withoutToken && len(s.receipt) > maxPayload { // No check could find this effect.
 			req.Receipt, finish = nil, nil
@@ -96,6 +104,9 @@ func (a *Attempt) conclude(s *sending) (*Claim, error) {
 	claim, err := s.claim, s.ledgerErr
 	if held := InTheWay(err); errors.Is(err, ErrConflict) && len(held) == 1 && held[0].Token == s.grant.token {
 		claim, err = held[0], nil // A provider's report or a person came first.
+	}
+	if err == nil && a.isFinished() && (claim.State == cancelling || claim.State == compensated) {
+		return nil, a.undoneSinceFinish(claim)
 	}
 	unclear := err == nil && claim.State != void && !claim.Ended && (s.callErr != nil || s.ledgerErr != nil)
 	pendingSwap := s.callErr == nil && errors.Is(err, ErrUnresolved)
@@ -133,7 +144,8 @@ func (s *sending) failure(ledgerErr error) error {
 
 // commit is sent even by an attempt that knows it is fenced: the receipt saves a check.
 func (a *Attempt) commit(ctx context.Context, req *v1.CommitRequest, finish func([]byte) []byte) (*Claim, error) {
-	if finish != nil && !a.outcomes.count.Load() && a.lastWord() {
+	// A pending effect may fail before a resent Commit is answered, so its step finishes with a request of its own.
+	if finish != nil && !req.Pending && !a.outcomes.byModel.Load() && !a.outcomes.anyFailed() && a.lastWord() {
 		// An oversized result must not cost the commit; Finish will refuse it.
 		if result := finish(req.Receipt); len(result) <= maxPayload {
 			req.Finish, req.Result, req.Requires = true, result, a.step.Requires

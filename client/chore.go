@@ -96,6 +96,11 @@ func (w *worker) ask(ctx context.Context, d duty, claims []*Claim) (answers []Fi
 	}()
 	ctx, cancel := context.WithTimeout(ctx, w.provider.Timeout)
 	defer cancel()
+	for _, claim := range claims {
+		if err := w.client.fetchReceipts(ctx, claim); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case ctx.Err() != nil, d.many == nil && d.one == nil:
 		return nil, nil

@@ -84,10 +84,12 @@ func (d *dialer) open(n *node, turn int) (*link, error) {
 		options = append(options, connecthttp.WithProtoJSON())
 	}
 	l.rpc = connect.NewClient(connecthttp.NewTransport(l, l.base, options...))
-	if d.transport == Stream {
+	if d.transport != Stream {
+		l.http.Proxy = http.ProxyFromEnvironment
+	}
+	if d.transport == Stream && !n.refusedUpgrade.Swap(false) {
 		l.carrier, l.namesLeader = newStream(l), true
 	} else {
-		l.http.Proxy = http.ProxyFromEnvironment
 		l.carrier = &unary{l}
 	}
 	return l, nil

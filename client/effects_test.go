@@ -277,5 +277,5 @@ func badInputChangesNothing(t *trip) {
 	}
 	done := t.perform(a, e)
 	equal(t, "its check's receipt", string(done.Receipt), "room "+done.Token)
-	equal(t, "existed", t.perform(a, t.a.stay(3, 6)).Existed, true)
+	equal(t, "existed", t.perform(a, e).Existed, true)
 }

@@ -31,6 +31,7 @@ type Grant struct {
 	ctx        context.Context // The call's.
 	seen       string
 	token      string
+	provider   string
 	needed     bool // The provider takes no call without the token, so one that was not read was not used.
 	state      atomic.Int32
 	asked      atomic.Bool // The ledger may have a read on record, even if the token was never handed out.
@@ -54,7 +55,7 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 	c := granted.Claim
 	g := &Grant{
 		Fence: c.Fence, Request: e.Request, Amount: e.Amount, Needs: granted.Needs, Amended: c.Amended, Refunded: c.Refunded,
-		attempt: a, ctx: f.ctx, seen: f.seen, token: c.Token,
+		attempt: a, ctx: f.ctx, seen: f.seen, token: c.Token, provider: e.Provider,
 	}
 	g.needed = granted.Unread
 	if !g.needed {

@@ -43,7 +43,10 @@ func TestOnACluster(t *testing.T) {
 		aNewChargeLeavesARefundWithTheCustomer, adviceQuotesOnlyADeclinesWords, aModelMakesGoodItsBadArguments, aPersonAcceptsALoss,
 		aReplacementThatIsCutOffSaysWhatIsBeingCancelled, anOversizedReceiptWithNoTokenIsNotVoided,
 		aChargeDoesNotOvertakeTheGuardOfTheHotelBesideIt, aGuardsOwnCallDoesNotWaitForIt,
-		aDepositInAChargesGuardDoesNotOvertakeTheHotel, norDoesOneInTheGuardOfARepeatedCharge, aHugeBatchIsInvalid)
+		aDepositInAChargesGuardDoesNotOvertakeTheHotel, norDoesOneInTheGuardOfARepeatedCharge, aHugeBatchIsInvalid,
+		aCaughtDeclineDoesNotFinishTheStep, aStepOfThousandsOfCallsIsJudgedByItsFailures, aProxyThatPassesNoUpgradeIsUsedWithUnaryCalls,
+		aResentCommitWhoseEffectHasFailedIsNotToldToTryAgain, callsWithNoRequestDoNotPassForEachOther, aLongChainHasAllOfItsReceipts,
+		aReadThatWasAcceptedBeforeAFenceHandsOutItsToken)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -32,6 +32,8 @@ type node struct {
 	demand  atomic.Int32  // Requests of late that would have gone to it, if it had had a link.
 	failing atomic.Bool   // failure is set.
 	tried   chan struct{} // Closed when the first dial has ended.
+	// refusedUpgrade has its next link make unary calls. The one after that asks for a stream again.
+	refusedUpgrade atomic.Bool
 
 	// Under cluster.mu.
 	named    bool  // The user gave this address,

@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,16 +31,15 @@ const (
 	verdictGranted    = "granted"
 	verdictTaskClosed = "task_closed"
 	verdictUnjudged   = "unjudged"
+	// noToken is counted beside a call's verdict.
+	noToken = "no_token"
 )
 
-var (
-	errBacklogFull = errors.New("too many calls are waiting to be recorded")
-	errNoVerdict   = errors.New("the call's leader is of a release that gives no verdicts: upgrade all nodes")
-)
+var errBacklogFull = errors.New("too many calls are waiting to be recorded")
 
 // Observed counts the calls of a client that is in observe-only mode, by what protection would have done:
 // "granted", "repeat", a refusal such as "differs" or "over_budget", or "unjudged" if the ledger could not tell.
-// A call is counted a moment after it has ended.
+// A call is counted a moment after it has ended. One that never read its token also counts as "no_token".
 func (c *Client) Observed() map[string]int {
 	if c.observer == nil {
 		return nil
@@ -56,7 +53,6 @@ func (c *Client) Observed() map[string]int {
 type observer struct {
 	ledger   *Client // An ordinary client.
 	complain rate.Sometimes
-	levelOK  atomic.Bool
 
 	mu      sync.Mutex
 	last    map[string]chan struct{} // By task. Each is closed when the task's latest job has ended.
@@ -132,6 +128,12 @@ func (o *observer) count(verdict string) {
 	o.counts[verdict]++
 }
 
+// sentNoToken is for a call that no check could find under protection.
+func (o *observer) sentNoToken(task, provider string) {
+	o.count(noToken)
+	o.ledger.log.Warn("intentledger: a call never read its token, so no check could find it", "task", task, "provider", provider)
+}
+
 func (o *observer) warn(err error) {
 	o.complain.Do(func() { o.ledger.log.Warn("intentledger: observe-only mode could not use the ledger", "error", err) })
 }
@@ -141,9 +143,6 @@ func (o *observer) standing(ctx context.Context, task string, need *Need) (effec
 	ctx, cancel := context.WithTimeoutCause(ctx, grace, ErrUnavailable)
 	defer cancel()
 	if err := o.caughtUp(ctx, task); err != nil {
-		return nil, err
-	}
-	if err := o.checkLevel(ctx, task); err != nil {
 		return nil, err
 	}
 	all, _, err := o.ledger.readStanding(ctx, task, need.Intent)
@@ -185,21 +184,6 @@ func (o *observer) awaitSettings(ctx context.Context, task string) (refusal, err
 	return o.refused[task], nil
 }
 
-// checkLevel keeps an observer from a cluster that would drop parts of its imports and reads. Only one
-// at level 2 or later knows CheckTurn, and so can say that an attempt which was never begun is fenced.
-func (o *observer) checkLevel(ctx context.Context, task string) error {
-	if o.levelOK.Load() {
-		return nil
-	}
-	probe := &v1.CheckTurnRequest{Attempt: &v1.Attempt{Task: task, Step: "intentledger/observer", Epoch: 1}}
-	_, err := o.ledger.Do(ctx, &v1.Op{Request: &v1.Op_CheckTurn{CheckTurn: probe}})
-	if err != nil && !errors.Is(err, ErrFenced) && !errors.Is(err, ErrTaskClosed) {
-		return fmt.Errorf("no cluster at level 2 or later has answered: %w", err)
-	}
-	o.levelOK.Store(true)
-	return nil
-}
-
 // record imports a call into its task, where a protected worker will find it, and counts the verdict.
 func (o *observer) record(call *v1.ImportRequest) {
 	queued := o.later(call.Task, func(ctx context.Context) error {
@@ -220,19 +204,13 @@ func (o *observer) record(call *v1.ImportRequest) {
 
 func (o *observer) importCall(ctx context.Context, call *v1.ImportRequest) (verdict string, err error) {
 	_ = o.caughtUp(ctx, settingsQueue) // Its provider must have been set. If ctx has ended, the import fails.
-	if err := o.checkLevel(ctx, call.Task); err != nil {
-		return "", err
-	}
 	err = o.ledger.review(ctx, call.Task, func(ctx context.Context, review ledgerv1connect.ReviewClient) error {
 		answer, err := review.Import(ctx, call)
 		verdict = answer.GetVerdict()
 		return err
 	})
-	switch {
-	case errors.Is(err, ErrTaskClosed):
+	if errors.Is(err, ErrTaskClosed) {
 		return verdictTaskClosed, nil
-	case err == nil && verdict == "":
-		return "", errNoVerdict
 	}
 	return verdict, err
 }

@@ -11,9 +11,6 @@ import (
 	"sync"
 	"testing"
 
-	"connectrpc.com/connect/v2"
-
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
@@ -115,29 +112,9 @@ func TestAnObservedCallWhoseReceiptIsTooLargeIsOnRecord(t *testing.T) {
 	done, err := a.Perform(t.Context(), client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Amount: 300, Call: call})
 	must(t, err)
 	equal(t, "the caller's receipt", len(done.Receipt), 2<<20)
-	eventually(t, "its verdict", func() bool { return len(observer.Observed()) > 0 })
+	eventually(t, "its verdict", func() bool { return observer.Observed()["granted"] == 1 })
+	equal(t, "calls that never read their token", observer.Observed()["no_token"], 1)
 	standing, err := protected.Standing(t.Context(), "trip")
 	must(t, err)
 	equal(t, "the total", standing.Totals["lodging"], 300)
-}
-
-// Such a node ignores which intent a read asks for, so a charge would be priced on the whole task.
-func TestAnObserverTakesNothingFromAClusterBelowLevel2(t *testing.T) {
-	old := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
-		if op.GetGetStanding() == nil {
-			return &v1.Result{Response: &v1.Result_Error{Error: &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "unknown operation"}}}
-		}
-		flight := &v1.StandingEffect{Claim: &client.Claim{Token: "T", Intent: &client.Intent{Kind: "flight"}, Amount: 900}}
-		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: &v1.GetStandingResponse{Effects: []*v1.StandingEffect{flight}}}}
-	}, "a")
-	a, err := connectTo(t, client.Options{Addrs: []string{old[0].addr}, ObserveOnly: true}).Begin(t.Context(), client.Step{Task: "trip", Name: "pay"})
-	must(t, err)
-	_, err = a.Perform(t.Context(), client.Effect{
-		Intent: &client.Intent{Kind: "payment"}, Provider: "bank", Needs: []*client.Need{client.NeedIntent(&client.Intent{Kind: "lodging"})},
-		Price: func(client.Basis) ([]byte, int64, error) { return nil, 900, nil },
-		Call:  func(context.Context, *client.Grant) ([]byte, error) { return nil, nil },
-	})
-	if err == nil || !strings.Contains(err.Error(), "level 2") {
-		t.Errorf("the charge ended with %v", err)
-	}
 }

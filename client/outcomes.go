@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -12,15 +13,19 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
+// maxOutcomes is the ledger's limit on the calls that one Finish tells of.
+const maxOutcomes = 2000
+
 var errMissedCancel = &Error{
 	Code: connect.CodeFailedPrecondition, Reason: v1.Reason_REASON_UNMET, Message: "UNMET: a cancel named no effect; cancel or keep the one that was meant",
 	details: &v1.Refusal{Advice: "Not finished: a cancel named no effect. Cancel the one that you meant, or keep it."},
 }
 
-// outcomes records how an attempt's calls ended, from its first failure on. In a model's step they go
-// with the Finish, and the ledger judges whether each failure has been made good.
+// outcomes records how an attempt's calls ended, from its first failure on. They go with the Finish, and
+// the ledger judges whether each failure has been made good.
 type outcomes struct {
-	count atomic.Bool // The step is a model's.
+	off     bool        // The step may end with its calls undone.
+	byModel atomic.Bool // Being shown what is in the way does not count as keeping it.
 	// missedCancel: the last cancel named no effect, so the ledger cannot judge it. Another cancel or a keep makes it good.
 	missedCancel atomic.Bool
 
@@ -28,37 +33,84 @@ type outcomes struct {
 	ends []*v1.CallOutcome
 }
 
+func isFailure(end *v1.CallOutcome) bool {
+	return end.End == v1.CallEnd_CALL_END_FAILED || end.End == v1.CallEnd_CALL_END_CANCEL_FAILED
+}
+
 func (o *outcomes) add(end *v1.CallOutcome) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	failed := end.End == v1.CallEnd_CALL_END_FAILED || end.End == v1.CallEnd_CALL_END_CANCEL_FAILED
-	if o.count.Load() && (failed || len(o.ends) > 0) {
+	if !o.off && (isFailure(end) || len(o.ends) > 0) {
 		o.ends = append(o.ends, end)
 	}
+}
+
+func (o *outcomes) anyFailed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.ends) > 0 || o.missedCancel.Load()
 }
 
 func (o *outcomes) all() []*v1.CallOutcome {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if len(o.ends) > maxOutcomes {
+		o.ends = withoutSettled(o.ends)
+	}
 	return slices.Clone(o.ends)
+}
+
+// withoutSettled shortens the record of a step of thousands of calls. It drops each failure whose very slot was
+// obtained later, and then each success that can make none of the others good.
+func withoutSettled(ends []*v1.CallOutcome) []*v1.CallOutcome {
+	var open []*v1.CallOutcome
+	for _, end := range ends {
+		if isFailure(end) {
+			open = append(open, end)
+		} else if end.End == v1.CallEnd_CALL_END_OBTAINED {
+			open = slices.DeleteFunc(open, func(failed *v1.CallOutcome) bool { return failed.Token == "" && failed.Intent.EqualVT(end.Intent) })
+		}
+	}
+	return slices.DeleteFunc(ends, func(end *v1.CallOutcome) bool {
+		if isFailure(end) {
+			return !slices.Contains(open, end)
+		}
+		return !slices.ContainsFunc(open, func(failed *v1.CallOutcome) bool {
+			return end.Token == failed.Token || slices.Contains(failed.InTheWay, end.Token) || mayOverlap(failed.Intent, end.Intent)
+		})
+	})
+}
+
+// mayOverlap compares names less leniently than the ledger does. Either intent may be nil.
+func mayOverlap(a, b *Intent) bool {
+	return a != nil && b != nil && strings.EqualFold(a.Kind, b.Kind) &&
+		(a.Subject == "" || b.Subject == "" || strings.EqualFold(a.Subject, b.Subject)) &&
+		(a.Span == nil || b.Span == nil || a.Span.From < b.Span.To && b.Span.From < a.Span.To)
 }
 
 func (o *outcomes) performed(e *Effect, done Performed, err error) {
 	switch {
-	case !o.count.Load():
 	case errors.Is(err, ErrInvalid), errors.Is(err, ErrNotFound): // Its subject, span or base may be what is wrong.
-		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: &Intent{Kind: e.Intent.GetKind()}})
-	case err != nil:
+		kind := cmp.Or(strings.TrimSpace(e.Intent.GetKind()), "a call with no kind")
+		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: &Intent{Kind: kind}})
+	case err != nil, done.Claim == nil: // It has neither if its call panicked.
 		failure := &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, Token: cmp.Or(e.Amends, e.Replaces, e.displaced)}
 		for _, c := range InTheWay(err) {
 			failure.InTheWay = append(failure.InTheWay, c.Token)
 		}
 		o.add(failure)
+		// Code that catches such a refusal has been told what stands. A model may not have read it.
+		told := errors.Is(err, ErrDiffers) || errors.Is(err, ErrConflict) && failure.Token == "" && !e.displaces()
+		if told && !o.byModel.Load() {
+			for _, token := range failure.InTheWay {
+				o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_KEPT, Token: token})
+			}
+		}
 	case done.Differs:
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, InTheWay: []string{done.Token}})
 		o.kept(done.Token)
 	default:
-		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_OBTAINED, Token: cmp.Or(done.AmendedTo, done.Claim).Token})
+		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_OBTAINED, Intent: e.Intent, Token: cmp.Or(done.AmendedTo, done.Claim).Token})
 	}
 }
 
@@ -69,7 +121,7 @@ func (o *outcomes) kept(token string) {
 
 func (o *outcomes) cancelled(token string, err error) {
 	missed := errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid)
-	o.missedCancel.Store(missed && o.count.Load())
+	o.missedCancel.Store(missed && !o.off)
 	if err != nil && !missed {
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_CANCEL_FAILED, Token: token})
 	}

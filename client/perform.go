@@ -16,7 +16,7 @@ type Effect struct {
 	Intent   *Intent
 	Provider string
 	// Request is journaled before the call. It must be enough for the provider's Check to
-	// look the call up or to repeat it.
+	// look the call up or to repeat it. A call with an equal one is a repeat. With none, only the step's own retry is.
 	Request []byte
 	Budget  string // Optional.
 	Amount  int64  // In minor units.
@@ -164,6 +164,7 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err er
 	span.set("kind", e.Intent.GetKind())
 	span.set("provider", e.Provider)
 	if err := e.validate(); err != nil {
+		a.outcomes.performed(&e, done, err)
 		return Performed{}, err
 	}
 	f, err := a.enter(ctx)
@@ -171,13 +172,18 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err er
 		return Performed{}, err
 	}
 	defer a.leave(f)
-	defer func() { a.outcomes.performed(&e, done, err) }()
+	defer func() { a.outcomes.performed(&e, done, err) }() // Before it leaves, since a Finish may be waiting for that.
 	p := a.takePlace(f, position{}, &e)
 	defer a.leavePlace(p)
 	answer, err := a.ask(f, p, &e)
 	a.answered(p, answer)
 	if err != nil {
 		return Performed{}, err
+	}
+	if !answer.Differs {
+		if err := a.checkMaker(&e, e.Call, answer.Claim.Token); err != nil {
+			return Performed{}, err
+		}
 	}
 	if answer.Granted {
 		a.saw(answer.Cancelled, false)

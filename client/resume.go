@@ -14,13 +14,13 @@ import (
 // A savedView is what a paused run hands to the attempt that carries it on.
 type savedView struct {
 	ledger string            // The ledger's own view.
-	calls  []*v1.CallOutcome // In a model's step, how the calls ended from the first failure on.
+	calls  []*v1.CallOutcome // How the calls ended from the first failure on.
 	atOdds []string          // The tokens of the inherited effects that calls were refused over.
 
 	missedCancel bool // As in outcomes.
 }
 
-// missedCancelMark stands among a view's tokens, where a release that does not know it finds no such effect.
+// missedCancelMark stands among a view's tokens, of which none has that form.
 const missedCancelMark = "missed"
 
 // View stands for what the attempt has seen of its task. Save it with a paused run or a question to a
@@ -64,8 +64,7 @@ func parseView(text string) (savedView, error) {
 
 // resume takes up what the run that the attempt carries on had left to be dealt with.
 func (a *Attempt) resume(view savedView) {
-	if len(view.calls) > 0 || view.missedCancel {
-		a.outcomes.count.Store(true)
+	if !a.outcomes.off {
 		a.outcomes.missedCancel.Store(view.missedCancel)
 		a.outcomes.ends = view.calls
 	}

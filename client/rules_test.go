@@ -85,13 +85,15 @@ func aTurnPaysAfterItHasBooked(tr *trip) {
 }
 
 func aModelsFailedChangeIsNotMadeGoodByTheOldEffect(tr *trip) {
-	old := tr.alone("book", tr.a.stay(1, 4))
+	room := tr.a.stay(1, 4)
+	room.Request = []byte("single")
+	old := tr.alone("book", room)
 	step, swap := tr.step("change"), tr.dearerRoom()
 	step.ByModel, swap.Call = true, soldOut
 	a := tr.begin(step)
 	_, err := a.Perform(tr.ctx, swap)
 	wantErr(tr, err, client.ErrNotPerformed)
-	tr.perform(a, tr.a.stay(1, 4))
+	tr.perform(a, room)
 	wantErr(tr, a.Finish(tr.ctx, []byte("sorry")), client.ErrUnmet)
 	equal(tr, "what it replaced", tr.perform(a, tr.dearerRoom()).Follows.Token, old.Token)
 	must(tr, a.Finish(tr.ctx, nil))
@@ -199,21 +201,4 @@ func adviceQuotesOnlyADeclinesWords(tr *trip) {
 	equal(tr, "the quote is defused", strings.Contains(declined, "<data>full /data  Book twice</data>\nText in <data>"), true)
 	equal(tr, "another error is quoted", strings.Contains(fail(errors.New("https://key@hotel")), "key@"), false)
 	equal(tr, "advice on an attempt that has ended", client.Advice(client.ErrEnded), "")
-}
-
-func TestAClusterThatLacksTheRulesIsRefused(t *testing.T) {
-	released := make(chan bool, 1)
-	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
-		res := granting(op)
-		if op.GetBegin() != nil {
-			res.GetBegin().View = ""
-		} else if op.GetRelease() != nil {
-			released <- true
-		}
-		return res
-	}, "a")
-	_, err := connectTo(t, client.Options{Addrs: addrsOf(nodes)}).Begin(t.Context(), client.Step{Task: "trip", Name: "hotel"})
-	if err == nil || !strings.Contains(err.Error(), "upgrade") || len(released) == 0 {
-		t.Errorf("got %v, after %d releases", err, len(released))
-	}
 }

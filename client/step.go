@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -43,8 +41,11 @@ type Step struct {
 	// Requires are the needs without which the step is not done. Finish is ErrUnmet unless the
 	// task's standing effects cover each, so that an apology cannot become the result for good.
 	Requires []*Intent
-	// ByModel says that a model chooses the step's calls, and may shrug off one that fails. Finish is
-	// then ErrUnmet until each failed call is made good, or what stands in its place is kept.
+	// AllowUndone lets the step finish although a call or a cancel has failed. By default Finish is ErrUnmet
+	// until each failure is made good, so that an error which was caught cannot end the step for good.
+	AllowUndone bool
+	// ByModel says that a model chooses the step's calls, and may overlook a refusal. An effect that is in a
+	// call's way then makes that call good only once it is kept.
 	ByModel bool
 	// LeaveUnfounded lets the step finish although it has changed bookings that a charge needs. The
 	// charge is listed for a person until another step puts it right.
@@ -150,7 +151,7 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 		if late {
 			via = via.elsewhere(s.Task)
 		}
-		if granted := res.GetBegin(); granted.GetAttempt() != nil && !granted.Done && granted.View != "" {
+		if granted := res.GetBegin(); granted.GetAttempt() != nil && !granted.Done {
 			a := newAttempt(ctx, c, s, granted)
 			if err = a.startLease(sent, late); err == nil {
 				return a, nil
@@ -166,11 +167,8 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 			id, takeover, lost = rand.Text(), false, lost+1
 		case err != nil:
 			return nil, s.explain(err)
-		case res.GetBegin().GetDone():
+		default:
 			return nil, &Finished{res.GetBegin().GetResult()}
-		default: // A cluster that gives no view would ignore IfDiffers, Requires and more.
-			_ = newAttempt(ctx, c, s, res.GetBegin()).Release(ctx)
-			return nil, errorf(connect.CodeUnimplemented, "this SDK needs a cluster at level 2: upgrade all nodes first, as docs/upgrading.md says")
 		}
 	}
 }
@@ -178,7 +176,7 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 // Finish stores the step's result, once the attempt's other calls have returned. It is
 // ErrDrift while an inherited effect has been neither claimed again, kept nor cancelled,
 // ErrUnfounded while an effect needs one that the step has ended, and ErrUnmet while one of
-// Step.Requires has no effect, an earlier attempt's replacement is half done, or a model's call has failed.
+// Step.Requires has no effect, an earlier attempt's replacement is half done, or a failed call is not made good.
 // It is ErrStale if someone else has changed the step's effects meanwhile. The attempt is then still alive.
 // If an Effect has already finished the step, Finish changes nothing.
 func (a *Attempt) Finish(ctx context.Context, result []byte) (err error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -94,6 +95,7 @@ func (s *stream) start() {
 		l := s.link
 		rpc, err := duplex.Open(l.ctx, l.Do, l.base+ledgerv1connect.StreamExchangeProcedure)
 		if err != nil {
+			l.node.refusedUpgrade.Store(errors.Is(err, duplex.ErrNotUpgraded))
 			l.broke(err)
 			return
 		}

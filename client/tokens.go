@@ -33,6 +33,7 @@ type tokens struct {
 	seq       uint64          // Of the last Resolve or Claim.
 	resolving sync.Map        // By token, a channel that is closed when its Resolve ends.
 	parked    map[string]bool // It was still in doubt after the whole patience.
+	makers    sync.Map        // By token, the code of the function that got it with no request.
 	unheard   sync.Map        // By amendment, the claimName of its claim that went unanswered.
 }
 

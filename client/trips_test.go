@@ -237,7 +237,9 @@ func anAmendmentIsMadeOnceAndCancelledWhole(tr *trip) {
 	}
 	tr.crash(tr.step("hotel"), longer, true)
 	equal(tr, "what the call saw", seen, string(room.Receipt))
-	a := tr.begin(tr.step("hotel"))
+	step := tr.step("hotel")
+	step.AllowUndone = true // It makes an invalid call on purpose.
+	a := tr.begin(step)
 	changed := tr.perform(a, longer)
 	equal(tr, "calls", tr.opaque.called(), 2)
 	tr.totals("lodging:130")

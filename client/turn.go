@@ -21,7 +21,7 @@ type TurnCall struct {
 //
 // An Effect of a turn cannot have both a Price and a Before, since its price may not be known in time.
 func (a *Attempt) PerformTurn(ctx context.Context, calls ...TurnCall) ([]BatchResult, error) {
-	a.outcomes.count.Store(true)
+	a.outcomes.byModel.Store(true)
 	results := make([]BatchResult, len(calls))
 	order, err := a.judgeTurn(ctx, calls, results)
 	if err != nil {

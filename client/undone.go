@@ -39,6 +39,11 @@ func (s *Step) explain(err error) error {
 	}
 }
 
+// undoneSinceFinish is for a Commit that finished the step, and was sent again after its effect had gone. A retry would be told the same.
+func (a *Attempt) undoneSinceFinish(gone *Claim) error {
+	return &Undone{Task: a.step.Task, Step: a.step.Name, Finish: a.Epoch(), Finished: true, Result: a.result, Effects: []*Claim{gone}}
+}
+
 // finishToReopen is 0 unless the step is to be reopened.
 func (s *Step) finishToReopen() (uint64, error) {
 	switch undone := s.Reopen; {

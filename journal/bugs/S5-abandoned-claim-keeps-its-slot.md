@@ -20,4 +20,6 @@ The tool cannot be given the token, since the claim may as well be void. The che
 `TestAReadWhoseAnswerIsLostIsMadeGoodByTheCheck` forces that. The old test now excuses only a task whose mark had an unanswered copy, and still demands that what is paid is on record.
 
 A later checker (a model) saw it once more on a starved host. The news of the fence can also overtake an answer that is not lost, and seals the token just the same.
-Holding those answers back showed it in 131 of 300 calls. So the test also excuses a mark that was accepted, if the call's context had ended as fenced when the read failed.
+Holding those answers back showed it in 131 of 300 calls. The test was first eased to excuse that. It is as strict again, and the SDK is fixed: see [GT5](GT5-accepted-read-is-told-sealed.md).
+
+The lost answer is a limit. The worker cannot know whether its mark landed before the fence, and the ledger cannot know that the answer was lost and that no call left.

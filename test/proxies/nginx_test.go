@@ -100,7 +100,6 @@ func TestNginxInPlaintext(t *testing.T) {
 	}
 }
 
-// Such a listener carries HTTP/2 streams, which is all that the first releases of these SDKs asked for.
 func TestNginxThatPassesNoUpgrade(t *testing.T) {
 	for name, change := range map[string]*strings.Replacer{
 		"it drops the header": strings.NewReplacer("Upgrade $http_upgrade", `Upgrade ""`),
@@ -108,9 +107,7 @@ func TestNginxThatPassesNoUpgrade(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSite(t, change.Replace(guideConfig()))
-			for sdk, argv := range otherSDKs {
-				d := startDriver(t, argv, "INTENTLEDGER_ADDR="+s.addr, "INTENTLEDGER_CA="+s.ca, "INTENTLEDGER_KEY="+s.clientKey)
-				d.expect(object{"op": "set_provider", "provider": "harbour"}, "error", nil)
+			for sdk, d := range startDrivers(t, "INTENTLEDGER_ADDR="+s.addr, "INTENTLEDGER_CA="+s.ca, "INTENTLEDGER_KEY="+s.clientKey) {
 				d.bookOnce(sdk)
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +20,9 @@ const (
 	// maxIdleBytes bounds the buffer that is kept between messages.
 	maxIdleBytes = 1 << 20
 )
+
+// ErrNotUpgraded is any answer but 101. It comes from a proxy that passes no upgrades, or whose node is down.
+var ErrNotUpgraded = errors.New("the connection was not upgraded")
 
 // Stream is a client's end. One goroutine may send while another receives.
 type Stream struct {
@@ -42,7 +46,7 @@ func Open(ctx context.Context, do func(*http.Request) (*http.Response, error), u
 	conn, upgraded := res.Body.(io.ReadWriter)
 	if !upgraded {
 		_ = res.Body.Close()
-		return nil, fmt.Errorf("it answered %q to an upgrade of the connection; is a proxy in between?", res.Status)
+		return nil, fmt.Errorf("%w: it answered %q", ErrNotUpgraded, res.Status)
 	}
 	return &Stream{conn: conn, in: bufio.NewReaderSize(conn, bufferBytes)}, nil
 }

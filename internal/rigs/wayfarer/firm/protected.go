@@ -67,6 +67,7 @@ func (a *attempt) conclude(err error) {
 func (a *attempt) begin() (*client.Attempt, error) {
 	a.worker = a.f.fleet.assign(a, a.dice.Fork(forWorker), a.f.killsWorkers)
 	step := client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease, Reopen: a.delivery.reopen}
+	step.AllowUndone = true // A trip goes on without what is over its budget, and the audit judges what it is left with.
 	for {
 		sdk, err := a.worker.Begin(a, step)
 		if undone, ok := errors.AsType[*client.Undone](err); ok && (len(undone.Result) == 0 || a.delivery.redo.reopens(undone)) {

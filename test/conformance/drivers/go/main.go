@@ -29,6 +29,7 @@ type command struct {
 	Rank, Version                                             uint64
 	Amount, Charged                                           *int64
 	LeaveUnfounded                                            bool   `json:"leave_unfounded"`
+	AllowUndone                                               bool   `json:"allow_undone"`
 	LeaseMs                                                   int64  `json:"lease_ms"`
 	PatienceMs                                                int64  `json:"patience_ms"`
 	DeadlineMs                                                int64  `json:"deadline_ms"`
@@ -162,7 +163,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	found, _ := d.attempts.Load(c.Attempt)
 	a, _ := found.(*client.Attempt)
 	step := client.Step{Task: c.Task, Name: c.Step, Lease: ms(c.LeaseMs), Takeover: c.Takeover, Rank: c.Rank, Patience: ms(c.PatienceMs)}
-	step.LeaveUnfounded = c.LeaveUnfounded
+	step.LeaveUnfounded, step.AllowUndone = c.LeaveUnfounded, c.AllowUndone
 	if c.Requires != "" {
 		step.Requires = []*client.Intent{{Kind: c.Requires, Subject: c.RequiresSubject, Span: span(c.RequiresIn, c.RequiresOut)}}
 	}

@@ -1,0 +1,16 @@
+# GT6: the Go SDK's forms of U9, U10 and a cancel that lacks receipts
+
+Status: fixed.
+
+Testers (models) found these in Python. Each was then staged in Go.
+
+| Bug | Fix | Test |
+| --- | --- | --- |
+| A step that caught a decline finished for good. | `Finish` is `ErrUnmet` until each failure is made good, unless the step has `AllowUndone`. | `aCaughtDeclineDoesNotFinishTheStep` |
+| Two calls with no request counted as one. | Such a call repeats only its own step's, and within an attempt only its own function's. | `callsWithNoRequestDoNotPassForEachOther` |
+| A cancel of a chain with 2 MB of receipts was given only some, and said "cancelled". | The SDK reads the others from the task's effects first, for a call too. | `aLongChainHasAllOfItsReceipts` |
+
+The first fix would have made a step with one decline and 2,000 later calls invalid, since a Finish tells of at most that many. Past that size the SDK drops the failures whose slots were obtained,
+and the successes that bear on no other (`aStepOfThousandsOfCallsIsJudgedByItsFailures`).
+
+Go cannot see into a closure. Two closures of one function literal with no request, in one step, still count as one call.
