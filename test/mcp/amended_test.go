@@ -37,7 +37,7 @@ func (w *world) addRegrade(c *cards) {
 		}
 		return object{"id": r.ID}, nil
 	})
-	w.set("tools.harbour_regrade", `{"provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference",
+	w.set("tools.harbour_regrade", `{"done": [{"path": "id"}], "provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference",
 		"amount": "{args.cents}", "decimals": 0, "declined": [{"error": true, "text": "^sold out"}]}`)
 }
 

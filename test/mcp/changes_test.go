@@ -68,7 +68,7 @@ func oldConfirmation(w *world, _ *cards) {
 
 func lateRetryAfterMove(w *world, c *cards) {
 	mcp.AddTool(w.Server, &mcp.Tool{Name: "harbour_move"}, answering(`{"moved": true}`))
-	w.set("tools.harbour_move", `{"provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference", "from": "{args.day}"}`)
+	w.set("tools.harbour_move", `{"done": [{"path": "moved"}], "provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference", "from": "{args.day}"}`)
 	w.start().expect(harbour("Quayside"), "ok")
 	w.start().expect(tool("harbour_move", object{"id": "B1", "day": "2027-05-01"}), "ok")
 	w.match(w.together(harbour("Quayside"), pay()), `ok: .*already made.*changed since.*from 2027-05-01`, withheld)

@@ -106,7 +106,7 @@ func credentialNotStored(w *world, _ *cards) {
 func firstArguments(w *world, _ *cards) {
 	cancels := w.recordCancels(`{"id": "{result.id}", "date": "{args.check_in}"}`)
 	mcp.AddTool(w.Server, &mcp.Tool{Name: "harbour_move"}, answering(`{"moved": true}`))
-	w.set("tools.harbour_move", `{"provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference", "from": "{args.check_in}"}`)
+	w.set("tools.harbour_move", `{"done": [{"path": "moved"}], "provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference", "from": "{args.check_in}"}`)
 	a := w.start()
 	a.expect(harbour("Quayside"), "ok")
 	a.expect(tool("harbour_move", object{"id": "B1", "check_in": "2027-04-01"}), "ok")

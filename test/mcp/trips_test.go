@@ -232,7 +232,7 @@ func longerStay(w *world, c *cards) {
 		Reference string `json:"reference"`
 	}
 	addTool(w, c, "harbour_change", func(change) (any, error) { return object{"changed": true}, nil })
-	w.set("tools.harbour_change", `{"provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference",
+	w.set("tools.harbour_change", `{"done": [{"path": "changed"}], "provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference",
 		"from": "{args.check_in}", "until": "{args.check_out}", "amount": "{args.cents}", "decimals": 0}`)
 	extend := func(until string, cents int) *mcp.CallToolParams {
 		return tool("harbour_change", object{"id": "B1", "check_in": "2027-03-03", "check_out": until, "cents": cents})

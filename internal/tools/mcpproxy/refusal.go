@@ -54,7 +54,7 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	case finished:
 		return notDone("this part of the task has already been finished. Do not repeat this call. Tell the user.")
 	case errors.Is(err, client.ErrStale):
-		return withNote(advised(err), c.standsNow(err))
+		return withNote(advised(err), "In full:\n"+c.describe(c.whole(ctx, shownAsStale(err)), c.taskArguments()))
 	case errors.Is(err, client.ErrTaskClosed), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):
 		return advised(err)
 	case errors.Is(err, client.ErrConflict) && slices.ContainsFunc(holders, isCancelled):

@@ -48,7 +48,8 @@ func (t *tool) showsEffect(a answer) bool {
 	if status := cmp.Or(scalar(at(doc, "status")), scalar(at(doc, "state"))); status != "" {
 		return a.found || successWords.MatchString(status)
 	}
-	return a.found || len(t.namingFields) > 0 || at(doc, "success") == true || at(doc, "ok") == true
+	hasNewID := t.Amends == nil && !t.searchable && !isBlank(at(doc, "id"))
+	return a.found || hasNewID || len(t.namingFields) > 0 || at(doc, "success") == true || at(doc, "ok") == true
 }
 
 // mayShowEffect reports whether an answer could serve as the effect's receipt.
