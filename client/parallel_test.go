@@ -38,9 +38,10 @@ func aChargeDoesNotOvertakeTheGuardOfTheHotelBesideIt(t *trip) {
 func aGuardsOwnCallDoesNotWaitForIt(t *trip) {
 	t.crash(t.step("hotel"), t.a.stay(3, 6), true)
 	a := t.begin(t.step("hotel"))
-	hotel := t.a.stay(3, 6)
+	hotel, notice := t.a.stay(3, 6), t.charge()
+	notice.Intent = &client.Intent{Kind: "notice"} // A payment would be refused while the hotel is owed.
 	hotel.Before = func(ctx context.Context) error {
-		_, err := a.Perform(ctx, t.charge())
+		_, err := a.Perform(ctx, notice)
 		return err
 	}
 	equal(t, "existed", t.perform(a, hotel).Existed, true)
@@ -67,6 +68,7 @@ func depositInAGuard(t *trip, chargedBefore bool) {
 	_, err := earlier.Inherited(t.ctx)
 	must(t, err)
 	if chargedBefore {
+		t.perform(earlier, t.a.stay(3, 6))
 		t.perform(earlier, t.charge())
 	}
 	calls := t.b.called()

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 )
 
