@@ -150,7 +150,7 @@ func unclearCallsAreChecked(t *trip) {
 		defer func() { equal(t, "panic", recover(), "after booking") }()
 		_, _ = a.Perform(t.ctx, e)
 	}()
-	equal(t, "the booking made before the panic is found", t.perform(a, t.a.stay(6, 9)).Existed, true)
+	equal(t, "the booking made before the panic is found", t.perform(a, e).Existed, true)
 	must(t, a.Finish(t.ctx, nil))
 	equal(t, "calls", t.a.called(), 2)
 }
