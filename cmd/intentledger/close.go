@@ -67,6 +67,10 @@ func runTaskClose(ctx context.Context, args []string) error {
 			return err
 		}
 		closure := closed.Closure
+		if request.Note != "" && request.Note != closure.Note {
+			fmt.Fprintf(os.Stderr, "Your note was not recorded: %s was closed before, at %s by %s, with the note %q.\n",
+				plain(request.Task), clock(closure.ClosedAtMs), plain(closure.Actor), closure.Note)
+		}
 		if !*noWait {
 			if closure, err = awaitSettled(ctx, client, request.Task, closure); err != nil {
 				return err

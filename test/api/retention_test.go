@@ -18,6 +18,7 @@ func TestARetentionOfZeroIsRefusedAndAClosedTaskCanStillBeErased(t *testing.T) {
 	s.want(2, "must be above 0", "task close trip --keep --retention 0s --addr %s", addr)
 	s.want(2, "must be above 0", "task close trip --keep --shorten --addr %s", addr)
 	s.want(0, "is closed", "task close trip --keep --addr %s", addr)
+	s.want(0, "Your note was not recorded", "task close trip --keep --note second --addr %s", addr)
 	s.want(1, "CONFLICT", "task close trip --keep --retention 30d --addr %s", addr)
 	s.want(0, "is closed", "task close trip --keep --retention 30d --shorten --addr %s", addr)
 	s.want(1, "CONFLICT", "task close trip --keep --retention 31d --shorten --addr %s", addr)

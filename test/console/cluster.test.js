@@ -84,7 +84,7 @@ test("partitions that cannot answer are named, and the queue is not called empty
   await shoot(page, "unreached");
   await page.getByLabel("Find a task").fill("trip-1");
   await page.keyboard.press("Enter");
-  await sees(page, "no majority of partition");
+  await sees(page, /no majority of partition \d+ can be reached from this node$/); // A read has written nothing.
   await page.getByRole("button", { name: "Try again" }).click({ trial: true });
 
   signalAll(others, "SIGCONT");

@@ -46,6 +46,18 @@ export async function open(t, hash, options) {
 /** Waits until the page shows a text. @param {Page | import("playwright-core").Locator} page @param {string | RegExp} text */
 export const sees = (page, text) => page.getByText(text).first().waitFor();
 
+/** @param {Page} page @param {string} key */
+export async function signIn(page, key) {
+  await page.getByLabel("API key").fill(key);
+  await page.keyboard.press("Enter");
+}
+
+/** @param {Page} page @param {string} text */
+export async function search(page, text) {
+  await page.getByLabel("Find a task").fill(text);
+  await page.keyboard.press("Enter");
+}
+
 /** @param {Page} page @param {string} title */
 export async function shoot(page, title) {
   if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${title}.png`, fullPage: true });

@@ -2,16 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytes, Caller, cluster, open, sees, shoot, taskHash } from "./harness.js";
+import { bytes, Caller, cluster, open, search, sees, shoot, taskHash } from "./harness.js";
 
 const api = new Caller();
 const phone = { viewport: { width: 375, height: 700 }, isMobile: true, hasTouch: true };
-
-/** @param {import("./harness.js").Page} page @param {string} text */
-async function search(page, text) {
-  await page.getByLabel("Find a task").fill(text);
-  await page.keyboard.press("Enter");
-}
 
 /** @param {import("./harness.js").Page} page */
 async function assertFitsAPhone(page) {
@@ -76,7 +70,7 @@ test("a trip is found from a token and from part of its name, and its totals are
   await sees(page, `${charged("ritz", "avenida", "cards", "bank")} of 200,000 spent, 1,200 pending`);
   await sees(page, "Has lost lodging from 2030-05-03 to 2030-05-06 at ritz");
   await sees(page.locator(".standing"), "avenida-77");
-  assert.deepEqual(await rowsOf(page, "cancelled"), [`lodging from 2030-05-03 to 2030-05-06 ${ritz} COMPENSATED ritz 45,000 2,500`]);
+  assert.match((await rowsOf(page, "cancelled")).join(), new RegExp(`^lodging from 2030-05-03 to 2030-05-06 ${ritz} COMPENSATED ritz 45,000 2,500 ritz-77 [-\\d :]+UTC$`));
   await shoot(page, "trip");
 
   const small = await open(t, taskHash(task), phone);

@@ -2,19 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Caller, open, origin, sees, shoot, taskHash } from "./harness.js";
+import { Caller, open, origin, sees, shoot, signIn, taskHash } from "./harness.js";
 
 const root = new Caller();
 /** @param {string} name @param {string} role @returns {Promise<string>} */
 const newKey = async (name, role, namespace = "travel") => (await root.call("Admin/CreateKey", { name, role, namespace })).secret;
 const operator = new Caller(await newKey("on-call", "ROLE_OPERATOR"));
 await operator.park("trip-1", "hotels");
-
-/** @param {import("./harness.js").Page} page @param {string} key */
-async function signIn(page, key) {
-  await page.getByLabel("API key").fill(key);
-  await page.keyboard.press("Enter");
-}
 
 test("a key is asked for, and stays in its tab", async (t) => {
   const page = await open(t, taskHash("trip-1"));

@@ -91,7 +91,7 @@ type ClusterStatus = {
 
 type Responses = {
   "Admin/ListKeys": { keys?: { namespace: string }[] };
-  "Review/CloseTask": object;
+  "Review/CloseTask": { closure: Closure };
   "Review/CountWaiting": { backlogs?: Backlog[]; unreached?: number[] };
   "Review/FindClaim": { claim?: Claim; namespace?: string };
   "Review/ListTasks": { tasks?: TaskName[]; nextCursor?: string; unreached?: number[]; searchedPercent?: number };
@@ -103,7 +103,7 @@ type Responses = {
   "Review/FenceAttempt": object;
   "Review/GetHistory": { events?: TaskEvent[]; nextCursor?: string };
   "Review/ListProviders": { providers?: Provider[] };
-  "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string };
+  "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string; younger?: string };
 };
 
 type Child = Node | string | number | false | null | undefined | Child[];

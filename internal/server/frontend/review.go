@@ -87,7 +87,7 @@ func (v reviewService) FenceAttempt(ctx context.Context, r *v1.FenceAttemptReque
 }
 
 func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest) (*v1.ListWaitingResponse, error) {
-	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs, Pending: r.Pending, State: r.State}
+	query := &wire.WaitingQuery{Provider: r.Provider, Limit: r.Limit, MinAgeMs: r.MinAgeMs, Pending: r.Pending, State: r.State, OfTask: r.OfTask}
 	if r.Cursor != "" {
 		since, rest, ok := strings.Cut(r.Cursor, ".")
 		token, task, _ := strings.Cut(rest, ".") // A node of 0.2.0 names no task.
@@ -103,7 +103,7 @@ func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest
 		return nil, err
 	}
 	page := reply.Waiting
-	response := &v1.ListWaitingResponse{Unreached: page.Unreached, Total: page.Total}
+	response := &v1.ListWaitingResponse{Unreached: page.Unreached, Total: page.Total, Younger: page.Younger}
 	for _, w := range page.Waiters {
 		c := w.Claim
 		c.Wait, c.Why, c.Remedy = explain(w)

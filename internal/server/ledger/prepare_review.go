@@ -41,6 +41,7 @@ func (c *checker) getHistory(r *v1.GetHistoryRequest) {
 
 func (c *checker) listWaiting(r *wire.WaitingQuery) {
 	c.text("provider", r.Provider, MaxNameBytes)
+	c.text("of_task", r.OfTask, MaxNameBytes)
 	if r.State != v1.ClaimState_CLAIM_STATE_UNSPECIFIED {
 		c.enum("state", int32(r.State), v1.ClaimState_name)
 	}

@@ -52,3 +52,15 @@ func countIn(list *btree.BTreeG[*stuckClaim], state v1.ClaimState) (claims uint6
 	})
 	return claims
 }
+
+// countYounger counts the claims in the query's state that its least age leaves out.
+func (s *stuck) countYounger(list *btree.BTreeG[*stuckClaim], query *wire.WaitingQuery) (claims uint64) {
+	list.Reverse(func(c *stuckClaim) bool {
+		younger := s.ageMs(c) < query.MinAgeMs
+		if younger && (query.State == anyState || c.state == query.State) {
+			claims++
+		}
+		return younger
+	})
+	return claims
+}

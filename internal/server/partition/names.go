@@ -3,9 +3,15 @@ package partition
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
+	"unicode"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
@@ -49,17 +55,30 @@ func (p *Partition) searchNames(q *call.Request) {
 type nameSearch struct {
 	namespace string
 	query     *wire.NameQuery
+	words     []string // Those of query.Contains, in their searchable form.
 	page      *wire.NamePage
 }
 
 func newNameSearch(namespace string, query *wire.NameQuery) *nameSearch {
-	query.Contains = strings.ToLower(query.Contains)
-	return &nameSearch{namespace, query, &wire.NamePage{}}
+	return &nameSearch{namespace, query, strings.Fields(searchable(query.Contains)), &wire.NamePage{}}
+}
+
+// searchable drops case and accents, so that "zurich" finds "Zürich".
+func searchable(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
+		return strings.ToLower(text)
+	}
+	plain, _, _ := transform.String(transform.Chain(norm.NFKD, runes.Remove(runes.In(unicode.Mn)), cases.Fold(), norm.NFC), text)
+	return plain
 }
 
 func (s *nameSearch) matches(task ledger.Key) bool {
 	isVisible := s.query.EveryNamespace || task.Namespace == s.namespace
-	return isVisible && strings.HasPrefix(task.Name, s.query.Prefix) && strings.Contains(strings.ToLower(task.Name), s.query.Contains)
+	if !isVisible || !strings.HasPrefix(task.Name, s.query.Prefix) {
+		return false
+	}
+	name := searchable(task.Name)
+	return !slices.ContainsFunc(s.words, func(word string) bool { return !strings.Contains(name, word) })
 }
 
 func (s *nameSearch) consider(task ledger.Key) {

@@ -19,7 +19,7 @@ import (
 // stuck is the leader's index of waiting claims: those that are unresolved or have a loose
 // end, and calls that hang. Effects that are only pending have lists of their own. A page
 // of them costs the same however many tasks are stored, and however many claims wait.
-// Counting or filtering by state walks a list.
+// Counting or filtering by state or task walks a list.
 type stuck struct {
 	claims map[claimKey]*stuckClaim
 	// Each claim is in two lists: its provider's, and its namespace's, which has no provider name.
@@ -174,13 +174,13 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 	if list == nil {
 		return page
 	}
-	page.Total = countIn(list, query.State)
+	page.Total, page.Younger = countIn(list, query.State), l.stuck.countYounger(list, query)
 	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken(), taskHash: cmp.Or(query.After.GetTaskHash(), math.MaxUint64)}
 	list.Ascend(after, func(c *stuckClaim) bool {
 		if l.stuck.ageMs(c) < query.MinAgeMs {
 			return false
 		}
-		if query.State != anyState && c.state != query.State {
+		if query.State != anyState && c.state != query.State || query.OfTask != "" && c.task.Key().Name != query.OfTask {
 			return true
 		}
 		page.More = len(page.Waiters) == int(query.Limit)

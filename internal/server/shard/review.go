@@ -104,6 +104,7 @@ func mergeWaiting(pages []*wire.WaitingPage, limit int) *wire.WaitingPage {
 	ends := map[*wire.Waiter]bool{}
 	for _, page := range pages {
 		merged.Total += page.Total
+		merged.Younger += page.Younger
 		merged.Waiters = append(merged.Waiters, page.Waiters...)
 		if page.More {
 			ends[page.Waiters[len(page.Waiters)-1]] = true

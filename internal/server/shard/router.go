@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
@@ -126,6 +127,8 @@ func (s *Shard) giveUp(c *Call) {
 		c.Finish(nil)
 	case c.group == nil:
 		c.Fail(connect.CodeUnavailable, "the node did not answer")
+	case ledger.OperationOf(c.Command.Request()).Access == ledger.Reads:
+		c.Fail(connect.CodeUnavailable, "no majority of %s can be reached from this node", directory.GroupName(c.group.id))
 	default:
 		c.Fail(connect.CodeUnavailable, "no majority of %s can be reached from this node; a write may or may not have landed",
 			directory.GroupName(c.group.id))

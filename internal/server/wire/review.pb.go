@@ -683,6 +683,7 @@ type WaitingQuery struct {
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	Pending       bool                   `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`
 	State         v1.ClaimState          `protobuf:"varint,7,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"`
+	OfTask        string                 `protobuf:"bytes,85,opt,name=of_task,json=ofTask,proto3" json:"of_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +760,13 @@ func (x *WaitingQuery) GetState() v1.ClaimState {
 	return v1.ClaimState(0)
 }
 
+func (x *WaitingQuery) GetOfTask() string {
+	if x != nil {
+		return x.OfTask
+	}
+	return ""
+}
+
 // A place in the order of waiting claims.
 type WaitingPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -825,6 +833,7 @@ type WaitingPage struct {
 	Waiters []*Waiter              `protobuf:"bytes,1,rep,name=waiters,proto3" json:"waiters,omitempty"`
 	More    bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	Total   uint64                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Younger uint64                 `protobuf:"varint,85,opt,name=younger,proto3" json:"younger,omitempty"`
 	// From a partition, of the providers whose chores it hands out:
 	Polled   []string `protobuf:"bytes,4,rep,name=polled,proto3" json:"polled,omitempty"`                      // Those that have a worker.
 	NewlyLed bool     `protobuf:"varint,5,opt,name=newly_led,json=newlyLed,proto3" json:"newly_led,omitempty"` // Workers may not have found this leader yet.
@@ -881,6 +890,13 @@ func (x *WaitingPage) GetMore() bool {
 func (x *WaitingPage) GetTotal() uint64 {
 	if x != nil {
 		return x.Total
+	}
+	return 0
+}
+
+func (x *WaitingPage) GetYounger() uint64 {
+	if x != nil {
+		return x.Younger
 	}
 	return 0
 }
@@ -1058,7 +1074,7 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05tasks\x18\x01 \x03(\v2\x1c.intentledger.wire.NamePlaceR\x05tasks\x120\n" +
 	"\x04next\x18\x02 \x01(\v2\x1c.intentledger.wire.NamePlaceR\x04next\x12\x1c\n" +
 	"\tunreached\x18\x03 \x03(\rR\tunreached\x12)\n" +
-	"\x10searched_percent\x18\x04 \x01(\rR\x0fsearchedPercent\"\xe8\x01\n" +
+	"\x10searched_percent\x18\x04 \x01(\rR\x0fsearchedPercent\"\x81\x02\n" +
 	"\fWaitingQuery\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
 	"\n" +
@@ -1066,15 +1082,17 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\v2\x1f.intentledger.wire.WaitingPlaceR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x18\n" +
 	"\apending\x18\x06 \x01(\bR\apending\x121\n" +
-	"\x05state\x18\a \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05stateJ\x04\b\x02\x10\x03\"\\\n" +
+	"\x05state\x18\a \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x17\n" +
+	"\aof_task\x18U \x01(\tR\x06ofTaskJ\x04\b\x02\x10\x03\"\\\n" +
 	"\fWaitingPlace\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
-	"\ttask_hash\x18\x03 \x01(\x06R\btaskHash\"\xbf\x01\n" +
+	"\ttask_hash\x18\x03 \x01(\x06R\btaskHash\"\xd9\x01\n" +
 	"\vWaitingPage\x123\n" +
 	"\awaiters\x18\x01 \x03(\v2\x19.intentledger.wire.WaiterR\awaiters\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x16\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x18\n" +
+	"\ayounger\x18U \x01(\x04R\ayounger\x12\x16\n" +
 	"\x06polled\x18\x04 \x03(\tR\x06polled\x12\x1b\n" +
 	"\tnewly_led\x18\x05 \x01(\bR\bnewlyLed\x12\x1c\n" +
 	"\tunreached\x18\x06 \x03(\rR\tunreached\"\x90\x02\n" +

@@ -343,6 +343,7 @@ func (m *WaitingQuery) CloneVT() *WaitingQuery {
 	r.Limit = m.Limit
 	r.Pending = m.Pending
 	r.State = m.State
+	r.OfTask = m.OfTask
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -380,6 +381,7 @@ func (m *WaitingPage) CloneVT() *WaitingPage {
 	r := new(WaitingPage)
 	r.More = m.More
 	r.Total = m.Total
+	r.Younger = m.Younger
 	r.NewlyLed = m.NewlyLed
 	if rhs := m.Waiters; rhs != nil {
 		tmpContainer := make([]*Waiter, len(rhs))
@@ -985,6 +987,9 @@ func (this *WaitingQuery) EqualVT(that *WaitingQuery) bool {
 	if this.State != that.State {
 		return false
 	}
+	if this.OfTask != that.OfTask {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1069,6 +1074,9 @@ func (this *WaitingPage) EqualVT(that *WaitingPage) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Younger != that.Younger {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1979,6 +1987,15 @@ func (m *WaitingQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OfTask) > 0 {
+		i -= len(m.OfTask)
+		copy(dAtA[i:], m.OfTask)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OfTask)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -2104,6 +2121,13 @@ func (m *WaitingPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Younger != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Younger))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Unreached) > 0 {
 		var pksize2 int
@@ -2688,6 +2712,10 @@ func (m *WaitingQuery) SizeVT() (n int) {
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
 	}
+	l = len(m.OfTask)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2745,6 +2773,9 @@ func (m *WaitingPage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Younger != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Younger))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4681,6 +4712,38 @@ func (m *WaitingQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfTask", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OfTask = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5044,6 +5107,25 @@ func (m *WaitingPage) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Younger", wireType)
+			}
+			m.Younger = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Younger |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7223,6 +7305,42 @@ func (m *WaitingQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfTask", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OfTask = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7594,6 +7712,25 @@ func (m *WaitingPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Younger", wireType)
+			}
+			m.Younger = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Younger |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

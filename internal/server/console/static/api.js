@@ -2,7 +2,10 @@
 // tab, and is never in a URL or a cookie.
 
 const keyItem = "intentledger-key";
+const refusalItem = "intentledger-refusal";
 const patienceMs = 15_000;
+/** The ledger has taken the key since the page was loaded. */
+let keyHasWorked = false;
 
 export class ApiError extends Error {
   /** @param {string} code A Connect code. @param {string} message */
@@ -13,9 +16,24 @@ export class ApiError extends Error {
 }
 
 export const hasKey = () => sessionStorage.getItem(keyItem) !== null;
-export const forgetKey = () => sessionStorage.removeItem(keyItem);
 /** @param {string} key */
 export const keepKey = (key) => sessionStorage.setItem(keyItem, key);
+
+/**
+ * Loads the page anew, so that nothing which the key has read is left for the next one: no notice, dialog, tick or address.
+ * @param {string} [refusal] Why the ledger no longer takes the key.
+ */
+export function signOut(refusal) {
+  sessionStorage.removeItem(keyItem);
+  if (refusal) sessionStorage.setItem(refusalItem, refusal);
+  if (keyHasWorked || !refusal) history.replaceState(null, "", location.pathname);
+  document.body.hidden = true;
+  location.reload();
+}
+
+/** Why the last key was refused, if that led to this load of the page. */
+export const refusalOfKey = sessionStorage.getItem(refusalItem);
+sessionStorage.removeItem(refusalItem);
 
 /** @param {string} path @param {string} inNamespace @param {object} [body] */
 async function request(path, inNamespace, body, answerWithinMs = patienceMs) {
@@ -28,7 +46,9 @@ async function request(path, inNamespace, body, answerWithinMs = patienceMs) {
   } catch {
     throw new ApiError("unavailable", "This node does not answer. Every node serves the console, so you can try another.");
   }
+  if (answer.code === "unauthenticated" && headers.has("Authorization") && hasKey()) signOut(answer.message);
   if (!response.ok) throw new ApiError(answer.code, answer.message);
+  keyHasWorked = true;
   return answer;
 }
 

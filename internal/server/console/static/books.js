@@ -11,8 +11,10 @@ const unsettledStates = ["CLAIMED", "IN_DOUBT", "FOUND", "CANCELLING", "STRAY", 
 
 /**
  * `claims` has each claim as it is now, `bases` all that a claim was ever made to need, and `fees` what its provider kept.
+ * `receipts` has the last receipt that each claim was given, and `movedAt` the time at which it entered its state.
  * All are by token. Unless `whole`, only the first of the effects that stand were read, and nothing else.
- * @typedef {{whole: boolean, standing: StandingEffect[], claims: Map<string, Claim>, bases: Map<string, string[]>, fees: Map<string, bigint>}} Books
+ * @typedef {{whole: boolean, standing: StandingEffect[], claims: Map<string, Claim>, bases: Map<string, string[]>, fees: Map<string, bigint>,
+ *   receipts: Map<string, string>, movedAt: Map<string, string>}} Books
  */
 
 /** @param {Call} call @param {string} task @param {TaskSummary} summary @returns {Promise<Books>} */
@@ -21,9 +23,16 @@ export async function readBooks(call, task, summary) {
   const standing = await readStanding(call, task, small);
   const events = small ? await readHistory(call, task) : undefined;
   /** @type {Books} */
-  const books = { whole: events !== undefined, standing, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map() };
-  for (const { claim, related, fee } of events ?? []) {
+  const books = { whole: events !== undefined, standing, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map(), receipts: new Map(), movedAt: new Map() };
+  /** @type {Map<string, string>} */
+  const states = new Map();
+  for (const { kind, atMs, claim, payload, related, fee } of events ?? []) {
     if (!claim) continue;
+    if (kind === "EVENT_KIND_MOVED") {
+      if (payload) books.receipts.set(claim.token, payload);
+      if (states.get(claim.token) !== claim.state) books.movedAt.set(claim.token, atMs);
+      states.set(claim.token, claim.state);
+    }
     if (related && related !== claim.follows?.token) books.bases.set(claim.token, [...(books.bases.get(claim.token) ?? []), related]);
     if (fee) books.fees.set(claim.token, (books.fees.get(claim.token) ?? 0n) + BigInt(fee));
   }

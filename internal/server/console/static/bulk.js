@@ -3,6 +3,7 @@
 import { aFewAtOnce } from "./api.js";
 import { choiceBox, choicesFor } from "./choices.js";
 import { actions, field, form, h, line, link, name, nodes, notice, openDialog, table } from "./dom.js";
+import { failedChange, noteBox } from "./note.js";
 import { hasTwoReadings, isBrokenJson, readingChoice, storedAmount, storedReceipt } from "./receipt.js";
 import { sendFinding } from "./record.js";
 import { count, counted, effect, stateOf, stateWords } from "./words.js";
@@ -65,7 +66,7 @@ export function openBulkDialog(entries, remarks, context, onSent) {
   const { who, settled } = context;
   if (entries.length === 0) return settled(notice("info", "No claim is ticked, or matches. ", remarks.join(" ")));
   const undecided = entries.flatMap(({ claim, outcome, problem }) => (claim && !outcome && !problem ? choicesFor(claim) : []));
-  const note = h("textarea", { required: true, rows: 2, placeholder: "How do you know?", oninput: () => note.setCustomValidity(note.value.trim() ? "" : "Say how you know.") });
+  const note = noteBox("How do you know?");
   const reading = readingChoice();
   const noReceipts = h("input", { type: "checkbox", required: true });
   const summary = line();
@@ -134,7 +135,7 @@ async function send(finding, context) {
     if (recorded === finding) return now;
     return `${recorded ? "An earlier send of yours was recorded instead" : "Someone else settled or moved it first"}. It is ${stateWords(now)}.`;
   } catch (error) {
-    return `The ledger did not confirm this, and it is safe to send it again. ${/** @type {Error} */ (error).message}`;
+    return failedChange(error);
   }
 }
 

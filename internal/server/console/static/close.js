@@ -1,8 +1,9 @@
 // Closing a task.
 
 import { choiceBox } from "./choices.js";
-import { actions, field, form, h, line, notice, openDialog } from "./dom.js";
-import { taskName } from "./words.js";
+import { actions, field, form, h, line, name, notice, openDialog } from "./dom.js";
+import { failedChange, noteBox } from "./note.js";
+import { moment, taskName } from "./words.js";
 
 const keeping = {
   outcome: "KEEP", title: "Keep its effects",
@@ -23,17 +24,20 @@ export function closeButton(task, context) {
 /** @param {string} task @param {Context} context */
 function openCloseDialog(task, { who, call, settled }) {
   let cancel = false;
-  const note = h("textarea", { required: true, rows: 2, placeholder: "Why?" });
+  const note = noteBox("Why?");
   const problem = line();
 
   async function submit() {
     try {
-      await call("Review/CloseTask", { task, cancel, note: note.value.trim() });
+      const why = note.value.trim();
+      const { closure } = await call("Review/CloseTask", { task, cancel, note: why });
       dialog.close();
-      settled(notice("good", taskName(task, who), " is closed."));
+      // A second close that asks for the same succeeds, and answers with the first.
+      if (closure.note === why && (closure.actor ?? "") === who.name) settled(notice("good", taskName(task, who), " is closed."));
+      else settled(notice("warn", h("strong", {}, "Someone else closed it first. "), "Your note was not recorded: “", name(why), "”. The close of ", moment(closure.closedAtMs).full, " stands."));
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
-      problem.replaceChildren(notice("bad", message.includes("CONFLICT") ? "Someone else closed it first. " : "The ledger did not confirm this, and it is safe to send it again. ", message));
+      problem.replaceChildren(notice("bad", message.includes("CONFLICT") ? `Someone else closed it first. ${message}` : failedChange(error)));
     }
   }
 

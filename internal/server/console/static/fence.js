@@ -1,6 +1,7 @@
 // Ending an attempt whose call hangs.
 
 import { actions, field, form, h, line, link, name, notice, openDialog } from "./dom.js";
+import { failedChange, noteBox } from "./note.js";
 import { historyPages } from "./pages.js";
 import { effect, stateBadge, stateOf, taskName, timelineOf, token } from "./words.js";
 
@@ -12,7 +13,7 @@ export function fenceButton(claim, context) {
 /** @param {Claim} claim @param {Context} context */
 function openFenceDialog(claim, { who, namespace, call, settled }) {
   const { task, step, epoch } = claim;
-  const note = h("textarea", { required: true, rows: 2, placeholder: "Why?" });
+  const note = noteBox("Why?");
   const problem = line();
 
   async function submit() {
@@ -22,7 +23,7 @@ function openFenceDialog(claim, { who, namespace, call, settled }) {
       dialog.close();
       settled(outcome);
     } catch (error) {
-      problem.replaceChildren(notice("bad", "The ledger did not confirm this, and it is safe to send it again. ", /** @type {Error} */ (error).message));
+      problem.replaceChildren(notice("bad", failedChange(error)));
     }
   }
 

@@ -7,30 +7,27 @@ import { actions, field, form, h, line, muted, notice, openDialog } from "./dom.
 import { waitingPages } from "./pages.js";
 import { manualEvents, states } from "./record.js";
 import { mostBytes, mostRows, readSheet } from "./sheet.js";
+import { tickedClaims, untickAll } from "./ticks.js";
 import { count, stateOf, timelineOf } from "./words.js";
 
 /** @typedef {import("./bulk.js").Entry} Entry */
 
-/** @param {Claim} claim */
-export const tickBox = (claim) => h("input", { type: "checkbox", className: "tick", value: keyOf(claim), ariaLabel: `Select ${claim.token}` });
+/** @typedef {{query: object, words: string}} Match What the queue's filter matches: for ListWaiting, and for a person. */
 
-/** @param {Claim[]} shown @param {object} query The queue's, for ListWaiting. @param {Context} context */
-export function manyButtons(shown, query, context) {
+/** @param {() => Match} match Reads the filter as it is typed, whether or not it has been applied. @param {Node} ticks @param {Context} context */
+export function manyButtons(match, ticks, context) {
   /** @param {Claim} claim @returns {Entry} */
   const entryOf = (claim) => ({ claim, timeline: timelineOf(claim, context.namespace), token: claim.token, outcome: "", receipt: "", amount: "", note: "" });
-  const ticked = () => {
-    const keys = [...document.querySelectorAll(".tick:checked")].map((box) => box.getAttribute("value"));
-    const claims = shown.filter((claim) => keys.includes(keyOf(claim)));
-    openBulkDialog(claims.map(entryOf), [], context);
-  };
-  const all = () => allMatching(context.call, query).then(
-    ({ claims, remarks }) => openBulkDialog(claims.map(entryOf), remarks, context),
-    (error) => context.settled(notice("bad", error.message)),
-  );
+  async function all() {
+    const { query, words } = match();
+    const { claims, remarks } = await allMatching(context.call, query);
+    openBulkDialog(claims.map(entryOf), [words, ...remarks], context, untickAll);
+  }
   return h("div", { className: "many" },
-    h("button", { value: "ticked", onclick: ticked }, "Settle the ticked…"),
-    h("button", { value: "all", onclick: all }, "Settle all that match…"),
-    h("button", { value: "list", onclick: () => openListDialog(context) }, "Settle from a list…"));
+    h("button", { value: "ticked", onclick: () => openBulkDialog(tickedClaims().map(entryOf), [], context, untickAll) }, "Settle the ticked…"),
+    h("button", { value: "all", onclick: () => all().catch((error) => context.settled(notice("bad", error.message))) }, "Settle all that match…"),
+    h("button", { value: "list", onclick: () => openListDialog(context) }, "Settle from a list…"),
+    ticks);
 }
 
 const silentPartitions = "Some partitions did not answer, so their claims are left out.";

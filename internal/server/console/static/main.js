@@ -1,7 +1,7 @@
 // The frame: addresses, signing in, refreshing and keys. An address is #/PAGE?PARAMS, so a task's
 // name never reaches a server's or a proxy's log of URLs.
 
-import { ApiError, callEverywhere, callsIn, forgetKey, hasKey, keepKey, whoami } from "./api.js";
+import { ApiError, callEverywhere, callsIn, hasKey, keepKey, refusalOfKey, signOut, whoami } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { chosenNamespace, empty, field, form, h, href, link, muted, name, nodes, notice, visible } from "./dom.js";
 import { markDrawn, watchHealth } from "./health.js";
@@ -95,20 +95,20 @@ async function draw(unasked) {
 /** @param {unknown} error */
 function failure(error) {
   if (!(error instanceof ApiError)) reportError(error);
-  else if (error.code === "unauthenticated") return signIn(hasKey() && error.message);
+  else if (error.code === "unauthenticated") return signIn();
+  else if (error.code === "permission_denied" && !who && chosenNamespace()) {
+    return [notice("bad", error.message), link(href("queue", { ns: "" }), "Go to this key's own namespace.")];
+  }
   return [notice("bad", error instanceof Error ? error.message : String(error)), h("button", { onclick: () => void draw() }, "Try again")];
 }
 
-/** @param {string | false} refusal */
-function signIn(refusal) {
-  forgetKey();
-  who = undefined;
+function signIn() {
   const key = h("input", { id: "key", type: "password", required: true, autocomplete: "off", pattern: "\\s*[!-~]+\\s*", title: "A key begins with ilk_" });
   const submit = () => {
     keepKey(key.value.trim());
     void draw();
   };
-  return h("div", { className: "sign-in" }, h("h1", {}, "This cluster needs a key"), refusal && notice("bad", refusal),
+  return h("div", { className: "sign-in" }, h("h1", {}, "This cluster needs a key"), refusalOfKey && notice("bad", refusalOfKey),
     form(submit, field("API key", key), h("button", { className: "primary" }, "Sign in")),
     h("p", {}, muted("The key is kept in this tab only. Any key can look, and an operator's can settle.")));
 }
@@ -116,11 +116,7 @@ function signIn(refusal) {
 function identity() {
   if (who?.keyless) return muted("keyless: everyone is an operator");
   if (!hasKey()) return null;
-  const onclick = () => {
-    forgetKey();
-    location.reload();
-  };
-  return [who && muted(`${who.name}, ${who.role} in `, who.choosesNamespace ? namespaceChoice(who.namespace) : who.namespace, " "), h("button", { onclick }, "Sign out")];
+  return [who && muted(`${who.name}, ${who.role} in `, who.choosesNamespace ? namespaceChoice(who.namespace) : who.namespace, " "), h("button", { onclick: () => signOut() }, "Sign out")];
 }
 
 /** @param {string} current */

@@ -2,8 +2,9 @@
 
 import { badge, empty, field, form, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
 import { fenceButton } from "./fence.js";
-import { manyButtons, tickBox } from "./gather.js";
+import { manyButtons } from "./gather.js";
 import { settleButton } from "./settle.js";
+import { tickBox, tickCount } from "./ticks.js";
 import { count, counted, duration, effect, hold, stateBadge, stateOf, timelineOf, token, unreached } from "./words.js";
 
 /** @typedef {{provider: string, state: string, age: string, pending: string}} Filter */
@@ -21,7 +22,7 @@ export async function queuePage(context) {
   const filter = { provider: params.get("provider") ?? "", state: params.get("state") ?? "", age: params.get("age") ?? "", pending: params.get("pending") ?? "" };
   if (filter.state && !states.includes(filter.state)) return empty("There is no such state", link(href("queue"), "Show all waiting claims."));
   const cursor = params.get("cursor") ?? "";
-  const query = { provider: filter.provider, state: `CLAIM_STATE_${filter.state || "UNSPECIFIED"}`, minAgeMs: filter.age || 0, pending: filter.pending !== "" };
+  const query = queryOf(filter);
   const [page, unknownProvider, counts, status] = await Promise.all([
     call("Review/ListWaiting", { ...query, cursor, limit: pageSize }),
     filter.provider !== "" && isUnknown(call, filter.provider),
@@ -39,18 +40,36 @@ export async function queuePage(context) {
   const elsewhere = backlogs.some((b) => b.namespace !== who.namespace) || (who.choosesNamespace && uncounted);
   const where = page.unreached ? " in the partitions that answered." : `${who.keyless ? "" : ` in ${who.namespace}`}. Most leave by themselves within seconds.`;
   const many = who.role === "operator" && Number(page.total ?? 0) > 1;
+  const ticks = tickCount(claims.map((waiting) => waiting.claim), who.namespace);
+  const matching = Number(page.total ?? 0) - Number(page.younger ?? 0);
   return [
     hold(status),
     unreached(page.unreached ?? [], "claims"),
     uncounted && !page.unreached && notice("warn", "Not all claims could be counted.", who.choosesNamespace && " More may wait in other namespaces."),
     line((backlogs.length > 1 || elsewhere) && backlogTables(backlogs, filter, who)),
-    filters(filter, `${counted(page.total, "claim")} waiting${where}`),
+    filters(filter, `${counted(matching, "claim")} waiting${filter.age && ` for at least ${duration(filter.age)}`}${where}`),
     claims.length > 0 && who.role !== "operator" && notice("info", `This key has the ${who.role} role. Settling by hand needs an operator's.`),
-    many && manyButtons(claims.map((waiting) => waiting.claim), query, context),
+    many && manyButtons(() => matchOf(typedOver(filter)), ticks, context),
     claims.length > 0 && h("div", { className: "queue" }, table(["Waiting", "Claim", "Why it waits", "What would free it", ""], claims.map((waiting) => row(waiting, many, context)))),
     claims.length === 0 && !page.unreached && nothing(page.total, filter, who, elsewhere),
     pager(cursor && link(href("queue", filter), "← Longest waiting"), page.nextCursor && link(href("queue", { ...filter, cursor: page.nextCursor }), "Next page →")),
   ];
+}
+
+/** @param {Filter} filter */
+const queryOf = ({ provider, state, age, pending }) => ({ provider, state: `CLAIM_STATE_${state || "UNSPECIFIED"}`, minAgeMs: age || 0, pending: pending !== "" });
+
+/** @param {Filter} filter @returns {import("./gather.js").Match} */
+function matchOf(filter) {
+  const { provider, state, age, pending } = filter;
+  const terms = [provider ? `the provider “${provider}”` : "every provider", pending && "pending", state || "any state", age && `waiting for at least ${duration(age)}`];
+  return { query: queryOf(filter), words: `The filter: ${terms.filter(Boolean).join(", ")}.` };
+}
+
+/** The filter as its fields now have it. @param {Filter} applied @returns {Filter} */
+function typedOver(applied) {
+  const fields = new FormData(/** @type {HTMLFormElement} */ (document.querySelector(".filters form")));
+  return { ...applied, ...Object.fromEntries(fields) };
 }
 
 /** @param {Call} call @param {string} provider */
@@ -92,11 +111,11 @@ function nothing(total, { provider, state, pending }, who, elsewhere) {
 
 /** @param {Filter} filter @param {string} total */
 function filters(filter, total) {
-  const provider = h("input", { value: filter.provider, placeholder: "all", spellcheck: false });
-  const state = h("select", {}, ["", ...states].map((value) => h("option", { value, selected: value === filter.state }, value || "any")));
+  const provider = h("input", { name: "provider", value: filter.provider, placeholder: "all", spellcheck: false });
+  const state = h("select", { name: "state" }, ["", ...states].map((value) => h("option", { value, selected: value === filter.state }, value || "any")));
   const choices = ages.has(filter.age) ? [...ages] : [...ages, [filter.age, duration(filter.age)]];
-  const age = h("select", {}, choices.map(([value, text]) => h("option", { value, selected: value === filter.age }, text)));
-  const apply = () => (location.hash = href("queue", { ...filter, provider: provider.value, state: state.value, age: age.value }));
+  const age = h("select", { name: "age" }, choices.map(([value, text]) => h("option", { value, selected: value === filter.age }, text)));
+  const apply = () => (location.hash = href("queue", typedOver(filter)));
   const otherList = link(href("queue", { ...filter, state: "", pending: filter.pending ? "" : 1 }), filter.pending ? "Show claims that wait" : "Show pending effects");
   return h("div", { className: "filters" },
     form(apply, field("Provider", provider), field("State", state), field("Waiting for at least", age), h("button", {}, "Filter")),

@@ -35,12 +35,14 @@ export function redraw(page, children) {
   if (successor instanceof HTMLElement) successor.focus({ preventScroll: true });
 }
 
-/** A button may look the same while the claims behind it, or their versions, have changed. @param {Element} kept @param {Element} fresh */
+/** A button or a tick box may look the same while the claims behind it, or their versions, have changed. @param {Element} kept @param {Element} fresh */
 function renewHandlers(kept, fresh) {
   /** @param {Element} part */
   const buttonsOf = (part) => [...part.querySelectorAll("button")].filter((button) => button.value);
   const renewed = buttonsOf(fresh);
   buttonsOf(kept).forEach((button, i) => (button.onclick = renewed[i]?.onclick ?? null));
+  const boxes = [...fresh.querySelectorAll("input")];
+  kept.querySelectorAll("input").forEach((box, i) => (box.onchange = boxes[i]?.onchange ?? null));
 }
 
 /** @param {HTMLElement} page */

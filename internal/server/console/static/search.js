@@ -13,7 +13,7 @@ export async function searchPage({ params, who, call }) {
   const typed = params.get("q") ?? "";
   const part = typed.trim();
   const cursor = params.get("cursor") ?? "";
-  const destination = !params.has("list") && ((await taskOfToken(part)) ?? (await taskNamed(call, typed)) ?? (await taskNamed(call, part)));
+  const destination = !params.has("list") && ((await taskOfToken(part, who)) ?? (await taskNamed(call, typed)) ?? (await taskNamed(call, part)));
   if (destination) {
     if (location.hash.startsWith("#/search")) location.replace(destination); // Unless the user has moved on.
     return muted("Opening the task…");
@@ -70,10 +70,10 @@ function resultsOf(found, typed, who) {
   ];
 }
 
-/** @param {string} token */
-async function taskOfToken(token) {
+/** @param {string} token @param {Identity} who */
+async function taskOfToken(token, who) {
   const { claim, namespace } = await findByToken(callEverywhere, token);
-  return claim && href("task", { name: claim.task, claim: claim.token, ns: namespace });
+  return claim && href("task", { name: claim.task, claim: claim.token, ns: who.choosesNamespace ? namespace : "" });
 }
 
 /** @param {Call} call @param {string} task */

@@ -3,6 +3,7 @@
 import { choiceBox, choicesFor, correction } from "./choices.js";
 import { readClaim } from "./claims.js";
 import { actions, field, form, h, line, link, muted, name, nodes, notice, openDialog } from "./dom.js";
+import { failedChange, noteBox } from "./note.js";
 import { receiptFields, storedAmount } from "./receipt.js";
 import { sendFinding } from "./record.js";
 import { count, effect, payload, stateBadge, stateMeaning, taskName, timelineOf, token } from "./words.js";
@@ -37,7 +38,7 @@ function openSettleDialog(claim, context, corrects) {
   const title = correcting ? "Correct a receipt or amount" : "Settle a claim by hand";
   /** @type {Choice | undefined} */
   let chosen;
-  const note = h("textarea", { required: true, rows: 2, placeholder: "How do you know?", oninput: () => note.setCustomValidity(note.value.trim() ? "" : "Say how you know.") });
+  const note = noteBox("How do you know?");
   let receipt = receiptFields(false);
   const amount = h("input", { inputMode: "numeric", pattern: "[0-9]{1,18}", title: "A whole number of minor units, such as cents" });
   const extras = h("div", { className: "pair" });
@@ -74,7 +75,7 @@ function openSettleDialog(claim, context, corrects) {
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
       const refused = correcting && message.includes("CONFLICT");
-      const failed = notice("bad", refused ? notCorrected : "The ledger did not confirm this, and it is safe to send it again. ", message);
+      const failed = notice("bad", refused ? notCorrected + message : failedChange(error));
       if (dialog.open) problem.replaceChildren(failed);
       else settled(failed);
       confirm.disabled = false;

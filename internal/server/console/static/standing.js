@@ -2,7 +2,7 @@
 
 import { countedBase, sumsOf } from "./books.js";
 import { h, href, line, link, muted, name, notice, table, tiles } from "./dom.js";
-import { count, counted, intent, payload, stateBadge, stateOf, timelineOf, token } from "./words.js";
+import { count, counted, intent, moment, payload, stateBadge, stateOf, timelineOf, token } from "./words.js";
 
 /** @typedef {import("./books.js").Books} Books */
 
@@ -21,9 +21,9 @@ export function statement(books, budgets) {
     !books.whole && notice("info", "This task is too large to add up here, so only its first effects are shown. ", h("code", {}, "intentledger task standing"), " lists all, with totals."),
     sums.length > 0 && section("sums", "Totals, in minor units", ["Kind", "Budget", "Spent", "Of which fees", "Pending", "Not settled"], sums.map(sumsRow)),
     section("standing", `What stands: ${books.whole ? "" : "at least "}${counted(effects, "effect")}`, ["Effect", "Provider", "Amount", "Receipt", "Depends on"],
-      standing.map((claim) => [what(claim), name(claim.provider), amount(claim), claim.receipt && payload(claim.receipt), relations(claim, needs.get(claim.token) ?? [], books)])),
-    cancelled.length > 0 && section("cancelled", `Cancelled or ended: ${counted(cancelled.length, "effect")}`, ["Effect", "Provider", "Amount", "Fee kept"],
-      cancelled.map((claim) => [what(claim), name(claim.provider), amount(claim), count(books.fees.get(claim.token))])),
+      standing.map((claim) => [what(claim), name(claim.provider), amount(claim), receipts(claim, books), relations(claim, needs.get(claim.token) ?? [], books)])),
+    cancelled.length > 0 && section("cancelled", `Cancelled or ended: ${counted(cancelled.length, "effect")}`, ["Effect", "Provider", "Amount", "Fee kept", "Receipt", "Gone since"],
+      cancelled.map((claim) => [what(claim), name(claim.provider), amount(claim), count(books.fees.get(claim.token)), receipts(claim, books), gone(claim, books)])),
   ];
 }
 
@@ -55,6 +55,26 @@ const what = (claim) => [line(intent(claim)), line(link(timelineOf(claim), token
 
 /** @param {Claim} claim */
 const amount = (claim) => (claim.amountUnknown ? "unknown" : count(claim.amount));
+
+/** An amended effect has one for each of its calls, the first call's first. @param {Claim} claim @param {Books} books @returns {Child} */
+function receipts(claim, books) {
+  /** @param {Claim} part @returns {Claim[]} */
+  function partsUpTo(part) {
+    const base = part.follows?.how === "SUCCESSION_AMEND" && books.claims.get(part.follows.token);
+    return base ? [...partsUpTo(base), part] : [part];
+  }
+  const parts = partsUpTo(claim);
+  return parts.map((part) => {
+    const receipt = part.receipt ?? books.receipts.get(part.token);
+    return line(receipt && payload(receipt), parts.length > 1 && muted(` total ${amount(part)}`));
+  });
+}
+
+/** When a cancelled effect went, and what took its place. @param {Claim} claim @param {Books} books */
+function gone(claim, { claims, movedAt }) {
+  const heir = [...claims.values()].findLast((other) => other.follows?.token === claim.token && other.commitSeq);
+  return [line(moment(movedAt.get(claim.token)).full), heir && line("Replaced by ", link(timelineOf(heir), token(heir)))];
+}
 
 /** @type {Record<string, string>} */
 const successions = { SUCCESSION_REPLACE: "Replaces ", SUCCESSION_SWAP: "Replaces ", SUCCESSION_AMEND: "Amends " };

@@ -1,6 +1,7 @@
 // One task: its books, its open claims, and a page of its history.
 
 import { readBooks } from "./books.js";
+import { keyOf } from "./claims.js";
 import { closeButton } from "./close.js";
 import { empty, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
 import { fenceButton } from "./fence.js";
@@ -32,6 +33,7 @@ export async function taskPage(context) {
     readBooks(call, task, summary),
     history(call, task, step, params),
   ]);
+  await explainWaits(call, task, open);
   // An amount that a call has marked is no event.
   for (const claim of open) if (books.claims.get(claim.token)?.state === claim.state) books.claims.set(claim.token, claim);
   const withReceipts = [...books.standing.map(({ claim }) => claim), ...open].filter((claim) => !claim.payloadsLeftOut);
@@ -53,6 +55,17 @@ export async function taskPage(context) {
     page.events.length > 0 ? timeline(task, page.events, focus, !page.later, onRecord, context) : empty("No events on this page", (page.earlier || page.later) && "There is more history beyond it."),
     paging(),
   ];
+}
+
+/** Gives each claim that the review queue has its reason and remedy from there. @param {Call} call @param {string} task @param {Claim[]} open */
+async function explainWaits(call, task, open) {
+  if (open.every((claim) => claim.why)) return;
+  const { claims = [] } = await call("Review/ListWaiting", { ofTask: task, limit: largestPage });
+  const waits = new Map(claims.map((waiting) => [keyOf(waiting.claim), waiting]));
+  for (const claim of open) {
+    const waiting = waits.get(keyOf(claim));
+    if (waiting?.claim.state === claim.state) Object.assign(claim, { why: waiting.why, remedy: waiting.remedy });
+  }
 }
 
 /** Reads a page, oldest first, and the cursors of its neighbours. With no cursor it is the latest.
