@@ -8,4 +8,4 @@ An independent tester (a model) found it in d979f05. A Go worker stored a 64-bit
 a string, as a bare one already was, since receipts pass through frameworks that call `JSON.stringify`.
 
 Test: "an integer that no number holds keeps its digits" in `values.test.ts`. A check that passes such a request to `JSON.stringify` now throws, and its claim stays in doubt.
-A fraction with more than 17 digits is still read as the nearest number.
+A fraction that no number holds is read as a string of its digits, and no check repeats its call: "a fraction that no number holds" in `doubts.test.ts`.

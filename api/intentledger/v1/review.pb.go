@@ -741,6 +741,7 @@ type ListWaitingRequest struct {
 	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`                                // The next_cursor of the page before.
 	Pending       bool                   `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`                             // List instead the effects that only wait for their provider's last word.
 	State         ClaimState             `protobuf:"varint,6,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"` // Unspecified: all.
+	OfTask        string                 `protobuf:"bytes,85,opt,name=of_task,json=ofTask,proto3" json:"of_task,omitempty"`                 // Empty: all. It does not narrow total and younger.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +818,13 @@ func (x *ListWaitingRequest) GetState() ClaimState {
 	return ClaimState_CLAIM_STATE_UNSPECIFIED
 }
 
+func (x *ListWaitingRequest) GetOfTask() string {
+	if x != nil {
+		return x.OfTask
+	}
+	return ""
+}
+
 // Each partition's part is linearizable, but the whole is no snapshot: a claim that moves
 // between two pages may be on both.
 type ListWaitingResponse struct {
@@ -825,6 +833,7 @@ type ListWaitingResponse struct {
 	NextCursor    string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // Empty on the last page. A page before it may be short.
 	Unreached     []uint32               `protobuf:"varint,3,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`             // Partitions that did not answer. Their claims are missing.
 	Total         uint64                 `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`                            // The waiting claims of that provider and state, of any age, in the partitions that answered.
+	Younger       uint64                 `protobuf:"varint,85,opt,name=younger,proto3" json:"younger,omitempty"`                       // Those of total that have waited for less than min_age_ms.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +892,13 @@ func (x *ListWaitingResponse) GetUnreached() []uint32 {
 func (x *ListWaitingResponse) GetTotal() uint64 {
 	if x != nil {
 		return x.Total
+	}
+	return 0
+}
+
+func (x *ListWaitingResponse) GetYounger() uint64 {
+	if x != nil {
+		return x.Younger
 	}
 	return 0
 }
@@ -1253,7 +1269,7 @@ func (x *FindClaimResponse) GetNamespace() string {
 type ListTasksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Contains      string                 `protobuf:"bytes,2,opt,name=contains,proto3" json:"contains,omitempty"` // Anywhere in the name, in any case.
+	Contains      string                 `protobuf:"bytes,2,opt,name=contains,proto3" json:"contains,omitempty"` // Words, each anywhere in the name. Case and accents do not matter.
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`      // Default 100, at most 1,000.
 	Cursor        string                 `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`     // The next_cursor of the page before.
 	unknownFields protoimpl.UnknownFields
@@ -1520,7 +1536,7 @@ func (x *ListProvidersResponse) GetProviders() []*SetProviderRequest {
 }
 
 // The first close stands. One that asks for the same effects and retention succeeds, and any
-// other is CONFLICT, unless it has shorten_retention. An unknown task can be closed too.
+// other is CONFLICT, unless it has shorten_retention. The answer has the first one's actor and note. An unknown task can be closed too.
 type CloseTaskRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Task   string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -2215,7 +2231,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12;\n" +
 	"\bsettings\x18\x11 \x01(\v2\x1f.intentledger.v1.SetTaskRequestR\bsettings\x12\x12\n" +
 	"\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n" +
-	"\arelated\x18\x13 \x01(\tR\arelated\"\xc9\x01\n" +
+	"\arelated\x18\x13 \x01(\tR\arelated\"\xe2\x01\n" +
 	"\x12ListWaitingRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
 	"\n" +
@@ -2223,13 +2239,15 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x18\n" +
 	"\apending\x18\x05 \x01(\bR\apending\x121\n" +
-	"\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\"\xa1\x01\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x17\n" +
+	"\aof_task\x18U \x01(\tR\x06ofTask\"\xbb\x01\n" +
 	"\x13ListWaitingResponse\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.intentledger.v1.WaitingClaimR\x06claims\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1c\n" +
 	"\tunreached\x18\x03 \x03(\rR\tunreached\x12\x14\n" +
-	"\x05total\x18\x04 \x01(\x04R\x05total\"\x80\x02\n" +
+	"\x05total\x18\x04 \x01(\x04R\x05total\x12\x18\n" +
+	"\ayounger\x18U \x01(\x04R\ayounger\"\x80\x02\n" +
 	"\fWaitingClaim\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x19\n" +
 	"\bsince_ms\x18\x02 \x01(\x03R\asinceMs\x12)\n" +

@@ -153,6 +153,7 @@ func (m *ListWaitingRequest) CloneVT() *ListWaitingRequest {
 	r.Cursor = m.Cursor
 	r.Pending = m.Pending
 	r.State = m.State
+	r.OfTask = m.OfTask
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -171,6 +172,7 @@ func (m *ListWaitingResponse) CloneVT() *ListWaitingResponse {
 	r := new(ListWaitingResponse)
 	r.NextCursor = m.NextCursor
 	r.Total = m.Total
+	r.Younger = m.Younger
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*WaitingClaim, len(rhs))
 		for k, v := range rhs {
@@ -824,6 +826,9 @@ func (this *ListWaitingRequest) EqualVT(that *ListWaitingRequest) bool {
 	if this.State != that.State {
 		return false
 	}
+	if this.OfTask != that.OfTask {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -870,6 +875,9 @@ func (this *ListWaitingResponse) EqualVT(that *ListWaitingResponse) bool {
 		}
 	}
 	if this.Total != that.Total {
+		return false
+	}
+	if this.Younger != that.Younger {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1893,6 +1901,15 @@ func (m *ListWaitingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OfTask) > 0 {
+		i -= len(m.OfTask)
+		copy(dAtA[i:], m.OfTask)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OfTask)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -1964,6 +1981,13 @@ func (m *ListWaitingResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Younger != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Younger))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Total != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Total))
@@ -3418,6 +3442,10 @@ func (m *ListWaitingRequest) SizeVT() (n int) {
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
 	}
+	l = len(m.OfTask)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3447,6 +3475,9 @@ func (m *ListWaitingResponse) SizeVT() (n int) {
 	}
 	if m.Total != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Total))
+	}
+	if m.Younger != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Younger))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5144,6 +5175,38 @@ func (m *ListWaitingRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfTask", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OfTask = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5352,6 +5415,25 @@ func (m *ListWaitingResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Total |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Younger", wireType)
+			}
+			m.Younger = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Younger |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9766,6 +9848,42 @@ func (m *ListWaitingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfTask", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OfTask = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9978,6 +10096,25 @@ func (m *ListWaitingResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Total |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Younger", wireType)
+			}
+			m.Younger = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Younger |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,7 +45,7 @@ export class Attempt {
   readonly #claimer: Claimer;
   readonly #performer: Performer;
   readonly #precedence: Precedence;
-  readonly #outcomes = new Outcomes();
+  readonly #outcomes: Outcomes;
   readonly #use: UseProvider;
   /** The answer to the Begin, or to its latest repeat. */
   #begun: BeginResponse;
@@ -59,6 +59,7 @@ export class Attempt {
     this.earlier = begun.inherited.map((claim) => claimOf(this.#codec, claim));
     this.cancelledEarlier = begun.cancelled.map((claim) => claimOf(this.#codec, claim));
     this.#begun = begun;
+    this.#outcomes = new Outcomes(life.step.allowUndone);
     this.#journal = new Journal(life, begun.decisions);
     this.#resolver = new Resolver(life, begun.inherited);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
@@ -189,7 +190,7 @@ export class Attempt {
   /**
    * Stores the step's result, once the attempt's other calls have returned, and returns it
    * as stored. It throws `drift` while an inherited effect is not accounted for, `unmet` while one of the
-   * step's `requires` has no effect, and `unfounded` while an effect needs one that the step has ended. The attempt is then still alive.
+   * step's `requires` or a failed call has no effect, and `unfounded` while an effect needs one that the step has ended. The attempt is then still alive.
    */
   async finish<T = undefined>(result?: T): Promise<T> {
     const life = this.#life;
@@ -216,12 +217,13 @@ export class Attempt {
 
   async #finish(result: Uint8Array, signal: Signal): Promise<Uint8Array> {
     await this.#resolver.adoptInherited(signal);
-    const { requires, leaveUnfounded } = this.#life.step;
-    const request = { result, requires, leaveUnfounded, calls: this.#outcomes.all, seen: this.#life.seen };
+    const { task, step, requires, leaveUnfounded } = this.#life.step;
+    const request = { result, requires, leaveUnfounded, calls: this.#outcomes.forFinish(`${task}/${step}`), seen: this.#life.seen };
     await this.#journal.flush(signal);
     await this.#life.finishing(result, async () => {
       for (const wait = this.#life.wait(signal); ; ) {
         const answer = await this.#life.send("finish", request, signal);
+        if (isCode(answer, "unmet") && request.calls.length > 0) throw answer.saying(answer.message, { cause: this.#outcomes.lastFailure });
         if (!isCode(answer, "unresolved")) return Boolean(must(answer));
         // Finish cannot be parked, but a Resolve of what is in its way can.
         if (!(await this.#claimer.clear(wait, answer.claims, true))) await wait.again(answer);

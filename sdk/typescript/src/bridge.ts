@@ -82,9 +82,9 @@ export class Bridge {
     return isMessage(answer, ErrorSchema) ? errorOf(this.codec, answer, { task }) : (answer as never);
   }
 
-  /** Records an effect that was made unprotected, in the background. It returns the verdict, if the ledger gave one. */
-  async import(effect: ImportRequest): Promise<string | undefined> {
-    return (await this.#ask({ kind: "import", id: ++this.#lastId, effect }, { idle: true })).verdict;
+  /** Records an effect that was made unprotected, in the background. It returns the verdict. */
+  async import(effect: ImportRequest): Promise<string> {
+    return (await this.#ask({ kind: "import", id: ++this.#lastId, effect }, { idle: true })).verdict ?? "";
   }
 
   /** Reserves an id for a lease. `onFenced` runs whenever a renewal is refused, until the lease is dropped. */

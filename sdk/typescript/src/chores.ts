@@ -1,10 +1,12 @@
 import { stampedInFuture, withAge } from "./age.js";
 import type { Bridge } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
+import { wouldAlter } from "./codec.js";
 import { EndedAtProvider, isCode, messageOf, must, Throttled } from "./errors.js";
 import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
 import { type Finding, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
+import { fetchReceipts } from "./receipts.js";
 import { attending, beginBatch, restIfDue } from "./rest.js";
 import { abortable, follow, ignore, lingering, now, sleep, within } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
@@ -161,15 +163,18 @@ export class ChoreWorker {
     const inFuture = chores.map((chore) => checking && stampedInFuture(chore));
     const claims = chores.map((chore) => {
       const claim = claimOf(codec, chore.claim);
-      return checking ? withAge(claim, chore, polledAt, handWritten) : claim;
+      if (!checking) return claim;
+      if (chore.claim && wouldAlter(codec, chore.claim.request)) Object.assign(claim, { searchOnly: true });
+      return withAge(claim, chore, polledAt, handWritten);
     });
     const what = checking ? "a check" : "a cancel";
-    const answers = await within(this.#limits.timeoutMs, this.#stop.signal, (signal) => abortable(this.#ask(checking, claims, signal.native), signal)).catch(
-      (error: unknown) => {
-        if (!(error instanceof Throttled)) this.#warn(what, error);
-        return claims.map((): Finding => ({ outcome: error instanceof Throttled ? "throttled" : "unknown" }));
-      },
-    );
+    const answers = await within(this.#limits.timeoutMs, this.#stop.signal, async (signal) => {
+      for (const { claim } of chores) await fetchReceipts(this.#bridge, claim, signal);
+      return abortable(this.#ask(checking, claims, signal.native), signal);
+    }).catch((error: unknown) => {
+      if (!(error instanceof Throttled)) this.#warn(what, error);
+      return claims.map((): Finding => ({ outcome: error instanceof Throttled ? "throttled" : "unknown" }));
+    });
     return claims.map(({ task, token }, i) => {
       const about = { task, token, choreId: chores[i]?.id ?? "", stampedInFuture: inFuture[i] === true };
       try {

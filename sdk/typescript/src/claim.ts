@@ -1,7 +1,7 @@
 import { type Codec, decodeReceipt } from "./codec.js";
 import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
-import { integer, text } from "./inputs.js";
+import { integer, MAX_NAME, text } from "./inputs.js";
 
 /** A half-open range, such as the nights of a stay. A bound comes back as a bigint only if no number holds it. */
 export interface Span {
@@ -19,7 +19,10 @@ export interface Intent {
 export type ClaimState = Lowercase<Exclude<keyof typeof v1.ClaimState, "UNSPECIFIED">>;
 
 /** An earlier form of an amended effect. Its amount is the total that it then had. Only the original has its request. */
-export type Amended<Receipt = unknown> = Pick<Claim<unknown, Receipt>, "token" | "request" | "receipt" | "amount">;
+export interface Amended<Receipt = unknown> extends Pick<Claim<unknown, Receipt>, "token" | "request" | "receipt" | "amount"> {
+  /** The answer had no room for the receipt, so reading that throws. Never so in a check or a cancel. */
+  readonly receiptLeftOut: boolean;
+}
 
 /** Why a claim is listed for a person. docs/review.md explains each. */
 export type LooseEnd = Lowercase<Exclude<keyof typeof v1.LooseEnd, "UNSPECIFIED">>;
@@ -114,17 +117,35 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     grouped: claim.grouped,
     traceId: claim.traceId,
     follows: claim.follows && { token: claim.follows.token, how: v1.Succession[claim.follows.how].toLowerCase() as "replace" | "swap" | "amend" },
-    amended: claim.amended.map(({ token, request, receipt, amount }) => ({
-      token,
-      get request() {
-        return codec.decode(request);
-      },
-      get receipt() {
-        return decodeReceipt(codec, receipt);
-      },
-      amount: Number(amount),
-    })),
+    amended: claim.amended.map((part) => amendedOf(codec, part)),
   };
+}
+
+function amendedOf(codec: Codec, part: v1.Amended): Amended {
+  return {
+    token: part.token,
+    get request() {
+      return codec.decode(part.request);
+    },
+    get receipt() {
+      if (part.receiptLeftOut) throw invalid(`the receipt of ${part.token} was left out for want of room: the task's history has it`);
+      return decodeReceipt(codec, part.receipt);
+    },
+    get receiptLeftOut() {
+      return part.receiptLeftOut;
+    },
+    amount: Number(part.amount),
+  };
+}
+
+/** Compares two kinds or two subjects. */
+export function isSameName(a = "", b = ""): boolean {
+  return a.toLowerCase() === b.toLowerCase();
+}
+
+/** Whether two intents are equal, but for case. */
+export function isSameSlot(a: Intent, b: Intent): boolean {
+  return isSameName(a.kind, b.kind) && isSameName(a.subject, b.subject) && a.span?.from === b.span?.from && a.span?.to === b.span?.to;
 }
 
 export function intentOf({ kind, subject, span }: v1.Intent): Intent {
@@ -133,6 +154,16 @@ export function intentOf({ kind, subject, span }: v1.Intent): Intent {
 
 function exact(n: bigint): number | bigint {
   return Number.isSafeInteger(Number(n)) ? Number(n) : n;
+}
+
+/** Whether the ledger would take the intent. */
+export function namesSlot(intent: Intent): boolean {
+  try {
+    const { kind, subject, span } = wireIntent(intent);
+    return kind.trim() !== "" && [kind, subject].every((name) => Buffer.byteLength(name) <= MAX_NAME) && (!span || span.from < span.to);
+  } catch {
+    return false;
+  }
 }
 
 export function wireIntent(intent: Intent | undefined) {

@@ -16,11 +16,11 @@ const utf8 = new TextDecoder("utf-8", { fatal: true });
 
 /**
  * The default codec: compact JSON with sorted keys, and no bytes for undefined. Another SDK may have stored
- * what JavaScript would garble: an integer that no number holds is a bigint, and what is not JSON a Uint8Array.
+ * what JavaScript would garble: an integer that no number holds is a bigint, such a fraction a string, and what is not JSON a Uint8Array.
  */
 export const json: Codec = {
   encode: (value) => toBytes(value, canonical),
-  decode: (bytes) => parse(bytes, BigInt),
+  decode: (bytes) => parse(bytes, (digits) => (isLong(digits) ? BigInt(digits) : digits)),
 };
 
 /** JSON.parse and JSON.stringify know no long integers, so these pass through them as strings that begin with this. */
@@ -37,13 +37,27 @@ function isLong(token: string): boolean {
   return /^-?\d{16,}$/.test(token) && (String(Number(token)) !== token || BigInt(Number(token)) !== BigInt(token));
 }
 
+/** Whether a number has a fraction or an exponent, and more digits than the nearest number gives back, as 0.12345678901234567890123 has. */
+function isLongFraction(token: string): boolean {
+  const digitsOf = (text: string) => text.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
+  const digits = /^-?\d+[.e]/i.test(token) ? digitsOf(token) : "";
+  return digits.length > 15 && ![String(Number(token)), Number(token).toPrecision(Math.min(digits.length, 100))].map(digitsOf).includes(digits);
+}
+
+/** Whether the codec would store a request otherwise than it came, so that a check must not send it again. */
+export function wouldAlter(codec: Codec, request: Uint8Array): boolean {
+  const longs: string[] = [];
+  if (codec === json) parse(request, (digits) => longs.push(digits));
+  return longs.some(isLongFraction);
+}
+
 function parse(bytes: Uint8Array, long: (digits: string) => unknown): unknown {
   if (bytes.length === 0) return undefined;
   try {
     const text = utf8.decode(bytes);
     const value: unknown = JSON.parse(text);
-    if (!/\d{16}/.test(text)) return value;
-    const marked = text.replace(STRINGS_AND_NUMBERS, (token) => (isLong(token) ? `"${LONG}${token}"` : token));
+    if (!/[\d.]{16}/.test(text)) return value;
+    const marked = text.replace(STRINGS_AND_NUMBERS, (token) => (isLong(token) || isLongFraction(token) ? `"${LONG}${token}"` : token));
     return JSON.parse(marked, (_key, part: unknown) => (typeof part === "string" && part.startsWith(LONG) ? long(part.slice(LONG.length)) : part));
   } catch {
     return bytes.slice();
@@ -100,18 +114,32 @@ export function encodeRequest(codec: Codec, value: unknown): Uint8Array {
   return encode(codec === json ? { ...json, encode: (request) => toBytes(request, refuseHidden) } : codec, "request", value);
 }
 
-/** Refuses an object with no toJSON whose class keeps its data where JSON cannot see it. */
+/** Refuses an object with no toJSON that keeps its data where JSON cannot see it. */
 function refuseHidden(key: string, value: unknown): unknown {
   const shown = canonical(key, value);
-  if (typeof value !== "object" || value === null || Array.isArray(value)) return shown;
-  for (let kind: unknown = Object.getPrototypeOf(value); kind !== null && kind !== Object.prototype; kind = Object.getPrototypeOf(kind)) {
-    const getters = Object.entries(Object.getOwnPropertyDescriptors(kind)).filter(([name, member]) => "get" in member && name !== "__proto__");
-    const { constructor } = kind as object;
-    if (/\bthis\.#\w+\s*[^\w\s(]/.test(String(constructor)) || (getters.length > 0 && Object.keys(value).length === 0)) {
-      throw new TypeError(`a ${constructor.name} has private fields, which JSON leaves out. Give it a toJSON, or give the tool a request`);
-    }
+  if (typeof value === "object" && value !== null && !Array.isArray(value) && hidesData(value)) {
+    throw new TypeError(`a ${(value.constructor as { name: string } | undefined)?.name ?? "Object"} has private fields, which JSON leaves out. Give it a toJSON, or give the tool a request`);
   }
   return shown;
+}
+
+function hidesData(value: object): boolean {
+  const classes: object[] = [];
+  for (let kind = Reflect.getPrototypeOf(value); kind && Reflect.getPrototypeOf(kind); kind = Reflect.getPrototypeOf(kind)) classes.push(kind);
+  const fields = Object.entries(value).filter(([, field]) => typeof field !== "function");
+  if (fields.length === 0) return classes.some((kind) => Reflect.ownKeys(kind).length > 1) || Reflect.ownKeys(value).length > 0; // It would be stored as {}.
+  // A getter that works only from what is stored answers for a copy too. One that reads a WeakMap or a hidden field does not.
+  const copy = Object.setPrototypeOf(Object.fromEntries(fields), classes[0] ?? null) as object;
+  const isLost = (name: string) => answers(value, name) && !answers(copy, name);
+  return classes.some((kind) => /\bthis\.#\w+\s*[^\w\s(]/.test(String(kind.constructor)) || Object.getOwnPropertyNames(kind).some(isLost));
+}
+
+function answers(object: object, name: string): boolean {
+  try {
+    return Reflect.get(object, name) !== undefined;
+  } catch {
+    return false;
+  }
 }
 
 export function isStorable(codec: Codec, value: unknown): boolean {

@@ -1,7 +1,6 @@
 import type { Amended, Claim, Intent } from "./claim.js";
 import type { Basis, EffectRef, Need } from "./needs.js";
 import type { Accepted } from "./pending.js";
-import type { Variant } from "./variants.js";
 import type { AnyProvider } from "./provider.js";
 
 /** What to do if the slot already holds an effect with another provider, request or amount, or one that is unfounded. */
@@ -39,10 +38,10 @@ export interface Effect<Receipt> {
   provider: string | AnyProvider;
   /** Journaled before the call. It must be enough for the provider's check to look the call up or to repeat it. It may be a function, like `amount`. */
   request?: unknown;
-  /** @internal The name of the tool that asks, if the request is only its arguments. Another tool's equal call differs. */
+  /** Names what makes the call, if the request does not say. Another tool's equal request differs. With neither, only this step can repeat the call. */
   tool?: string;
-  /** @internal Tells such a tool from others, if it has no name. */
-  variant?: Variant;
+  /** @internal The protected tool that asks, if the caller has given it no name and no request. */
+  unnamed?: object;
   budget?: string;
   /** In minor units. A function works it out from the needs. It may run more than once, and must do nothing else. */
   amount?: number | ((basis: Basis) => number);

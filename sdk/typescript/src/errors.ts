@@ -109,8 +109,8 @@ export class LedgerError extends Error {
 
   /** @internal A copy with another message, and more details. */
   saying(message: string, more: Details): LedgerError {
-    const { claims, standing, undone, parked, cancelled, made, advice, view, cause } = this;
-    return new LedgerError(this.code, message, { claims, standing, undone, parked, cancelled, made, advice, view, cause, ...more });
+    const { claims, standing, undone, parked, cancelled, made, missing, advice, view, cause } = this;
+    return new LedgerError(this.code, message, { claims, standing, undone, parked, cancelled, made, missing, advice, view, cause, ...more });
   }
 }
 

@@ -87,8 +87,6 @@ export class GrantState {
       else this.#stop.abort(reason);
     });
     this.flight.timeOut = (reason) => (this.sealIfUnused() ? this.flight : this.#stop).abort(reason);
-    // A cluster of an older release grants no claim as unread.
-    if (this.#kind === "idempotent" && !this.group.every(({ unread }) => unread)) this.#mark(false).catch(ignore);
     try {
       return await abortable(Promise.resolve(call()), leftBehind);
     } finally {

@@ -4,6 +4,8 @@ import { invalid } from "./errors.js";
 
 /** The ledger's limit on a decision, request, receipt or result. */
 export const MAX_PAYLOAD = 1 << 20;
+/** Its limit on a name, in bytes. */
+export const MAX_NAME = 256;
 /** The longest that a Node timer can run. */
 const MAX_MS = 2 ** 31 - 1;
 
@@ -36,6 +38,12 @@ export function millis(field: string, value: unknown, min = 0): number {
 export function list<T>(field: string, value: Iterable<T>): T[] {
   if (typeof value !== "object" || !(Symbol.iterator in Object(value))) throw invalid(`${field} must be an array`);
   return Array.from(value);
+}
+
+/** Refuses such as the "false" of an environment variable. */
+export function flag(field: string, value: unknown): boolean {
+  if (typeof value !== "boolean") throw invalid(`${field} must be true or false`);
+  return value;
 }
 
 export function oneOf<T extends string>(field: string, value: unknown, choices: readonly T[]): T {

@@ -19,8 +19,8 @@ import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
 import { effectOf, foresight, type Tool, valueFor } from "./tool.js";
-import { variantOf } from "./variants.js";
 import { traced } from "./tracing.js";
+import { Twins } from "./twins.js";
 
 /** What `begin` returns for a step that is already done. */
 export interface Finished {
@@ -46,6 +46,8 @@ export class Ledger {
   readonly #warn: (message: string) => void;
   readonly #observer: Observer | undefined;
   readonly #current = new AsyncLocalStorage<Attempt | undefined>();
+  readonly #running = new Set<Attempt>();
+  readonly #twins = new Twins();
   readonly #workers = new Map<string, ChoreWorker>();
   /** The providers of protected tools. The next attempt starts serving them, since it may inherit a claim that awaits their check. */
   readonly #toServe = new Set<AnyProvider>();
@@ -90,15 +92,16 @@ export class Ledger {
    * result takes the tool's arguments, and returns the receipt of the effect in its slot.
    */
   protect<Args, Receipt>(tool: Tool<Args, Receipt>): (args: Args, options?: CallOptions) => Promise<Receipt> {
-    const provider = typeof tool.provider === "object" ? tool.provider.name : tool.provider;
-    const variant = tool.request ? undefined : variantOf(tool.call, typeof provider === "string" ? provider : undefined);
+    const amongTwins = tool.name === undefined && !tool.request ? this.#twins.add(tool) : undefined;
     const protectedTool = async (args: Args, options?: CallOptions): Promise<Receipt> => {
-      const effect = effectOf(tool, args, currentToolCall.getStore()?.nameOf?.(protectedTool), variant?.(), options?.signal);
+      const effect = effectOf(tool, args, currentToolCall.getStore()?.nameOf?.(protectedTool), options?.signal);
+      effect.tool ??= amongTwins?.(args);
       const current = this.#current.getStore();
       const step = valueFor(tool.step, args);
       // An event listener runs in the async context of whoever emitted the event, which may be another task's run.
       if (current && (!step || step.task === current.parts.life.ref.task)) {
         refuseUnseenAgent(current, options);
+        if (current.parts.life.isOver) this.#missedByLiveAttempts(current.parts.life.ref.task);
         return (await current.perform(effect)).receipt;
       }
       if (!step) throw invalid("a protected tool was called outside ledger.run, and names no step of its own");
@@ -110,7 +113,7 @@ export class Ledger {
       return this.#during(life, attempt, async () => (await attempt.perform(effect)).receipt);
     };
     if (typeof tool.provider === "object") this.#toServe.add(tool.provider);
-    foresight.set(protectedTool, (args, _context, calledAs) => effectOf(tool, args as Args, calledAs, variant?.()));
+    foresight.set(protectedTool, (args, _context, calledAs) => effectOf(tool, args as Args, calledAs));
     return protectedTool;
   }
 
@@ -222,6 +225,13 @@ export class Ledger {
     return this.close();
   }
 
+  /** An agent that outlives its attempt, and runs its tools there, may be working for a later one. That must not finish on its apology. */
+  #missedByLiveAttempts(task: string): void {
+    for (const { parts: { life, outcomes } } of this.#running) {
+      if (life.ref.task === task && !life.isOver) outcomes.threwUnplanned(invalid("a protected tool ran in an attempt that had ended: make the agent anew inside each ledger.run"));
+    }
+  }
+
   #learnKind(provider: AnyProvider): void {
     const kind = kindOf(provider);
     if (kind) this.#kinds.set(provider.name, kind);
@@ -236,7 +246,7 @@ export class Ledger {
   }
 
   #lifeOf(step: Step): Life {
-    const settings = settingsOfStep(step);
+    const settings = settingsOfStep(this.#observer ? { ...step, allowUndone: true } : step);
     return this.#observer ? new Life(new StandIn(this.#bridge, this.#observer), settings, true) : new Life(this.#bridge, settings);
   }
 
@@ -249,10 +259,6 @@ export class Ledger {
         if (answer.done) span.set({ outcome: "finished" });
         return answer;
       });
-      if (!begun.done && !begun.view) {
-        await life.release();
-        throw invalid("the cluster is too old for this SDK: upgrade all of its nodes first");
-      }
       if (!begun.done) return new Attempt(life, begun, (provider) => this.#use(provider));
       life.dispose();
       return { done: true, result: this.#bridge.codec.decode(begun.result) };
@@ -265,6 +271,7 @@ export class Ledger {
   /** Runs work as the current attempt, and then releases it. Work that hangs is left behind once the caller has given up. */
   async #during<T>(life: Life, attempt: Attempt, work: () => Promise<T>): Promise<T> {
     try {
+      this.#running.add(attempt);
       life.signal.throwIfAborted();
       return await this.#bridge.holding(abortable(this.#current.run(attempt, work), life.givenUp));
     } catch (error) {
@@ -277,6 +284,7 @@ export class Ledger {
       await this.#bridge.holding(attempt.release());
       throw [...life.halfway.values()].reduce((told, { explain }) => explain(told), reason);
     } finally {
+      this.#running.delete(attempt);
       await this.#bridge.holding(attempt.release());
     }
   }

@@ -82,6 +82,11 @@ export class Life {
     return this.#ended;
   }
 
+  /** Whether it has finished or was released. */
+  get isOver(): boolean {
+    return this.#releasing || this.signal.reason === ENDED;
+  }
+
   /** Whether finishing now would cut off none of the attempt's other calls. */
   get alone(): boolean {
     return this.#flights.size === 1 && !this.#releasing;

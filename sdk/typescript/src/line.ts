@@ -6,7 +6,7 @@
 //
 // And in any attempt, a call goes after the changes of what it needs that were started before it.
 // Otherwise it would pay for what is about to go. Where the two rules disagree, this one holds.
-import type { Intent } from "./claim.js";
+import { isSameName as same } from "./claim.js";
 import { IfDiffers } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Slot } from "./plan.js";
 
@@ -113,15 +113,6 @@ function follows(own: Place, other: Place): boolean {
 
 function isChange({ follows, ifDiffers }: Slot): boolean {
   return follows !== undefined || (ifDiffers !== IfDiffers.REFUSE && ifDiffers !== IfDiffers.KEEP);
-}
-
-function same(a = "", b = ""): boolean {
-  return a.toLowerCase() === b.toLowerCase();
-}
-
-/** Whether two intents are equal, but for case. */
-export function isSameSlot(a: Intent, b: Intent): boolean {
-  return same(a.kind, b.kind) && same(a.subject, b.subject) && a.span?.from === b.span?.from && a.span?.to === b.span?.to;
 }
 
 function mayChange({ intent, follows }: Slot, needed: Slot["intent"]): boolean {

@@ -1,7 +1,7 @@
 import { readFileSync } from "node:fs";
 import type { Codec } from "./codec.js";
 import { invalid, messageOf } from "./errors.js";
-import { millis, text } from "./inputs.js";
+import { flag, millis, text } from "./inputs.js";
 import type { Settings } from "./thread/messages.js";
 
 export interface LedgerOptions {
@@ -36,8 +36,7 @@ const MIN_SILENCE_MS = 200;
 
 export function settingsOf(options: LedgerOptions): Settings {
   const variable = options.ignoreEnvironment ? () => undefined : environment;
-  // Such as the "false" of an environment variable.
-  if (![true, false, undefined].includes(options.observeOnly)) throw invalid("observeOnly must be true or false");
+  if (options.observeOnly !== undefined) flag("observeOnly", options.observeOnly);
   const given = options.addrs ?? variable("INTENTLEDGER_ADDR") ?? "127.0.0.1:7400";
   const addrs = (typeof given === "string" ? given.split(",") : given).map(parseAddr);
   if (addrs.length === 0) throw invalid("addrs is empty: give the address of at least one node");

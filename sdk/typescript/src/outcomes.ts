@@ -1,6 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { type Intent, wireIntent } from "./claim.js";
-import { isControlFlow, LedgerError } from "./errors.js";
+import { type Intent, namesSlot, wireIntent } from "./claim.js";
+import { isCode, LedgerError } from "./errors.js";
 import { CallEnd, type IntentSchema } from "./gen/intentledger/v1/ledger_pb.js";
 
 export interface CallOutcome {
@@ -10,36 +10,76 @@ export interface CallOutcome {
   inTheWay?: string[];
 }
 
-/** For each failure, the ways to tell its attempts that it became advice. */
-const onAdvice = new WeakMap<LedgerError, (() => void)[]>();
+/** The failures that were handed to a model as text. No code of the caller's has dealt with those. */
+export const advised = new WeakSet<LedgerError>();
 
-/** Notes that a failure was handed to a model as text, so that it will not release the step by itself. */
-export function advised(error: LedgerError): void {
-  for (const tell of onAdvice.get(error) ?? []) tell();
-}
+/** Stands for the caller's own code among the names of tools. */
+const PLAIN_CODE = "";
 
 /**
- * How an attempt's calls ended, from the first failure that no code of the caller's has dealt with. The ledger refuses
- * the finish until each such failure is made good. Otherwise a model's apology would be the step's result for good.
+ * How an attempt's calls ended, from its first failure on. The ledger refuses the finish until each failure is made
+ * good. Otherwise a model's apology, or what a `catch` returns, would be the step's result for good.
  */
 export class Outcomes {
   all: CallOutcome[] = [];
+  /** The tools whose last call named no slot, as with bad arguments. Only a later success of the same tool makes up for that. */
+  readonly malformed = new Set<string>();
+  /** Why the latest call was left undone. */
+  lastFailure: unknown;
+  /** The refusals that showed plain code what stands in place of what it asked for. */
+  readonly #shown: LedgerError[] = [];
+
+  /** `allowUndone` is the step's. */
+  constructor(private readonly allowUndone: boolean | undefined) {}
+
+  get anyFailed(): boolean {
+    return !this.allowUndone && (this.all.length > 0 || this.malformed.size > 0);
+  }
 
   succeeded(end: CallEnd.OBTAINED | CallEnd.KEPT, token: string): void {
+    this.malformed.delete(PLAIN_CODE);
     if (this.all.length > 0) this.all.push({ end, token });
   }
 
   /** `token` is the effect that the call tried to change. With no intent, the call was a cancel. */
   missed(intent: Intent | undefined, token?: string, error?: unknown): void {
     const inTheWay = error instanceof LedgerError ? error.claims.map((claim) => claim.token) : [];
-    this.all.push(intent ? { end: CallEnd.FAILED, intent: wireIntent(intent), token, inTheWay } : { end: CallEnd.CANCEL_FAILED, token });
+    if (intent && !namesSlot(intent)) this.malformed.add(PLAIN_CODE);
+    else this.all.push(intent ? { end: CallEnd.FAILED, intent: wireIntent(intent), token, inTheWay } : { end: CallEnd.CANCEL_FAILED, token });
   }
 
-  /** Is `missed`, for an error that goes to plain code. It counts only if that hides it. */
+  /** Is `missed`, for an error that goes to plain code. */
   threw(intent: Intent | undefined, token: string | undefined, error: unknown): void {
-    const count = () => this.missed(intent, token, error);
-    // A framework catches its own pause and returns, which would finish the step.
-    if (isControlFlow(error)) count();
-    if (error instanceof LedgerError) onAdvice.set(error, [...(onAdvice.get(error) ?? []), count]);
+    this.lastFailure = error;
+    // No retry can undo what a provider keeps, and it is listed for a person.
+    if (isCode(error, "kept") && (!intent || error.made)) return;
+    if (isCode(error, "differs") || (isCode(error, "conflict") && token === undefined)) this.#shown.push(error);
+    if (!intent && isCode(error, "invalid", "not_found")) this.threwUnplanned(error);
+    else this.missed(intent, token, error);
+  }
+
+  /** Is `threw`, for a call that names no slot and no effect. */
+  threwUnplanned(error: unknown): void {
+    this.lastFailure = error;
+    this.malformed.add(PLAIN_CODE);
+  }
+
+  /** What a Finish says of the calls. It throws `unmet` for a failure that the ledger cannot be told of. */
+  forFinish(step: string): CallOutcome[] {
+    if (!this.anyFailed) return [];
+    const [tool] = this.malformed;
+    if (tool !== undefined) {
+      const call = tool === PLAIN_CODE ? "a call" : `a call of ${JSON.stringify(tool)}`;
+      throw new LedgerError("unmet", `the step's need is unmet: ${call} was left undone in ${step}`, { cause: this.lastFailure });
+    }
+    return [...this.all, ...this.#accepted().map((token) => ({ end: CallEnd.KEPT, token }))];
+  }
+
+  /** Code that was told what stands, and ends its work, keeps that. But not the very effect that it failed to change. */
+  #accepted(): string[] {
+    if (this.allowUndone === false) return [];
+    const claims = this.#shown.flatMap((refusal) => (advised.has(refusal) ? [] : refusal.claims));
+    const isToChange = (token: string) => this.all.some((call) => call.token === token && call.end !== CallEnd.OBTAINED && call.end !== CallEnd.KEPT);
+    return claims.filter(({ state, token }) => state === "committed" && !isToChange(token)).map(({ token }) => token);
   }
 }

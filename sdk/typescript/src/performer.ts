@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { type Ask, toolCallOf } from "./agent/call.js";
 import { Caller, notPerformed } from "./caller.js";
-import type { Claim, Intent } from "./claim.js";
+import { type Claim, type Intent, isSameSlot } from "./claim.js";
 import type { Answer, Claimer } from "./claimer.js";
 import { encode } from "./codec.js";
 import type { Batch, Effect, Grant, Member, Performed } from "./effect.js";
@@ -10,9 +10,9 @@ import { CallEnd, IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.
 import { list, oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
-import { isSameSlot, type Place, type Position, Rank } from "./line.js";
+import { type Place, type Position, Rank } from "./line.js";
 import type { Outcomes } from "./outcomes.js";
-import { type Plan, planOf, type Slot } from "./plan.js";
+import { type Plan, planOf, type Slot, type Terms } from "./plan.js";
 import type { Precedence } from "./precedence.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
@@ -23,6 +23,8 @@ import type { TraceSpan } from "./tracing.js";
 /** Takes effects from claim, through one call, to their end. */
 export class Performer {
   readonly #caller: Caller;
+  /** By token, the function through which the attempt got each effect whose call has no request of its own, and no name. */
+  readonly #makers = new Map<string, unknown>();
 
   constructor(
     private readonly life: Life,
@@ -37,7 +39,7 @@ export class Performer {
 
   async perform<R>(flight: Flight, effect: Effect<R>, kind: ProviderKind | undefined, span: TraceSpan): Promise<Performed<R>> {
     if (typeof effect.call !== "function") throw invalid("the effect has no call");
-    const plan = planOf(this.life.bridge.codec, effect);
+    const plan = this.#planOf(effect);
     span.set({ kind: plan.intent.kind, provider: plan.slot.provider ?? "" });
     let answer: Answer | undefined;
     let halfway: Halfway | undefined;
@@ -49,6 +51,7 @@ export class Performer {
         if (given.granted && given.claim.follows && given.claim.follows.how !== "replace") leave = this.precedence.calling(place);
         return given;
       });
+      this.#refuseLookalike(effect, answer);
       halfway = this.#madeRoom(flight);
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
       const swaps = answer.claim.follows?.how === "swap" && answer.claim.step === this.life.ref.step;
@@ -69,7 +72,7 @@ export class Performer {
 
   async performAll<R>(flight: Flight, batch: Batch<R>, kind: ProviderKind | undefined): Promise<PromiseSettledResult<Performed<R>>[]> {
     if (typeof batch.call !== "function") throw invalid("the batch has no call");
-    const plans = list("effects", batch.effects).map((member) => planOf(this.life.bridge.codec, { ...checked(member), provider: batch.provider }));
+    const plans = list("effects", batch.effects).map((member) => this.#planOf({ ...checked(member), provider: batch.provider }));
     if (plans.length === 0) return [];
     try {
       const place = await this.#prepare(flight, batch, plans, undefined);
@@ -98,12 +101,30 @@ export class Performer {
     toolCall?.failed(error);
   }
 
+  /** An adapter notes a malformed call under its tool's name. */
+  #planOf(effect: Terms): Plan {
+    try {
+      return planOf(this.life, effect);
+    } catch (error) {
+      if (!toolCallOf(this.life)) this.outcomes.threw({ ...effect.intent }, undefined, error);
+      throw error;
+    }
+  }
+
   #performed<R>({ granted, differs, amendedTo, advice }: Answer, held: Claim): Performed<R> {
     const standing = amendedTo ?? held;
     this.resolver.accountFor(standing.token);
     this.outcomes.succeeded(differs ? CallEnd.KEPT : CallEnd.OBTAINED, standing.token);
     toolCallOf(this.life)?.obtained(standing, differs ? advice : undefined);
     return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs, ...(amendedTo && { amendedTo: amendedTo as Claim<unknown, R> }) };
+  }
+
+  /** The ledger takes two calls for one if all that it is told of them is equal, as for a window and an aisle seat that only closures know of. */
+  #refuseLookalike({ unnamed, request, tool, call }: Omit<Effect<unknown>, "finish">, { granted, differs, claim }: Answer): void {
+    const maker = unnamed ?? (request === undefined && tool === undefined ? String(call) : undefined);
+    if (maker === undefined || differs) return;
+    if (granted || !this.#makers.has(claim.token)) this.#makers.set(claim.token, maker);
+    else if (this.#makers.get(claim.token) !== maker) throw invalid("two calls with no request ask for one slot: give each a request, or its tool a name");
   }
 
   /** Does what must come before any claim. */
@@ -203,7 +224,7 @@ export class Performer {
 
   /** The step's result, if the commit may also finish the step. */
   #lastWord<R>({ finish }: Effect<R>, receipt: R): Uint8Array | undefined {
-    if (!finish || this.outcomes.all.length > 0 || !this.life.alone || this.journal.unsent.length > 0) return undefined;
+    if (!finish || this.outcomes.anyFailed || !this.life.alone || this.journal.unsent.length > 0) return undefined;
     try {
       return encode(this.life.bridge.codec, "result", finish(receipt));
     } catch {

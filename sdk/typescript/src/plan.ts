@@ -5,10 +5,12 @@ import { type Codec, encodeRequest } from "./codec.js";
 import { type Effect, POLICIES } from "./effect.js";
 import { invalid } from "./errors.js";
 import { IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
-import { integer, oneOf, text } from "./inputs.js";
+import { integer, MAX_NAME, oneOf, text } from "./inputs.js";
+import type { Life } from "./life.js";
 import { type Basis, basisOf, type Shown, tokenOf, wireNeeds } from "./needs.js";
+import { nameOf } from "./provider.js";
 
-export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool" | "toolVariant" | "otherVariants"> & {
+export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool"> & {
   follows?: { token: string; how: Succession };
 };
 
@@ -19,17 +21,16 @@ export interface Plan {
   price?: (shown: Shown) => Slot;
 }
 
-type Terms = Omit<Effect<unknown>, "call" | "finish">;
+export type Terms = Omit<Effect<unknown>, "call" | "finish">;
 
-export function planOf(codec: Codec, effect: Terms): Plan {
+export function planOf({ bridge: { codec }, ref }: Life, effect: Terms): Plan {
   const { intent, provider, budget, needs, onLoss } = effect;
   const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
   const slot = {
     intent: wireIntent(intent),
-    provider: text("provider", typeof provider === "object" ? provider.name : provider),
+    provider: text("provider", nameOf(provider)),
     budget: text("budget", budget ?? ""),
-    tool: effect.tool,
-    ...effect.variant,
+    tool: toolOf(effect, ref.step),
     needs: wireNeeds(needs ?? []),
     cancelOnLoss: oneOf("onLoss", onLoss ?? "list", ["list", "cancel"]) === "cancel",
     ifDiffers: IfDiffers[policy.toUpperCase() as Uppercase<typeof policy>],
@@ -49,6 +50,13 @@ export function planOf(codec: Codec, effect: Terms): Plan {
   }
   const price = (shown: Shown) => ({ ...priced(() => shown), pricedOn: shown.needs.map(({ token, amount }) => ({ token, amount: BigInt(amount || 0) })) });
   return { intent, slot, price };
+}
+
+/** Nothing says what a call with no request does, so it goes by its step. Another step's call then differs from it. */
+function toolOf({ tool, request }: Terms, step: string): string | undefined {
+  if (tool !== undefined) return text("tool", tool);
+  // A character that the ledger's limit cuts in two is left out.
+  return request === undefined ? new TextDecoder().decode(Buffer.from(`step ${step}`).subarray(0, MAX_NAME), { stream: true }) : undefined;
 }
 
 function priceOf(codec: Codec, { request, amount }: Terms, basis: Basis) {

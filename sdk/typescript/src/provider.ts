@@ -100,6 +100,10 @@ export interface Provider<Request = unknown, Receipt = unknown> {
 // eslint-disable-next-line @typescript-eslint/no-explicit-any -- A receipt is both taken and returned, so no other type admits every provider.
 export type AnyProvider = Provider<never, any>;
 
+export function nameOf(provider: string | AnyProvider): string {
+  return typeof provider === "object" ? provider.name : provider;
+}
+
 export function wireSettings(provider: AnyProvider, needsToken: boolean): RequestOf<"setProvider"> {
   const { lateCallBoundMs } = provider;
   if (lateCallBoundMs === 0) throw invalid('lateCallBoundMs is 0, which would free a slot on the first "absent": give a real bound, or leave it out for none');

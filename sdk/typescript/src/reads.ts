@@ -1,8 +1,9 @@
 // Reads of a task's record, for the Ledger and for attempts.
-import type { Channel, SendOptions } from "./bridge.js";
+import type { Bridge, Channel, SendOptions } from "./bridge.js";
 import { type Claim, claimOf } from "./claim.js";
 import { must } from "./errors.js";
 import type { GetStandingResponse, Intent } from "./gen/intentledger/v1/ledger_pb.js";
+import type { Event } from "./gen/intentledger/v1/review_pb.js";
 import { integer, text } from "./inputs.js";
 import { type Signal, sleep } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
@@ -49,6 +50,15 @@ export async function readEffects(bridge: Channel, task: string, after: number, 
     for (const { seq, claim } of effects) all.push({ seq: Number(seq), claim: claimOf(bridge.codec, claim) });
     if (!more) return all;
   }
+}
+
+export async function* eventsNewestFirst(bridge: Bridge, task: string, signal?: Signal): AsyncGenerator<Event> {
+  let cursor = 0n;
+  do {
+    const page = must(await bridge.review("getHistory", task, { task, cursor, newestFirst: true }, signal));
+    yield* page.events;
+    cursor = page.nextCursor;
+  } while (cursor !== 0n);
 }
 
 export async function readStanding(bridge: Channel, task: string, signal?: Signal): Promise<Standing> {

@@ -7,7 +7,7 @@ import { LedgerError, must } from "./errors.js";
 import { type FindingSchema, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { text } from "./inputs.js";
 import { type Finding, wireFinding } from "./provider.js";
-import { readTask } from "./reads.js";
+import { eventsNewestFirst, readTask } from "./reads.js";
 
 /** For each outcome that a person can state, the states in which it holds. */
 const AGREEING_STATES: Partial<Record<Finding["outcome"], ClaimState[]>> = {
@@ -69,12 +69,6 @@ export async function settleByHand(bridge: Bridge, about: About, finding: Findin
 
 /** The latest fee on record for a claim's cancellation, or 0. Only the history shows it. */
 async function feeOf(bridge: Bridge, { task, token }: About, signal?: AbortSignal): Promise<bigint> {
-  let cursor = 0n;
-  do {
-    const page = must(await bridge.review("getHistory", task, { task, cursor, newestFirst: true }, signal));
-    const event = page.events.find(({ fee, claim }) => fee !== 0n && claim?.token === token);
-    if (event) return event.fee;
-    cursor = page.nextCursor;
-  } while (cursor !== 0n);
+  for await (const { fee, claim } of eventsNewestFirst(bridge, task, signal)) if (fee !== 0n && claim?.token === token) return fee;
   return 0n;
 }

@@ -1,6 +1,6 @@
-import { type Intent, wireIntent } from "./claim.js";
+import { type Intent, namesSlot, wireIntent } from "./claim.js";
 import { invalid, type LedgerError } from "./errors.js";
-import { integer, list, millis, text } from "./inputs.js";
+import { flag, integer, list, MAX_NAME, millis, text } from "./inputs.js";
 
 /**
  * Names a piece of a task's work, and says how to attempt it. Take both names from the
@@ -24,6 +24,11 @@ export interface Step {
   deadlineMs?: number;
   /** The needs without which the step is not done. Finishing throws `unmet` unless the task's standing effects cover each. */
   requires?: readonly Intent[];
+  /**
+   * Lets the step finish though a protected call was refused, denied or failed, and nothing has made it good. If it is
+   * not set, code that catches `differs` or `conflict` may still finish on what stands. With false it may not.
+   */
+  allowUndone?: boolean;
   /** Lets the step finish though it has changed what a charge was for. The charge is listed until another step puts it right. */
   leaveUnfounded?: boolean;
   /**
@@ -47,6 +52,7 @@ export function settingsOfStep(step: Step) {
     patienceMs: millis("patienceMs", step.patienceMs ?? 90_000),
     deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
     requires: list("requires", step.requires ?? []).map(checkedNeed),
+    allowUndone: step.allowUndone === undefined ? undefined : flag("allowUndone", step.allowUndone),
     leaveUnfounded: step.leaveUnfounded === true,
     reopen: finishToReopen(step),
     signal: step.signal,
@@ -60,7 +66,7 @@ function finishToReopen({ task, step, reopen }: Step): bigint {
 }
 
 function checkedNeed(need: Intent) {
-  const { kind, subject, span } = wireIntent(need);
-  if (kind.trim() === "" || (span && span.from >= span.to)) throw invalid("each of requires needs a kind, and a span that is absent or not empty");
-  return { kind, subject, span };
+  const intent = wireIntent(need);
+  if (!namesSlot(need)) throw invalid(`each of requires needs a kind, names of up to ${MAX_NAME} bytes, and a span that is absent or not empty`);
+  return intent;
 }

@@ -6,13 +6,14 @@ import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
 import { advised } from "./outcomes.js";
 import type { Step } from "./step.js";
-import type { Variant } from "./variants.js";
 
 /** A fixed value, or one that follows from the tool's arguments. */
 type From<Args, T> = T | ((args: Args) => T);
 
 /** Says what a tool's call is for, and where it is made. The other fields are those of an Effect. */
 export interface Tool<Args, Receipt> {
+  /** Tells its calls from those of other tools with equal arguments. Tools with one name count as one. Default: its name among an agent's tools. */
+  name?: string;
   intent: From<Args, Intent>;
   provider: From<Args, string | AnyProvider>;
   /** Runs before anything is claimed, and what it throws reaches the caller. It is the place for approvals. Only true or nothing lets the call go. */
@@ -39,14 +40,14 @@ export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
   return typeof from === "function" ? (from as (args: Args) => T)(args) : from;
 }
 
-export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, name: string | undefined, variant: Variant | undefined, signal?: AbortSignal): Effect<Receipt> {
+export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, calledAs: string | undefined, signal?: AbortSignal): Effect<Receipt> {
   const { request, amount } = tool;
   return {
     intent: valueFor(tool.intent, args),
     provider: valueFor(tool.provider, args),
-    request: (basis: Basis) => (request ? request(args, basis) : args),
-    tool: request ? undefined : name,
-    variant: name === undefined ? variant : undefined,
+    request: request ? (basis: Basis) => request(args, basis) : args,
+    tool: tool.name ?? (request ? undefined : calledAs),
+    unnamed: tool.name === undefined && !request && calledAs === undefined ? tool : undefined,
     budget: valueFor(tool.budget, args),
     amount: typeof amount === "function" ? (basis) => amount(args, basis) : amount,
     ifDiffers: tool.ifDiffers,
@@ -71,7 +72,7 @@ export function advising<Args extends unknown[], Result>(tool: (...args: Args) =
       return await tool(...args);
     } catch (error) {
       if (!(error instanceof LedgerError) || error.advice === undefined) throw error;
-      advised(error);
+      advised.add(error);
       return error.advice;
     }
   };

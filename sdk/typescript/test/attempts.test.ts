@@ -39,8 +39,8 @@ test("the last commit can finish the step", async () => {
 test("a receipt that cannot be stored leaves the effect to its check", async () => {
   const { hotel, step, stay } = await trip();
   await ledger.run(step, async (attempt) => {
-    assert.equal((await attempt.perform({ ...stay, call: async (grant) => new Set(await hotel.book(grant)) })).receipt, "room-1");
-    assert.equal((await attempt.perform(stay)).receipt, "room-1");
+    assert.equal((await attempt.perform({ ...stay, request: 1, call: async (grant) => new Set(await hotel.book(grant)) })).receipt, "room-1");
+    assert.equal((await attempt.perform({ ...stay, request: 1 })).receipt, "room-1");
   });
   assert.equal(hotel.calls, 1);
 });
@@ -177,7 +177,7 @@ test("closing the client ends its attempts and waits", async () => {
 test("one intent in place of a list is refused, and so is a batch that would end the stream", async () => {
   const { step, stay } = await trip();
   await assert.rejects(ledger.begin({ ...step, requires: stay.intent as never }), { code: "invalid", message: /requires must be an array/ });
-  await ledger.run(step, async (attempt) => {
+  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
     const batch = { provider: stay.provider, call: () => [] };
     await assert.rejects(attempt.performAll({ ...batch, effects: { intent: stay.intent } as never }), { code: "invalid", message: /effects must be an array/ });
     const needs = Array.from({ length: 140_000 }, () => "T");
@@ -198,7 +198,7 @@ test("an abandoned claim is withdrawn however late its answers come", async (t) 
     options?.signal?.throwIfAborted();
     return answer;
   });
-  await ledger.run(step, async (attempt) => {
+  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
     await assert.rejects(attempt.perform({ ...stay, signal: giveUp.signal }), { name: "AbortError" });
     stall.over = true;
     await eventually(async () => (await ledger.getTask(task)).open.length === 0);

@@ -39,7 +39,7 @@ test("a key is repeated only while it surely lives", async () => {
 
 test("a repeat of an amendment is shown what it amends", async () => {
   const check = idempotentCheck({ keyLifetimeMs: HOUR, repeat: (_, { amended }) => 220 - (amended.at(-1)?.amount ?? 0) });
-  const amended = [{ token: "FIRST", request: undefined, receipt: "paid", amount: 300 }];
+  const amended = [{ ...claim(), token: "FIRST", receipt: "paid", receiptLeftOut: false, amount: 300 }];
   assert.deepEqual(await check({ ...claim(), amended }, signal), { outcome: "exists", receipt: -80 });
 });
 

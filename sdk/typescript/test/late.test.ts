@@ -46,7 +46,7 @@ for (const names of [true, false]) {
     const old = await ledger.run(step, async (attempt) => (await attempt.perform(stay)).claim.token);
     const { bridge } = (ledger as unknown as { parts: { bridge: { send(method: string, request: object): Promise<unknown> } } }).parts;
     const send = t.mock.method(bridge, "send");
-    await ledger.run({ task, step: "change" }, async (attempt) => {
+    await ledger.run({ task, step: "change", allowUndone: true }, async (attempt) => {
       const change = { ...stay, request: "station", budget: "trip", amount: 100, ...(names ? { replaces: old } : { ifDiffers: "replace" as const }) };
       await assert.rejects(attempt.perform(change), { code: "not_found" });
       await ledger.setTask(task, { budgets: { trip: 100 } });

@@ -105,9 +105,10 @@ test("amounts of different budgets are never added", async () => {
     await attempt.perform({ ...stay, intent: { kind: "lodging", subject: "tokyo" }, budget: "yen", amount: 30_000 });
     await attempt.perform({ ...stay, intent: { kind: "lodging", subject: "paris" }, budget: "euros", amount: 9_000 });
     await assert.rejects(attempt.perform(charge), { code: "invalid", message: /budgets/ });
+    await attempt.perform({ ...charge, amount: 0, request: "on arrival" });
   });
   const { totals, totalsByBudget } = await ledger.standing(task);
-  assert.deepEqual([totals, totalsByBudget.map(({ amount }) => amount).sort()], [{ lodging: NaN }, [30_000, 9_000]]);
+  assert.deepEqual([totals, totalsByBudget.map(({ amount }) => amount).sort()], [{ lodging: NaN, payment: 0 }, [0, 30_000, 9_000]]);
 });
 
 test("a booking step may leave a stale charge to a payment step, whose replacement is shown earlier refunds", async () => {

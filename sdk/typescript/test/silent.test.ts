@@ -78,6 +78,15 @@ test("a node that another reports as silent is left before the limit", async (t)
   assert.ok(home.asked > askedAtHome);
 });
 
+for (const [how, answer] of [["answers 502", "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"], ["hangs up", ""]] as const) {
+  test(`a proxy that ${how} when it is asked for an upgrade gets plain calls`, async (t) => {
+    const { ledger, home } = await scripted(t, ["a"], { retryMs: 10_000 });
+    home.server.removeAllListeners("upgrade").on("upgrade", (_, socket) => socket.end(answer));
+    await ledger.getTask("trip");
+    assert.equal(home.asked, 1);
+  });
+}
+
 test("a proxy that passes no upgrade gets plain calls", async (t) => {
   const { ledger, home } = await scripted(t, ["a"], {});
   home.server.removeAllListeners("upgrade");

@@ -61,8 +61,8 @@ test("a model is told what is in the way", async () => {
     assert.match(await book({ ...may, checkOut: "2030-05-09", cents: 10 }), /^Not done: it conflicts .*\n- <data>lodging/);
     assert.match(await book({ ...june, cents: 60 }), /something cheaper/);
     assert.match(await full(june), /It is safe .* Its reason: <data>sold out<\/data>/);
-    await book({ ...june, cents: 10 });
     await assert.rejects(book(june), { code: "invalid", message: /amount/ });
+    await book({ ...june, cents: 10 });
     await assert.rejects(tool({ ...may, cents: 10 }), (error) => !inspect(error, { getters: true, depth: 9 }).includes("4242x"));
     await assert.rejects(attempt.finish(), { code: "unmet", missing: { kind: "lodging", span: nights(may.checkIn, "2030-05-09") } });
     await book({ checkIn: may.checkOut, checkOut: "2030-05-09", cents: 10 });
@@ -86,7 +86,7 @@ test("a nested effect's decline does not void the outer one", async () => {
   const { hotel, step, stay } = await trip();
   const inner = booking(hotel, { call: () => Promise.reject(new Declined()) });
   const call = async (grant: Grant) => (await hotel.book(grant), inner(may));
-  assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, intent: { kind: "package" }, call })).receipt), "room-1");
+  assert.equal(await ledger.run({ ...step, allowUndone: true }, async (attempt) => (await attempt.perform({ ...stay, intent: { kind: "package" }, call })).receipt), "room-1");
 });
 
 test("a tool that names another task's step is not recorded in the run that it happens to be called under", async () => {

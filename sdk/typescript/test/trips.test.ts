@@ -48,7 +48,7 @@ test("a model is told of a missing booking and of a stale charge", async () => {
 test("what names no effect is refused before any call", async () => {
   const { hotel, step, stay } = await trip();
   const tool = { intent: payment, provider: hotel, call: (_: { token?: string }, grant: Grant) => hotel.book(grant) };
-  await ledger.run(step, async (attempt) => {
+  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
     for (const bad of [{ needs: [""] }, { needs: "abc" }, { needs: [null] }, { replaces: {} }, { amends: 7 }, { amends: "a", ifDiffers: "swap" }, { onLoss: "refund" }]) {
       await assert.rejects(attempt.perform({ ...stay, ...(bad as object) }), { code: "invalid" }, JSON.stringify(bad));
     }
@@ -91,7 +91,7 @@ test("a pending swap that outlasts the patience keeps the old room, and its retr
 test("a replacement by token that fails says what was cancelled, and it is no longer inherited", async () => {
   const { step, stay } = await trip();
   await assert.rejects(ledger.run(step, (attempt) => attempt.perform(stay).then(() => Promise.reject(new Error("retry")))));
-  await ledger.run(step, async (attempt) => {
+  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
     const [old] = await attempt.inherited();
     const replacing = attempt.perform({ ...stay, intent: { kind: "lodging", subject: "bob" }, replaces: old, call: () => Promise.reject(new Declined()) });
     await assert.rejects(replacing, (error: LedgerError) => error.code === "not_performed" && error.cancelled?.receipt === "room-1");
@@ -157,7 +157,7 @@ test("a batch that reads one token late has sent them all", async () => {
 
 test("a batch with a member that differs sends nothing, and holds no slot", async () => {
   const { hotel, step, stay, task } = await trip();
-  await ledger.run(step, async (attempt) => {
+  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
     await attempt.perform({ ...stay, ...guests[1], request: "suite" });
     await assert.rejects(attempt.performAll({ provider: hotel, effects: guests, call: never }), { code: "differs" });
     assert.deepEqual((await ledger.getTask(task)).open, []);

@@ -96,7 +96,7 @@ for (const { it } of suites) {
   it("a tool's timeout does not store an apology for a charge that landed", async ({ bank, tools, run }) => {
     // Node 20 can collect the timer behind the AI SDK's own `timeout.toolMs`, so this one is the test's.
     const timeout = new AbortController();
-    const slow = tools({}, { call: (_, grant) => bank.book(grant).then(() => (timeout.abort(), grant.signal.throwIfAborted(), "not aborted")) });
+    const slow = tools({}, { name: "charge", call: (_, grant) => bank.book(grant).then(() => (timeout.abort(), grant.signal.throwIfAborted(), "not aborted")) });
     const charge = slow.charge.execute as (input: object, options: object) => Promise<string>;
     const timed = { ...slow.charge, execute: (input: object) => charge(input, { signal: timeout.signal }) };
     await assert.rejects(run([[pay], "nothing was charged"], { tools: { charge: timed } }), { code: "unmet" });

@@ -55,7 +55,7 @@ test("a nested guard's decline does not void the outer effect", async () => {
   const { hotel, step, stay } = await trip();
   const inner = ledger.protect({ ...stay, intent: { kind: "car" }, before: () => Promise.reject(new Declined()), call: () => "never" });
   const call = async (grant: Grant) => (await hotel.book(grant), inner(null));
-  assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, call })).receipt), "room-1");
+  assert.equal(await ledger.run({ ...step, allowUndone: true }, async (attempt) => (await attempt.perform({ ...stay, call })).receipt), "room-1");
 });
 
 test("a model's apology is not the step's result", async () => {
@@ -68,7 +68,7 @@ test("a model's apology is not the step's result", async () => {
 test("a charge that was started first still waits for the hotel beside it", async () => {
   const { hotel, step, stay } = await trip();
   await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
-  await ledger.run(step, async (attempt) => {
+  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
     const charge = attempt.perform({ ...stay, intent: { kind: "payment" } });
     const suite = attempt.perform({ ...stay, request: "suite" });
     await Promise.all([assert.rejects(charge, { code: "drift" }), assert.rejects(suite, { code: "differs" })]);
@@ -135,7 +135,7 @@ test("a batch that fails each item with its tokens unread charges nothing", asyn
 test("a charge does not overtake the guard of the hotel beside it", async () => {
   const { hotel, step, stay } = await trip();
   await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
-  await ledger.run({ ...step, patienceMs: 1_000 }, async (attempt) => {
+  await ledger.run({ ...step, patienceMs: 1_000, allowUndone: true }, async (attempt) => {
     // The guard ends only once the charge has, so the charge either overtakes it or is refused.
     const charge = attempt.perform({ ...stay, intent: { kind: "payment" } });
     const suite = attempt.perform({ ...stay, request: "suite", before: () => charge.then(() => true, () => true) });
@@ -169,7 +169,7 @@ for (const repeated of [false, true]) test(`a deposit in a ${repeated ? "repeate
   const { hotel, step, stay } = await trip();
   const earlier = repeated ? [stay, { ...stay, intent: { kind: "payment" } }] : [stay];
   await assert.rejects(ledger.run(step, async (attempt) => (await Promise.all(earlier.map((effect) => attempt.perform(effect))), assert.fail("a crash"))), /a crash/);
-  await ledger.run({ ...step, patienceMs: 1_000 }, async (attempt) => {
+  await ledger.run({ ...step, patienceMs: 1_000, allowUndone: true }, async (attempt) => {
     const deposit = () => attempt.perform({ ...stay, intent: { kind: "deposit" } }).then(() => true);
     const charge = attempt.perform({ ...stay, intent: { kind: "payment" }, before: deposit });
     const suite = attempt.perform({ ...stay, request: "suite", before: () => charge.then(() => true, () => true) });

@@ -13,10 +13,6 @@ export class Conversation {
   readonly stopped = new Stop();
   /** The tokens of the effects that the model counts on. */
   readonly told = new Set<string>();
-  /** The tools whose last call had arguments that made no intent. Only a later success of the same tool makes up for that. */
-  readonly malformed = new Set<string>();
-  /** Why the latest call was left undone. */
-  lastFailure: unknown;
   /** The pause that the conversation carries on from. */
   resumed: Pause | undefined;
   /** The tokens of the effects that the briefing showed as standing. */
@@ -57,7 +53,7 @@ export class Conversation {
     const { outcomes } = this.attempt.parts;
     if (ask?.plan) outcomes.missed(ask.plan.intent, ask.plan.slot.follows?.token);
     else if (ask?.cancel) outcomes.missed(undefined, ask.cancel);
-    else if (!ask) this.malformed.add(tool);
+    else if (!ask) outcomes.malformed.add(tool);
   }
 
   /** `asWritten` gives a call's input as the model wrote it. */
@@ -68,7 +64,7 @@ export class Conversation {
       view: life.seen,
       told: [...this.told],
       outcomes: outcomes.all,
-      malformed: [...this.malformed],
+      malformed: [...outcomes.malformed],
       turnRefused: refused,
       order: members.map(({ id }) => id),
       awaited: members.filter(({ state }) => state === "paused").map(({ id }) => id),
@@ -77,11 +73,8 @@ export class Conversation {
   }
 
   /** Returns the step's result once it is stored. Unless that is allowed, it throws `unmet` if a call was left undone. */
-  async finish(result: unknown, allowUndone: boolean): Promise<unknown> {
-    const { life, outcomes, resolver } = this.attempt.parts;
-    const [tool] = this.malformed;
-    if (allowUndone) outcomes.all = [];
-    else if (tool && !life.observed) throw new LedgerError("unmet", `the step's need is unmet: a call of ${JSON.stringify(tool)} was left undone in ${life.ref.task}/${life.ref.step}`, { cause: this.lastFailure });
+  async finish(result: unknown): Promise<unknown> {
+    const { resolver } = this.attempt.parts;
     // A model that was briefed on an effect, and has ended its work without cancelling it, has kept it.
     // Only the finish may count on that: any sooner, it would lift the drift guard.
     await Promise.all(resolver.owed().filter(({ token }) => this.#briefed.includes(token)).map(({ token }) => this.#keep(token)));
@@ -91,26 +84,13 @@ export class Conversation {
   async #resume(pause: Pause) {
     const { life, outcomes, resolver } = this.attempt.parts;
     outcomes.all = pause.outcomes;
-    for (const tool of pause.malformed) this.malformed.add(tool);
+    for (const tool of pause.malformed) outcomes.malformed.add(tool);
     for (const token of pause.told) this.told.add(token);
     await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
-    if (!pause.view) await this.#refuseIfChanged();
     await this.#restoreDrift();
     const begun = await life.fly(undefined, (signal) => life.beginAgain(pause.view, signal));
     life.seen = this.#resumedView = begun.view;
     return begun;
-  }
-
-  /** With no view, the ledger cannot tell what the run has missed. So all that it remembers must still stand. */
-  async #refuseIfChanged(): Promise<void> {
-    const { life, resolver } = this.attempt.parts;
-    const own = (await this.attempt.inherited()).flatMap(({ token, follows, amended }) => [token, follows?.token, ...amended.map((part) => part.token)]);
-    for (const token of [...this.told].filter((told) => !own.includes(told))) {
-      await resolver.resolve(life.wait(life.signal), token, "keep").catch((cause: unknown) => {
-        if (!isCode(cause, "not_performed") && !isCode(cause, "conflict")) throw cause;
-        throw new LedgerError("undone", "an effect changed while its run was paused: start the run anew", { cause });
-      });
-    }
   }
 
   /**

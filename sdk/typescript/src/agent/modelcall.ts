@@ -47,14 +47,14 @@ export class ModelCall implements ToolCall {
     if (advice !== undefined) this.#notes.push(advice);
     this.member.missed ||= advice !== undefined || claim.disputed;
     this.#mayHaveEndedBase ||= claim.follows !== undefined || claim.state === "compensated";
-    this.conversation.malformed.delete(this.member.tool);
+    this.conversation.attempt.parts.outcomes.malformed.delete(this.member.tool);
     this.outer?.obtained(claim, advice);
   }
 
   failed(error: unknown): void {
     this.#failed = true;
     if (error instanceof LedgerError) this.#effects = this.#effects.filter(({ token }) => token !== error.cancelled?.token);
-    this.conversation.lastFailure = error;
+    this.conversation.attempt.parts.outcomes.lastFailure = error;
     this.member.missed ||= !this.member.deferred;
     this.#mayHaveEndedBase ||= error instanceof LedgerError && (error.cancelled ?? error.made) !== undefined;
     this.outer?.failed(error);

@@ -4,12 +4,9 @@ import type { Attempt } from "../attempt.js";
 import { encode, json } from "../codec.js";
 import { CallEnd, CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
 import type { CallOutcome } from "../outcomes.js";
-import { readStanding } from "../reads.js";
-import { downgraded, type OldPause, upgraded } from "./oldpause.js";
 
 /** The ledger leaves the keys under "intentledger/" out of a briefing. */
 const KEYS = "intentledger/paused/";
-const KEYS_OF_0_2 = "intentledger/pause/";
 
 export interface Pause {
   /** Ids by which the conversation is known when it comes back. */
@@ -36,10 +33,6 @@ export async function journalPause(attempt: Attempt, pause: Pause): Promise<void
   const note = { key: `${KEYS}${attempt.epoch}`, value: encode(json, "pause", { ...pause, outcomes }) };
   await life.fly(undefined, async (signal) => {
     await journal.flush(signal);
-    // A worker of 0.2.0 may be the one to resume. If it found no pause, it would send the approved calls alone.
-    const { effects } = await readStanding(life.bridge, life.ref.task, signal);
-    const old = downgraded(pause, effects, attempt.earlier);
-    await journal.decide({ key: `${KEYS_OF_0_2}${attempt.epoch}`, value: encode(json, "pause", old) }, true, signal);
     await journal.decide(note, true, signal);
   });
 }
@@ -47,12 +40,10 @@ export async function journalPause(attempt: Attempt, pause: Pause): Promise<void
 /** The step's pauses, oldest first. */
 function pausesOf(attempt: Attempt): Pause[] {
   const { decisions } = attempt.parts.begun;
-  const keys = new Set(decisions.map(({ key }) => key));
   return decisions
-    .filter(({ key, epoch }) => key.startsWith(KEYS) || (key.startsWith(KEYS_OF_0_2) && !keys.has(`${KEYS}${epoch}`)))
+    .filter(({ key }) => key.startsWith(KEYS))
     .sort((a, b) => Number(a.epoch - b.epoch))
-    .map(({ key, value }) => {
-      if (key.startsWith(KEYS_OF_0_2)) return { ...NOTHING_KNOWN, ...upgraded(json.decode(value) as OldPause) };
+    .map(({ value }) => {
       const pause = json.decode(value) as Omit<Pause, "outcomes"> & { outcomes: JsonValue[] };
       return { ...pause, outcomes: pause.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)) };
     });

@@ -21,7 +21,6 @@ export class Observer {
   readonly #queues = new Map<string, Promise<void>>();
   /** By task: why its first settings were not taken, until a caller has been told. */
   readonly #refused = new Map<string, LedgerError>();
-  #levelOk = false;
   #backlog = 0;
   #warnedAt = -Infinity;
   #drainUntil = 0;
@@ -56,12 +55,10 @@ export class Observer {
   record(asked: ClaimRequest, made: Claim): void {
     const { task, step, intent, provider, token, request, receipt, budget, amountUnknown, pending } = made;
     const amount = amountUnknown ? 0n : made.amount;
-    const { needs, cancelOnLoss, amount: claimedAmount, tool, toolVariant, otherVariants } = asked;
-    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, toolVariant, otherVariants, observed: true });
+    const { needs, cancelOnLoss, amount: claimedAmount, tool } = asked;
+    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, observed: true });
     const job = async () => {
-      await this.#checkLevel(task);
       const verdict = await this.bridge.import(effect);
-      if (!verdict) throw new Error("the call's leader is of a release that gives no verdicts: upgrade all nodes");
       this.#count(verdict);
       const entry = JSON.stringify({ task, step, kind: intent?.kind, provider });
       if (verdict !== "granted") this.report(`intentledger: a call went out UNPROTECTED, and protection would have stepped in: ${verdict} ${entry}`);
@@ -99,7 +96,6 @@ export class Observer {
     await this.bridge.holding(new Promise<void>((resolve) => onAbort(this.bridge.started, resolve))); // That is not the ledger's delay.
     return within(GRACE_MS, undefined, async (signal) => {
       await this.#caughtUp(task, signal);
-      await this.#checkLevel(task, signal);
       const pages = await readPages(this.bridge, { task, overlapping }, { signal, idle: true });
       return pages.flatMap(({ effects }) => effects.flatMap(({ claim }) => claim ?? []));
     }).catch((cause: unknown) => {
@@ -116,17 +112,6 @@ export class Observer {
 
   #caughtUp(task: string, signal: Signal): Promise<void> {
     return abortable(this.#queues.get(task) ?? Promise.resolve(), signal);
-  }
-
-  /**
-   * Keeps an observer from a cluster that would drop parts of its imports and reads. Only one at
-   * level 2 or later knows CheckTurn, and so can say that an attempt which was never begun is fenced.
-   */
-  async #checkLevel(task: string, signal?: Signal): Promise<void> {
-    if (this.#levelOk) return;
-    const answer = await this.bridge.send("checkTurn", { attempt: { task, step: "intentledger/observer", epoch: 1n } }, { signal, idle: true });
-    if (answer instanceof LedgerError && !["fenced", "task_closed"].includes(answer.code)) throw new Error(`no cluster at level 2 or later has answered: ${answer.message}`);
-    this.#levelOk = true;
   }
 
   async #drain(): Promise<void> {

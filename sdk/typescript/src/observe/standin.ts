@@ -41,7 +41,7 @@ export class StandIn implements Channel {
   async #answer({ request }: Op): Promise<object> {
     switch (request.case) {
       case "begin":
-        return { attempt: { task: request.value.task, step: request.value.step, epoch: 1n }, view: "observed" };
+        return { attempt: { task: request.value.task, step: request.value.step, epoch: 1n } };
       case "claim":
         return this.#grant(request.value);
       case "claimAll":

@@ -60,18 +60,20 @@ export class Http {
     return response.statusCode === 200 ? fromBinary(method.output, body) : failureOf(body);
   }
 
-  /** Returns nothing behind a proxy that passes no upgrades. */
-  upgrade(): Promise<net.Socket | undefined> {
-    return new Promise((resolve, reject) => {
-      const sent = this.#post("intentledger.v1.Stream/Exchange", UPGRADE).end().on("error", reject);
+  /**
+   * A proxy that passes no upgrades answers "refused", or "failed" if it tried: Caddy gives 502 when it speaks
+   * HTTP/2 to the node. A node that has just died looks the same.
+   */
+  upgrade(): Promise<net.Socket | "refused" | "failed"> {
+    return new Promise((resolve) => {
+      const sent = this.#post("intentledger.v1.Stream/Exchange", UPGRADE).end().on("error", () => resolve("failed"));
       sent.on("upgrade", (_response, socket, early) => {
         socket.unshift(early);
         resolve(socket.setNoDelay());
       });
       sent.on("response", ({ statusCode = 0 }) => {
+        resolve([502, 503, 504].includes(statusCode) ? "failed" : "refused");
         sent.destroy();
-        if ([502, 503, 504].includes(statusCode)) reject(new Error(`a proxy answered ${statusCode}`));
-        resolve(undefined);
       });
     });
   }

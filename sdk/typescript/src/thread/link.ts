@@ -11,6 +11,7 @@ export const [TICK_MS, HEARTBEAT_MS] = [20, 100];
 /** A node that another has reported as silent gets only this fraction of the usual limit. */
 const REPORTED_SHARE = 8;
 const PROBE_TIMEOUT_MS = 3_000;
+const UPGRADE_AGAIN_MS = 60_000;
 // A message is cut before it passes either limit, so only a lone operation is larger.
 const FRAME_BYTES = 256 << 10;
 const FRAME_OPS = 1_000;
@@ -87,17 +88,31 @@ export class Link {
     onAbort(this.failed, () => http.agent.destroy());
     const timer = setTimeout(() => this.fail(new Error("no answer while connecting")), PROBE_TIMEOUT_MS + this.settings.silenceMs);
     try {
-      const answer = await http.call(Stream.method.getRoutes, create(Stream.method.getRoutes.input, { knownCluster: known?.cluster, knownVersion: known?.version }));
-      if (isMessage(answer, ErrorSchema)) throw this.fail(answer);
-      if (!known && (answer as GetRoutesResponse).routes.length === 0) throw new Error("it has no partitions; has the cluster been created with init?");
-      this.#socket = await http.upgrade();
-      this.#socket?.on("data", (data: Buffer) => this.#receive(data)).on("drain", () => this.#wake());
-      this.#socket?.on("error", (error) => this.fail(error)).on("end", () => this.fail(new Error("the connection closed")));
-      onAbort(this.failed, () => this.#socket?.destroy());
-      return answer as GetRoutesResponse;
+      const routes = await this.#getRoutes(http, known);
+      if (!known && routes.routes.length === 0) throw new Error("it has no partitions; has the cluster been created with init?");
+      // Only a second call tells a proxy that fails every upgrade from a node that has just died.
+      if (!(await this.#upgrade(http))) await this.#getRoutes(http, routes);
+      return routes;
     } finally {
       clearTimeout(timer);
     }
+  }
+
+  async #getRoutes(http: Http, known: GetRoutesResponse | undefined): Promise<GetRoutesResponse> {
+    const answer = await http.call(Stream.method.getRoutes, create(Stream.method.getRoutes.input, { knownCluster: known?.cluster, knownVersion: known?.version }));
+    if (isMessage(answer, ErrorSchema)) throw this.fail(answer);
+    return answer as GetRoutesResponse;
+  }
+
+  /** Returns whether the answer was clear. If not, the trouble may pass, so it tries again later. */
+  async #upgrade(http: Http): Promise<boolean> {
+    const socket = await http.upgrade();
+    if (socket === "failed") setTimeout(() => this.failed.aborted || void this.#upgrade(http), UPGRADE_AGAIN_MS).unref();
+    if (typeof socket === "string") return socket === "refused";
+    this.#socket = socket.on("data", (data: Buffer) => this.#receive(data)).on("drain", () => this.#wake());
+    socket.on("error", (error) => this.fail(error)).on("end", () => this.fail(new Error("the connection closed")));
+    onAbort(this.failed, () => socket.destroy());
+    return true;
   }
 
   /** Makes a call of its own, which has no heartbeats. It returns the response or an Error message. */

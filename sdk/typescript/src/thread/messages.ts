@@ -51,7 +51,7 @@ export interface Reply {
   result?: Result;
   /** The answer to a `confirm`: how much longer the lease is fresh. */
   freshMs?: number;
-  /** The answer to an `import`. It is empty from a leader of an earlier release. */
+  /** The answer to an `import`. */
   verdict?: string;
   /** The final answer to a `review`, which may be an error. */
   answer?: Message;

@@ -6,10 +6,7 @@ import type { Ledger } from "../ledger.js";
 import type { Step } from "../step.js";
 import { Session } from "./session.js";
 
-export interface AgentStep extends Step {
-  /** Lets the step finish though a protected call was refused, denied or failed, and nothing has made it good. */
-  allowUndone?: boolean;
-}
+export type AgentStep = Step;
 
 /** How a run ended. */
 export interface Ending {
@@ -113,7 +110,7 @@ async function finish(session: Session, { task, step, requires, allowUndone = fa
   if (stoppedBy !== "model" && !allowUndone && !requires?.length && !observed) {
     throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or name what it must do in the step's requires`);
   }
-  return session.conversation.finish(session.settings.output ? await outputOf(outcome, observed) : text, allowUndone);
+  return session.conversation.finish(session.settings.output ? await outputOf(outcome, observed) : text);
 }
 
 /** The AI SDK throws when the output of a run that has none is read. An observed run leaves that to its caller's own read. */

@@ -1,0 +1,22 @@
+# TS9: TypeScript takes two different calls for one
+
+Status: fixed.
+
+This is TypeScript's form of [P36](P36-tools-that-differ-only-in-data.md). `seat("window")` and `seat("aisle")` made tools with one source and equal arguments, and the second was
+handed the first one's receipt. So was any `perform` without a `request`.
+
+**Fix.** A tool can have a `name`. A call with no request and no name goes by its step, so another step's call differs. Within an attempt, such a call is refused if it would be
+handed what another function got.
+
+**Options.** A JavaScript tool has no name of its own, as a Python function has.
+
+| For a tool with no name | Wrong answer | Needless refusal |
+| --- | --- | --- |
+| Require a name | None | Every program |
+| Go by the step | A retry that picks `bookSuite` for `bookRoom` | A later step's equal call |
+| Go by a hash of the source | Only closures | Every retry across an edit or a new bundle |
+| Go by that hash only if another tool would ask for the same slot with these arguments (chosen, `twins.ts`) | Only closures | Such twins, across an edit |
+
+A retry is still taken for a repeat if it differs only in data that is in neither its `request`, its arguments nor its `name`.
+
+**Tests.** "two calls with no request" and "two tools that differ only in a closure" in `sdk/typescript/test/doubts.test.ts`.

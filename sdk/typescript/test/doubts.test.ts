@@ -1,0 +1,104 @@
+// Where the SDK cannot tell what its caller meant, or the caller was not told, no step is done.
+import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
+import { test } from "node:test";
+import { type Attempt, type Claim, Declined, type Grant, idempotentCheck, json, Ledger, type LedgerError } from "intentledger";
+import { eventually } from "./cluster.js";
+import { fixture } from "./hotel.js";
+
+const { cluster, ledger, trip } = await fixture();
+const soldOut = () => Promise.reject(new Declined("sold out"));
+
+test("a failure that the work catches does not finish the step, unless that is allowed", async () => {
+  const { step, stay } = await trip();
+  const apologize = (attempt: Attempt) => attempt.perform({ ...stay, call: soldOut }).then(() => "booked", () => "sorry");
+  await assert.rejects(ledger.run(step, apologize), (error: LedgerError) => error.code === "unmet" && error.missing?.kind === "lodging" && String(error.cause).includes("sold out"));
+  await assert.rejects(ledger.run(step, (attempt) => attempt.perform({ ...stay, amount: 1.5 }).catch(() => "sorry")), { code: "unmet" });
+  assert.equal(await ledger.run({ ...step, allowUndone: true }, apologize), "sorry");
+});
+
+test("a second choice makes a failure good, and so does what a refusal has shown to stand", async () => {
+  const { step, stay } = await trip();
+  await ledger.run(step, (attempt) => attempt.perform({ ...stay, request: "harbour", call: soldOut }).catch(() => attempt.perform({ ...stay, request: "station" })));
+  const settle = (attempt: Attempt) => attempt.perform({ ...stay, request: "park" }).catch((error: unknown) => (error as LedgerError).claims[0]?.receipt);
+  await assert.rejects(ledger.run({ ...step, step: "strict", allowUndone: false }, settle), { code: "unmet" });
+  assert.equal(await ledger.run({ ...step, step: "again" }, settle), "room-1");
+});
+
+test("an agent that runs its tools in an earlier attempt finishes no later step", async () => {
+  const { hotel, step, stay } = await trip();
+  const book = ledger.protect({ ...stay, call: (_: string, grant) => hotel.book(grant) });
+  let inFirstAttempt = AsyncLocalStorage.snapshot();
+  await ledger.run(step, () => void (inFirstAttempt = AsyncLocalStorage.snapshot()));
+  await assert.rejects(ledger.run({ ...step, step: "later" }, () => inFirstAttempt(book, "harbour").catch(() => "sorry")), { code: "unmet" });
+});
+
+test("two calls with no request are not taken for one", async () => {
+  const { hotel, step, stay } = await trip();
+  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
+    await attempt.perform(stay);
+    assert.equal((await attempt.perform(stay)).existed, true);
+    await assert.rejects(attempt.perform({ ...stay, call: async (grant) => `${await hotel.book(grant)}, a suite` }), { code: "invalid", message: /give each a request/ });
+  });
+  await assert.rejects(ledger.run({ ...step, step: "x".repeat(250) + "ééé" }, (attempt) => attempt.perform(stay)), { code: "differs" });
+});
+
+test("two tools that differ only in a closure are not taken for one, and their names tell them apart", async () => {
+  for (const named of [false, true]) {
+    const { hotel, step, stay } = await trip();
+    const seat = (where: string) => ledger.protect({ ...stay, name: named ? where : undefined, call: async (_: string, grant) => `${await hotel.book(grant)} ${where}` });
+    const [window, aisle] = [seat("window"), seat("aisle")];
+    await assert.rejects(ledger.run(step, () => window("LX1").then(() => aisle("LX1"))), { code: named ? "differs" : "invalid" });
+    assert.equal(await ledger.run(step, () => seat("window")("LX1")), "room-1 window");
+  }
+});
+
+test("a request that keeps data in a WeakMap or a closure is refused", async () => {
+  const numbers = new WeakMap<object, string>();
+  class Card {
+    brand = "visa";
+    get number() {
+      return numbers.get(this);
+    }
+  }
+  const card = new Card();
+  numbers.set(card, "4242");
+  const { step, stay } = await trip();
+  for (const request of [card, { card: { number: () => "4242" } }]) {
+    await assert.rejects(ledger.run(step, (attempt) => attempt.perform({ ...stay, request })), { code: "invalid", message: /private fields/ });
+  }
+});
+
+test("a fraction that no number holds keeps its digits, and no check repeats its call", async () => {
+  const long = "0.123456789012345678901";
+  assert.deepEqual(json.decode(Buffer.from(`[${long},0.10000000000000001,0.30000000000000004,1.50000000000000000000]`)), [long, 0.1, 0.1 + 0.2, 1.5]);
+  const { step } = await trip();
+  const asked: string[] = [];
+  const check = idempotentCheck({ keyLifetimeMs: 3_600_000, repeat: () => asked.push("repeat"), search: () => (asked.push("search"), []) });
+  const exchange = { name: `exchange-${step.task}`, check };
+  await ledger.setProvider(exchange);
+  await using other = new Ledger({ addrs: cluster.addrs, codec: { ...json, encode: () => Buffer.from(`{"ether":${long}}`) } });
+  const call = async ({ readToken }: Grant) => Promise.reject(new Error(`${await readToken()} timed out`));
+  await assert.rejects(other.run({ ...step, patienceMs: 0 }, (attempt) => attempt.perform({ intent: { kind: "transfer" }, provider: exchange.name, request: 1, call })), { code: "unresolved" });
+  const worker = ledger.serve(exchange);
+  await eventually(() => asked.length > 0);
+  await worker.stop();
+  assert.equal(asked[0], "search");
+});
+
+test("a cancel gets the receipt of every part, however large they are together", async () => {
+  const { hotel, step, stay } = await trip();
+  const nights = new Set<number>();
+  const cancel = (claim: Claim) => {
+    for (const { receipt } of [...claim.amended, claim]) nights.delete((receipt as { night: number } | undefined)?.night ?? NaN);
+    return { outcome: "cancelled" } as const;
+  };
+  Object.assign(hotel, { cancel });
+  let token: string | undefined;
+  for (let night = 0; night < 11; night++) {
+    const call = async ({ readToken }: Grant) => (await readToken(), nights.add(night), { night, voucher: "x".repeat(200_000) });
+    token = await ledger.run({ ...step, step: `night-${night}` }, async (attempt) => (await attempt.perform({ ...stay, request: night, amends: token, call })).claim.token);
+  }
+  await ledger.run({ ...step, step: "cancel" }, (attempt) => attempt.cancel(token ?? "").then(() => undefined));
+  assert.deepEqual([...nights], []);
+});
