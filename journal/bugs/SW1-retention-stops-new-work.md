@@ -10,3 +10,6 @@ A tester (a model) closed 300,000 tasks with one end of retention. For 46 s thre
 and a shard's partitions book their rests one after another. So upkeep takes a third of a shard at most, and less when other work delays it.
 
 **Test.** `TestTasksThatFallDueTogetherAreShrunkAPageAtATime`, and `TestBackgroundWorkTakesAThirdOfTheTimeHoweverManyPartitionsHaveSome`.
+
+**On a real node** of two cores and 1 GiB, with 4 million tasks of which 500,000 fell due together, under 6,000 effects a second: in one run of 40 s nothing was shed,
+the slowest second finished 5,373 effects, and the p99 of each 5 s was 18 to 36 ms. 0.6.0 had stalled in both of the tester's runs. How long the backlog takes to clear was not measured.
