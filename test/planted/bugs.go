@@ -79,7 +79,7 @@ var bugs = append([]bug{
 			"last.requests, r.newReads = append(last.requests, r.newReads...), nil\n}\nif len(r.newReads) == 0 {"},
 	}},
 	{"an unknown outcome reported as a refusal", []edit{
-		{"shard/router.go", "c.Fail(connect.CodeUnavailable, \"no majority of", "c.Fail(connect.CodeFailedPrecondition, \"no majority of"},
+		{"shard/router.go", "default:\n\t\tc.Fail(connect.CodeUnavailable, \"no majority of", "default:\n\t\tc.Fail(connect.CodeFailedPrecondition, \"no majority of"},
 	}},
 	{"an expiry by the leases of an old term", []edit{
 		{"partition/partition.go", "\tholds\n", "\tholds\ndeposed *leadership\n"},
