@@ -10,7 +10,6 @@ import (
 // The ledger words its own refusals. These are for the outcomes that only the SDK sees.
 const (
 	adviceNotPerformed = "Not done: the provider did not carry it out. It is safe to try again, here or elsewhere."
-	adviceWithheld     = "Not done: nothing was sent, because another call of this turn failed. Ask again if it is still wanted."
 	adviceParked       = "Nobody can tell yet whether the actions below happened. Do not try an alternative; tell the user."
 	adviceBothStand    = "The new one was made, but the provider will not undo the old one, so both stand. Tell the user."
 	adviceCancelling   = "The new one was made, and the old one, below, is still being cancelled. Do not book again."
@@ -26,8 +25,6 @@ func Advice(err error) string {
 	switch {
 	case errors.Is(err, ErrNotPerformed): // First, since it may wrap a refusal that its Call was given.
 		lines = []string{adviceNotPerformed + declineWords(err)}
-	case errors.Is(err, ErrWithheld):
-		return adviceWithheld
 	case swapped && errors.Is(err, ErrKept):
 		lines = withClaims(adviceBothStand, refusal)
 	case swapped && errors.Is(err, ErrUnresolved):

@@ -48,6 +48,8 @@ var (
 	// ErrDiffers means that the slot holds an effect other than the one asked for, and
 	// Effect.IfDiffers is Refuse.
 	ErrDiffers = errors.New("a different effect holds the slot")
+	// ErrWithheld means that a call of a turn was not sent, because another failed.
+	ErrWithheld = errors.New("the call was withheld, since another of its turn failed")
 )
 
 // Other failures of a request.
@@ -71,8 +73,6 @@ var (
 	// ErrNotPerformed means that a provider call failed and is proven to have had no
 	// effect. The slot is free, so it is safe to try again, at any provider.
 	ErrNotPerformed = errors.New("the effect did not happen")
-	// ErrWithheld means that a call of a turn was not sent, because another failed.
-	ErrWithheld = errors.New("the call was withheld, since another of its turn failed")
 	// ErrSealed is Grant.ReadToken's error once the claim has been declined. Send nothing.
 	ErrSealed = errors.New("the grant is sealed: its claim was declined, so no call may be sent")
 	// ErrEnded means that the attempt has finished or was released.
@@ -115,6 +115,7 @@ var (
 		v1.Reason_REASON_UNFOUNDED:   ErrUnfounded,
 		v1.Reason_REASON_STALE:       ErrStale,
 		v1.Reason_REASON_DIFFERS:     ErrDiffers,
+		v1.Reason_REASON_WITHHELD:    ErrWithheld,
 	}
 	codeErrors = map[connect.Code]error{
 		connect.CodeInvalidArgument:   ErrInvalid,
@@ -136,6 +137,7 @@ var errorNames = []struct {
 	{ErrTaskClosed, "task_closed"}, {ErrUndone, "undone"}, {ErrUnmet, "unmet"}, {ErrUnfounded, "unfounded"},
 	{ErrDiffers, "differs"}, {ErrInvalid, "invalid"}, {ErrNotFound, "not_found"}, {ErrDenied, "denied"},
 	{ErrOverloaded, "overloaded"}, {ErrUnavailable, "unavailable"}, {ErrEnded, "ended"}, {ErrStale, "stale"},
+	{ErrWithheld, "withheld"},
 }
 
 func errorName(err error) string {

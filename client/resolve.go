@@ -10,24 +10,25 @@ import (
 // Keep adopts an effect for good, waiting for its check if it is in doubt. If it turns
 // out not to have happened, or has been undone, the error is ErrNotPerformed.
 func (a *Attempt) Keep(ctx context.Context, token string) (*Claim, error) {
-	return a.keep(ctx, token, nil)
+	return a.keep(ctx, &v1.ResolveRequest{Token: token})
 }
 
 // KeepOn is Keep, and gives the effect these needs in place of those that it had, so that it is no
 // longer unfounded. With none it needs nothing. If one does not stand, the error is ErrUnmet.
 func (a *Attempt) KeepOn(ctx context.Context, token string, needs ...*Need) (*Claim, error) {
-	return a.keep(ctx, token, &v1.Rebase{Needs: needs})
+	return a.keep(ctx, &v1.ResolveRequest{Token: token, Rebase: &v1.Rebase{Needs: needs}})
 }
 
-func (a *Attempt) keep(ctx context.Context, token string, rebase *v1.Rebase) (*Claim, error) {
-	claim, err := a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_ADOPT, Rebase: rebase})
+func (a *Attempt) keep(ctx context.Context, req *v1.ResolveRequest) (*Claim, error) {
+	req.Resolution = v1.Resolution_RESOLUTION_ADOPT
+	claim, err := a.resolveNow(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	if claim.State != committed {
 		return nil, notStanding(claim)
 	}
-	a.outcomes.kept(token)
+	a.outcomes.kept(req.Token)
 	return claim, nil
 }
 
@@ -38,11 +39,15 @@ func notStanding(c *Claim) error {
 // Cancel has any effect of the task undone by its provider's worker, and returns once the
 // slot is free: the claim is then COMPENSATED, or VOID if it never happened. If the
 // provider will not undo it, the error is ErrKept and the effect stands.
-func (a *Attempt) Cancel(ctx context.Context, token string) (_ *Claim, err error) {
+func (a *Attempt) Cancel(ctx context.Context, token string) (*Claim, error) {
+	return a.cancelEffect(ctx, token, nil)
+}
+
+func (a *Attempt) cancelEffect(ctx context.Context, token string, turn *v1.TurnRef) (_ *Claim, err error) {
 	ctx, span := startSpan(ctx, "cancel", &a.step)
 	defer func() { span.end(err); a.outcomes.cancelled(token, err) }()
 	span.set("token", token)
-	return a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, StandsAlone: a.step.StandsAlone})
+	return a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, StandsAlone: a.step.StandsAlone, Turn: turn})
 }
 
 func (a *Attempt) resolveNow(ctx context.Context, req *v1.ResolveRequest) (*Claim, error) {

@@ -201,3 +201,25 @@ func adviceQuotesOnlyADeclinesWords(tr *trip) {
 	equal(tr, "another error is quoted", strings.Contains(fail(errors.New("https://key@hotel")), "key@"), false)
 	equal(tr, "advice on an attempt that has ended", client.Advice(client.ErrEnded), "")
 }
+
+func anApprovalHoldsOnlyForTheRoomThatItWasAskedOn(tr *trip) {
+	tr.alone("book", tr.a.stay(1, 4))
+	ask := func() client.Step {
+		step := tr.step("pay")
+		var err error
+		step.Approval, err = tr.begin(step).Pause(tr.ctx, "manager")
+		must(tr, err)
+		return step
+	}
+	approved := ask()
+	tr.alone("change", tr.dearerRoom())
+	for range 3 { // It is stale for ever, however often it is retried.
+		a, err := tr.client.Begin(tr.ctx, approved)
+		for tries := 0; a != nil && tries < 2; tries++ {
+			_, err = a.Perform(tr.ctx, tr.payment(100))
+		}
+		wantErr(tr, err, client.ErrStale)
+	}
+	tr.perform(tr.begin(ask()), tr.payment(150))
+	tr.totals("lodging:150 payment:150")
+}

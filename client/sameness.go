@@ -11,7 +11,7 @@ import (
 
 // toolOf makes another step's call with no request differ, instead of being handed this step's effect.
 func (a *Attempt) toolOf(e *Effect) string {
-	if e.hasRequest() {
+	if e.hasRequest() || len(e.Needs) > 0 { // A charge is told by what it is for, so any step may repeat it.
 		return ""
 	}
 	return "step " + a.step.Name

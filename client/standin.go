@@ -52,12 +52,8 @@ func (s *standIn) answer(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 			all.Claims = append(all.Claims, granted)
 		}
 		return &v1.Result{Response: &v1.Result_ClaimAll{ClaimAll: all}}, nil
-	case *v1.Op_CheckTurn:
-		turn := &v1.CheckTurnResponse{Passes: true}
-		for range r.CheckTurn.Calls {
-			turn.Verdicts = append(turn.Verdicts, new(v1.TurnVerdict))
-		}
-		return &v1.Result{Response: &v1.Result_CheckTurn{CheckTurn: turn}}, nil
+	case *v1.Op_OpenTurn:
+		return &v1.Result{Response: &v1.Result_OpenTurn{OpenTurn: passTurn(r.OpenTurn)}}, nil
 	case *v1.Op_Commit:
 		return &v1.Result{Response: &v1.Result_Commit{Commit: &v1.CommitResponse{Claim: s.commit(r.Commit), Finished: r.Commit.Finish}}}, nil
 	case *v1.Op_Fail:
@@ -75,6 +71,15 @@ func (s *standIn) answer(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 		return &v1.Result{Response: &v1.Result_Decide{Decide: &v1.DecideResponse{Decision: s.decide(r.Decide.Decision)}}}, nil
 	}
 	return new(v1.Result), nil
+}
+
+// passTurn holds no call back for another.
+func passTurn(r *v1.OpenTurnRequest) *v1.OpenTurnResponse {
+	turn := &v1.OpenTurnResponse{Passes: true}
+	for range r.Calls {
+		turn.Verdicts = append(turn.Verdicts, new(v1.TurnVerdict))
+	}
+	return turn
 }
 
 func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimResponse, error) {

@@ -39,7 +39,8 @@ type Step struct {
 	// check or a cancellation; the refusal is then returned. Default 90 s.
 	Patience time.Duration
 	// Requires are the needs without which the step is not done. Finish is ErrUnmet unless the
-	// task's standing effects cover each, so that an apology cannot become the result for good.
+	// task's standing effects cover each, so that an apology cannot become the result for good. If the step
+	// is released while one is unmet, what it has booked is listed for a person.
 	Requires []*Intent
 	// AllowUndone lets the step finish although a call or a cancel has failed. By default Finish is ErrUnmet
 	// until each failure is made good, so that an error which was caught cannot end the step for good.
@@ -52,7 +53,10 @@ type Step struct {
 	LeaveUnfounded bool
 	// StandsAlone says that the step never finishes, and each effect is complete. Its death is then not listed.
 	StandsAlone bool
-	// Resumes is the Attempt.View of an earlier run that this one carries on, as after an approval.
+	// Approval is what Attempt.Pause returned, once a person has said yes. The attempt acts on the task as it
+	// was at that pause. After ErrStale, run the step with no Approval, and ask again.
+	Approval string
+	// Resumes is the Attempt.View of an earlier run that this one carries on where it stopped.
 	// If the task has changed since then, the attempt is told with ErrStale before it acts.
 	Resumes string
 	// Reopen runs a step again that was refused as undone. It overrides only the run which
@@ -142,7 +146,7 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 		sent := c.leases.now()
 		begun := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
 			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
-			Takeover: takeover, Rank: s.Rank, Reopen: reopen, Resumes: s.Resumes, WaitMs: w.next(),
+			Takeover: takeover, Rank: s.Rank, Reopen: reopen, Resumes: s.Resumes, Approval: s.Approval, Requires: s.Requires, WaitMs: w.next(),
 		}}}, nil)
 		res, err := begun.Result, begun.Err
 		sent += begun.shedFor
@@ -213,7 +217,8 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	a.finishing.Add(1)
 	defer a.finishing.Add(-1)
 	op := &v1.Op{Request: &v1.Op_Finish{Finish: &v1.FinishRequest{
-		Attempt: a.ref, Result: result, Seen: f.seen, Requires: a.step.Requires, Calls: a.outcomes.all(), LeaveUnfounded: a.step.LeaveUnfounded,
+		Attempt: a.ref, Result: result, Seen: f.seen, Requires: a.step.Requires, Calls: a.outcomes.all(),
+		LeaveUnfounded: a.step.LeaveUnfounded, AllowUndone: a.step.AllowUndone,
 	}}}
 	w := a.newWait(ctx)
 	for {

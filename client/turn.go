@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"slices"
+	"strconv"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -16,47 +18,49 @@ type TurnCall struct {
 
 // PerformTurn makes the calls that a model has asked for at once. Nothing is sent until every Before has
 // passed, and the ledger has judged the whole turn. The calls then go one at a time, in the model's order
-// except that an effect follows what it needs, and stop at the first that fails or is handed something
-// else. The others are ErrWithheld. From then on the step counts as ByModel.
+// except that an effect follows what it needs. Once one has failed or is handed something else, the ledger
+// refuses the others with ErrWithheld. From then on the step counts as ByModel.
 //
 // An Effect of a turn cannot have both a Price and a Before, since its price may not be known in time.
 func (a *Attempt) PerformTurn(ctx context.Context, calls ...TurnCall) ([]BatchResult, error) {
 	a.outcomes.byModel.Store(true)
 	results := make([]BatchResult, len(calls))
-	order, err := a.judgeTurn(ctx, calls, results)
+	turn, err := a.openTurn(ctx, calls, results)
 	if err != nil {
 		for _, call := range calls {
 			a.outcomes.unmade(call, err)
 		}
 		return nil, err
 	}
-	made := make([]bool, len(calls))
-	for _, i := range order {
-		results[i], made[i] = a.performTurnCall(ctx, calls[i]), true
-		if results[i].Err != nil || results[i].Differs || results[i].GetDisputed() {
-			break
+	var order []int
+	for i, verdict := range turn.Verdicts {
+		if verdict.Code == 0 && results[i].Err == nil {
+			order = append(order, i)
+			continue
 		}
+		refusal := a.step.explain(errorOf(&v1.Error{Code: verdict.Code, Message: verdict.Message, Refusal: verdict.Refusal}))
+		results[i].Err = cmp.Or(results[i].Err, refusal)
+		a.told(results[i].Err)
+		a.outcomes.unmade(calls[i], results[i].Err)
 	}
-	for i, call := range calls {
-		if !made[i] {
-			results[i].Err = cmp.Or(results[i].Err, ErrWithheld)
-			a.outcomes.unmade(call, results[i].Err)
-		}
+	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(turn.Verdicts[i].Wave, turn.Verdicts[j].Wave) })
+	for _, i := range order {
+		results[i] = a.performTurnCall(ctx, calls[i], &v1.TurnRef{Turn: turn.Turn, Call: strconv.Itoa(i)})
 	}
 	return results, nil
 }
 
-// judgeTurn returns the order in which to make the calls, and gives those that are refused their errors.
-func (a *Attempt) judgeTurn(ctx context.Context, calls []TurnCall, results []BatchResult) (order []int, err error) {
+// openTurn runs the guards, and has the ledger judge and store the turn. The error of a guard goes into results.
+func (a *Attempt) openTurn(ctx context.Context, calls []TurnCall, results []BatchResult) (_ *v1.OpenTurnResponse, err error) {
 	f, err := a.enter(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer a.leave(f)
 	defer func() { a.told(err) }()
-	asked := make([]*v1.TurnCall, len(calls))
+	req := &v1.OpenTurnRequest{Attempt: a.ref, RequestId: rand.Text(), Seen: f.seen}
 	for i, call := range calls {
-		asked[i] = &v1.TurnCall{Cancel: call.Cancel, Keep: call.Keep}
+		asked := &v1.TurnCall{Id: strconv.Itoa(i), Cancel: call.Cancel, Keep: call.Keep}
 		if e := call.Effect; e != nil {
 			if err := e.validate(); err != nil {
 				return nil, err
@@ -64,46 +68,48 @@ func (a *Attempt) judgeTurn(ctx context.Context, calls []TurnCall, results []Bat
 			if e.Price != nil && e.Before != nil {
 				return nil, invalidf("call %d has a Price and a Before: make it after the turn, with Perform", i)
 			}
-			asked[i].Claim, asked[i].Unpriced = a.claimRequest(f, "turn", e), e.Price != nil
+			asked.Claim, asked.Unpriced = a.claimRequest(f, "turn", e), e.Price != nil
+		} else if call.Cancel == "" && call.Keep == "" {
+			return nil, invalidf("call %d has no Effect, Cancel or Keep", i)
 		}
+		req.Calls = append(req.Calls, asked)
 	}
 	if err := a.adoptInherited(f.ctx); err != nil {
 		return nil, err
 	}
 	for i, call := range calls {
-		if e := call.Effect; e != nil {
-			if results[i].Err = approve(f.ctx, e.Before); results[i].Err != nil {
-				return nil, nil //nolint:nilerr // It is that call's result.
+		if call.Effect == nil {
+			continue
+		}
+		if results[i].Err = approve(f.ctx, call.Effect.Before); results[i].Err != nil {
+			req.Calls[i].End = v1.TurnCallEnd_TURN_CALL_END_FAILED
+			if a.standIn == nil { // The others will be withheld, so nobody need approve them.
+				break
 			}
 		}
 	}
 	res, err := a.patiently(f.ctx, func(ctx context.Context, waitMs uint32) (*v1.Result, error) {
-		req := &v1.CheckTurnRequest{Attempt: a.ref, Calls: asked, WaitMs: waitMs, Seen: f.seen}
-		return a.do(ctx, &v1.Op{Request: &v1.Op_CheckTurn{CheckTurn: req}})
+		req := req.CloneVT()
+		req.WaitMs = waitMs
+		return a.do(ctx, &v1.Op{Request: &v1.Op_OpenTurn{OpenTurn: req}})
 	})
-	verdicts := res.GetCheckTurn().GetVerdicts()
-	for i, verdict := range verdicts {
-		if verdict.Code != 0 {
-			results[i].Err = a.step.explain(errorOf(&v1.Error{Code: verdict.Code, Message: verdict.Message, Refusal: verdict.Refusal}))
-			a.told(results[i].Err)
-		} else if res.GetCheckTurn().Passes || verdict.Answer.GetDiffers() { // That one is only handed over.
-			order = append(order, i)
-		}
-	}
-	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(verdicts[i].Wave, verdicts[j].Wave) })
-	return order, err
+	return res.GetOpenTurn(), err
 }
 
-func (a *Attempt) performTurnCall(ctx context.Context, call TurnCall) (result BatchResult) {
+func (a *Attempt) performTurnCall(ctx context.Context, call TurnCall, ref *v1.TurnRef) (result BatchResult) {
 	switch {
 	case call.Cancel != "":
-		result.Claim, result.Err = a.Cancel(ctx, call.Cancel)
+		result.Claim, result.Err = a.cancelEffect(ctx, call.Cancel, ref)
 	case call.Keep != "":
-		result.Claim, result.Err = a.Keep(ctx, call.Keep)
+		result.Claim, result.Err = a.keep(ctx, &v1.ResolveRequest{Token: call.Keep, Turn: ref})
 	default:
 		e := *call.Effect
-		e.Before, e.Finish = nil, nil // It has been approved, and other calls may follow.
+		e.Before, e.Finish, e.turn = nil, nil, ref // It has been approved, and other calls may follow.
 		result.Performed, result.Err = a.Perform(ctx, e)
+	}
+	if result.Err != nil { // The ledger cannot see every failure. If this request is lost, the later calls wait in vain.
+		end := &v1.EndTurnCallRequest{Attempt: a.ref, Call: ref, End: v1.TurnCallEnd_TURN_CALL_END_FAILED}
+		_, _ = a.do(ctx, &v1.Op{Request: &v1.Op_EndTurnCall{EndTurnCall: end}})
 	}
 	return result
 }
@@ -116,4 +122,20 @@ func (o *outcomes) unmade(call TurnCall, err error) {
 	case call.Cancel != "":
 		o.cancelled(call.Cancel, err)
 	}
+}
+
+// Pause stores a question to a person, with what the attempt has seen of its task, and releases the step. Give the
+// approval to whoever answers, and run the step again with it as Step.Approval. If what the step counts on
+// has changed by then, that run is ErrStale. A later pause under the same key makes this approval stale too.
+func (a *Attempt) Pause(ctx context.Context, key string) (approval string, err error) {
+	if err := a.idle(ctx); err != nil {
+		return "", err
+	}
+	req := &v1.PauseTurnRequest{Attempt: a.ref, Key: key, Seen: a.LedgerView()}
+	res, err := a.do(ctx, &v1.Op{Request: &v1.Op_PauseTurn{PauseTurn: req}})
+	if err != nil {
+		return "", err
+	}
+	_ = a.Release(ctx) // If it fails, the lease's expiry does the same.
+	return res.GetPauseTurn().GetTurn(), nil
 }
