@@ -1,15 +1,12 @@
 # E38: a changed charge overtakes a refused booking
 
-Status: open.
+Status: fixed.
 
 A tester (a model) found it in 0.4.0, in all three SDKs. A retry started a charge that replaces or amends another, beside a booking that differs. It paid for the hotel that it was refused.
 
-**Cause.** Any claim that met or followed an effect went first without waiting, although such a claim can be granted.
+**Cause.** The ledger refused the charge only if the booking's refusal came first, and left the order to the clients. Without `needs`, a client could not tell the change of a charge from that of a room.
+Making every change wait was built, and undone: charges then overtook the change of their room ([E61](E61-charge-overtakes-the-change-of-its-room.md), [E69](E69-charge-overtakes-a-change-once-nothing-is-owed.md)).
 
-**Fixed for a charge that has `needs`.** Such a change waits 50 ms, and then for the calls that are granted nothing, and for refusable calls of any kind that no change is under way in.
-"A charge that replaces an inherited one does not overtake the hotel beside it" in `at_odds.txt`, and the two after it, show that.
+**Fix.** The ledger grants no charge while a booking is owed. See [owed-bookings.md](../owed-bookings.md).
 
-**Open for one with none.** Making every change wait was built, and undone. A room's change then waited too, and charges overtook it: [E61](E61-charge-overtakes-the-change-of-its-room.md), [E69](E69-charge-overtakes-a-change-once-nothing-is-owed.md), E80 and E81 all moved wrong money, and each
-cure brought the next. Without `needs`, nothing tells the charge from the room.
-
-Test: `test/known/run.py E38`.
+Tests: `owed.txt` among the ledger's scenarios, and `at_odds.txt` in test/conformance, whose four eased scenarios are as they were.

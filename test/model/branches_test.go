@@ -23,6 +23,7 @@ var rareBranches = []string{
 	"CONFLICT: the effect is disputed, or has gone",
 	"DIFFERS: another call",
 	"DRIFT: Finish",
+	"DRIFT: a booking is owed",
 	"DRIFT: an inherited effect",
 	"DRIFT: at odds",
 	"FENCED: a late Begin",

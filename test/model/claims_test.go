@@ -127,8 +127,11 @@ func (m *record) judgeNew(p *plea) answer {
 		return m.refuseOver(p, "DRIFT", "at odds", odd)
 	}
 	bases, met := m.meetNeeds(p.Needs, p.leaving())
-	if !met || p.needsItsGroup {
+	if !met || p.needsItsGroup || m.isReplacingNeed(p) {
 		return m.refuse("UNMET", "a need")
+	}
+	if bookings := m.owedBookings(p, bases); bookings != nil {
+		return m.refuse("DRIFT", "a booking is owed", bookings...)
 	}
 	if refusal := m.checkNeedsSeen(s, p.view, p.Needs, bases); refusal.refused() {
 		return refusal
@@ -164,7 +167,7 @@ func (m *record) refuseOver(p *plea, reason, cause string, claims []*claim) answ
 }
 
 func (m *record) holdAtOdds(p *plea, c *claim) {
-	if p.Strict && c.by.step == p.by.step && slices.Contains(m.owed(p.by), c) {
+	if p.Strict && slices.Contains(m.owed(p.by), c) {
 		p.by.atOdds[c], p.heldTo = true, append(p.heldTo, c.n)
 	}
 }

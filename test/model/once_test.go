@@ -194,7 +194,7 @@ func (m *record) meet(p *plea, c *claim) answer {
 		}
 	}
 	switch {
-	case choice == clientDecides && !c.disputed && p.Strict && c.by.step == p.by.step && slices.Contains(m.owed(p.by), c):
+	case choice == clientDecides && !c.disputed && p.Strict && slices.Contains(m.owed(p.by), c):
 		p.by.atOdds[c] = true
 		return answer{text: handedText(c, c, true), effect: c}
 	case choice == clientDecides || choice == keepIfDiffers:

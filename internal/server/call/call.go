@@ -30,6 +30,8 @@ type Request struct {
 	Owner Owner
 	// WaitUntil is how long the request may stay Parked.
 	WaitUntil time.Duration
+	// LingersUntil is an earlier end, while it waits only for a parallel call to arrive.
+	LingersUntil time.Duration
 	// Unpark is set while the request is Parked. It takes the request out unanswered.
 	Unpark func()
 	// Place is the scheduler's.

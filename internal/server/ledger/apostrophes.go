@@ -120,8 +120,8 @@ func eachIntent(request any, visit func(*v1.Intent)) {
 		for _, member := range r.Claims {
 			eachIntent(member, visit)
 		}
-	case *v1.CheckTurnRequest:
-		for _, call := range r.Calls {
+	case interface{ GetCalls() []*v1.TurnCall }:
+		for _, call := range r.GetCalls() {
 			eachIntent(call.Claim, visit)
 		}
 	case *v1.ImportRequest:

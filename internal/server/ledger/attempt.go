@@ -205,25 +205,6 @@ func (t rulebook) owedClaims(s *step, kind string, dry *dryRun) []*claim {
 	return owed
 }
 
-// claimsAtOdds returns the inherited effects over which a strict attempt was refused, and that it still owes.
-func (t rulebook) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
-	for _, at := range s.linked(linkAtOdds) {
-		if e := s.entry(at); e.owed() && !dry.cancels(t.claimOf(e)) && !dry.keeps(t.claimOf(e)) {
-			owed = append(owed, t.claimOf(e))
-		}
-	}
-	return append(owed, dry.atOdds...)
-}
-
-// holdAtOdds makes the drift guard cover every kind, for those of some claims that the attempt owes.
-func (x *call) holdAtOdds(s *step, claims []*claim) {
-	for _, c := range claims[:min(len(claims), MaxRefusalClaims)] {
-		if e := s.entry(c.at); e != nil && e.owed() {
-			x.link(s, linkAtOdds, c)
-		}
-	}
-}
-
 // accountFor notes that the step's attempt keeps an effect. If that is the step's own, it satisfies
 // the drift guard. If it is another's, the step's result now counts on it.
 func (x *call) accountFor(s *step, c *claim) {

@@ -19,6 +19,8 @@ const (
 	claimExists
 	claimOverlaps
 	claimDrifts
+	claimOwesBooking
+	claimNeedReplaced
 	claimUnknownBudget
 	claimOverBudget
 	claimAwaitsBudget // Only calls in flight keep it from fitting.
@@ -189,9 +191,17 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) > 0 {
 		return claimDrifts
 	}
+	if c := t.needBeingReplaced(r, v); c != nil {
+		v.others = []*claim{c}
+		return claimNeedReplaced
+	}
 	v.needs, v.unmet = t.findNeedsOf(r, v)
 	if v.unmet != nil {
 		return claimUnmet
+	}
+	v.others = t.owedBookings(r, v)
+	if len(v.others) > 0 {
+		return claimOwesBooking
 	}
 	v.objection = cmp.Or(t.needsOutdated(v.step, r.Seen, r.Needs, v.needs), repriced(r, v.needs), t.refundUnseen(r, v))
 	if v.objection != nil {
@@ -257,7 +267,7 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 
 // actOnClaim carries a verdict out. A claim that is granted gets the flags.
 func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.Result {
-	x.waitable = v.waitable() || v.ruling == claimCancelsFirst
+	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers()
 	switch s := v.step; {
 	case r.Strict && x.atOdds(r, v):
 		x.holdAtOdds(s, v.others)
@@ -310,10 +320,7 @@ func (t rulebook) atOdds(r *v1.ClaimRequest, v *claimVerdict) bool {
 	if v.ruling != claimOverlaps && v.ruling != claimDrifts && !differs && !overBase {
 		return false
 	}
-	return slices.ContainsFunc(v.others[:min(len(v.others), MaxRefusalClaims)], func(c *claim) bool {
-		e := v.step.entry(c.at)
-		return e != nil && e.owed()
-	})
+	return slices.ContainsFunc(v.others[:min(len(v.others), MaxRefusalClaims)], func(c *claim) bool { return t.owes(v.step, c) })
 }
 
 // gatedBy returns the oldest unresolved claims that keep a claim from being granted.

@@ -71,6 +71,10 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "the slot overlaps one that is held: %v", v.others[0])
 	case claimDrifts:
 		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s", v.others[0], driftAdvice)
+	case claimOwesBooking:
+		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s, before you pay for it or build on it", v.others[0], driftAdvice)
+	case claimNeedReplaced:
+		return x.refuse(v1.Reason_REASON_UNMET, v.others, "it needs an effect whose replacement has yet to be claimed: %v", v.others[0])
 	case claimUnknownBudget:
 		return x.errorf(connect.CodeNotFound, "budget %s is not set for %s", r.Budget, x.key.Name)
 	case claimOverBudget, claimAwaitsBudget:

@@ -15,6 +15,7 @@ type dryRun struct {
 	kept      []*claim
 	// The inherited effects that claims beside it meet without accounting for them, and those that put the attempt at odds.
 	stillOwed, atOdds []*claim
+	refusedOver       []*claim // What was in the way of a turn's earlier calls. Their refusals already stop the turn.
 }
 
 type plannedClaim struct {

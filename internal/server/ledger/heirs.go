@@ -43,7 +43,7 @@ func (t rulebook) owesNothing(s *step) bool {
 // accountForAmended accounts for the step's own parts of an effect that another step has amended since.
 func (x *call) accountForAmended(s *step, effect *claim) {
 	for at := x.graph.amendedBy(effect.at); at != 0; at = x.graph.amendedBy(at) {
-		if s.hasLink(linkAtOdds, at) && !s.entry(at).accounted {
+		if e := s.entry(at); e != nil && !e.accounted && s.hasLink(linkAtOdds, at) {
 			x.record(&fact{kind: factAccounted, attempt: s.began, claim: at}, s, nil)
 		}
 	}

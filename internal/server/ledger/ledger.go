@@ -153,6 +153,7 @@ type Outcome struct {
 	// Its payloads share memory with the task, and must not be written to.
 	Result  *v1.Result
 	Blocked bool // The command was refused for a reason that its wait_ms asks to wait out.
+	Lingers bool // It has a wait_ms, and a parallel call of its attempt may yet remove the reason for its refusal.
 	Changed bool
 	Verdict string // On an observed import that asks for one.
 	// NeedsUpkeep asks for an upkeep command. Other changes to a Stalled task do not ask again, or a

@@ -155,7 +155,7 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 	if reopens {
 		x.note(s.began, 0, &wire.Note{Reopened: true})
 	} else {
-		x.goOnCounting(s, handed, r.Resumes != "")
+		x.goOnCounting(s, handed)
 	}
 	x.oweHeirs(s)
 	return x.beginResult(s, r)
@@ -163,17 +163,13 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 
 // goOnCounting has a new attempt count on the effects that earlier ones were handed. One that has ended, or that
 // the step itself has changed, is among them, since a resumed run may not know that yet.
-// Only a resumed run has also accounted for the imports among them.
-func (x *call) goOnCounting(s *step, handed []offset, resumes bool) {
+func (x *call) goOnCounting(s *step, handed []offset) {
 	for _, at := range handed {
 		c := x.claimAt(at)
 		last := x.lastChangeOf(c)
 		ownChange := last != nil && last.order == s.order()
 		if s.entry(at) == nil && (!c.gone() || x.endedAtProvider(c) || ownChange) {
 			x.recordLink(s, linkRelies, c)
-		}
-		if resumes {
-			x.accountForImport(s, c)
 		}
 	}
 }

@@ -269,7 +269,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 
 func (w *witness) learn(op *v1.Op, r *v1.Result, wasLive bool) {
 	a, accounted := op.Attempt(), r.GetClaim().GetClaim()
-	if asked := op.GetClaim(); asked.GetDry() != nil || asked.GetStrict() && r.GetClaim().GetDiffers() && w.owes(accounted, a) {
+	if asked := op.GetClaim(); asked.GetDry() != nil || asked.GetStrict() && r.GetClaim().GetDiffers() && w.owesAnyhow(accounted, a) {
 		return
 	}
 	if mark := op.GetMark(); r.GetMark() != nil && mark.Amount == nil {

@@ -378,7 +378,7 @@ func (s *script) line(w words) string {
 		token := outcome.Result.GetResolve().Claim.Token
 		s.tokens[w[1]], s.ids[token] = token, w[1]
 	}
-	return s.describe(outcome.Result) + when(outcome.Blocked, " (waits)") + s.describeEvents(s.heard.take(), false)
+	return s.describe(outcome.Result) + when(outcome.Blocked, " (waits)") + when(outcome.Lingers, " (lingers)") + s.describeEvents(s.heard.take(), false)
 }
 
 func (s *script) nameGrant(claim words, r *v1.ClaimResponse) {

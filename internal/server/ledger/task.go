@@ -146,6 +146,7 @@ type call struct {
 	tokenIsShared bool   // See wire.Review.
 	answer        bool
 	waitable      bool // It was refused for a reason that may pass.
+	lingers       bool // See Outcome.
 	stepFinished  bool
 	moved         []movedClaim
 	verdict       string
@@ -176,7 +177,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	changed := t.history.End() != before
 	return Outcome{
 		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed, Verdict: x.verdict,
-		NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
+		Lingers: x.lingers && cmd.GetOp().WaitMs() > 0, NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
 	}
 }
 

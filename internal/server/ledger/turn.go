@@ -80,7 +80,7 @@ func (u *turn) inOrder() (ordered []*turnCall) {
 	waitsFor := map[*turnCall][]*turnCall{}
 	for _, c := range rest {
 		for _, other := range rest {
-			if other != c && slices.ContainsFunc(c.Claim.GetNeeds(), other.meets) {
+			if other != c && (slices.ContainsFunc(c.Claim.GetNeeds(), other.meets) || u.paysForOwed(c, other)) {
 				waitsFor[c] = append(waitsFor[c], other)
 			}
 		}
@@ -101,6 +101,18 @@ func (u *turn) inOrder() (ordered []*turnCall) {
 		place(c)
 	}
 	return ordered
+}
+
+// paysForOwed reports whether a call is a charge with no needs, and another may account for a booking that is owed.
+func (u *turn) paysForOwed(c, other *turnCall) bool {
+	if c.request == nil || u.owesNothing(u.step) || !paysForAll(c.request) {
+		return false
+	}
+	if other.request == nil {
+		effect := u.findClaimByText(other.Cancel)
+		return effect != nil && u.owes(u.step, effect)
+	}
+	return !paysForAll(other.request) && slices.ContainsFunc(u.owedClaims(u.step, other.Claim.Intent.Kind, &dryRun{}), u.isBooking)
 }
 
 func (u *turn) onlyAccounts(c *turnCall) bool {
@@ -168,6 +180,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	v.losesNeed = slices.ContainsFunc(r.Needs, u.changes)
 	r.Needs = slices.DeleteFunc(r.Needs, u.books)
 	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
+	v.dry.refusedOver = u.dry.refusedOver
 	v.ruling = u.ruleOnClaim(r, v)
 	if v.ruling == claimGranted && u.losesNeededToken(r) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
@@ -190,6 +203,8 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
 		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, u.amountHeld(r, v.base)})
+	} else {
+		u.dry.refusedOver = append(u.dry.refusedOver, v.others...)
 	}
 }
 

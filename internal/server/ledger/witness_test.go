@@ -83,10 +83,12 @@ func (w *witness) expectNewClaim(r *v1.ClaimRequest, cancelled []*v1.Claim, besi
 		return "CONFLICT"
 	case w.refusedOver(r, func(c *v1.Claim) bool { return w.owes(c, a) && c.Intent.Kind == r.Intent.Kind && !isBeside(c) }):
 		return "DRIFT"
-	case w.any(func(c *v1.Claim) bool { return w.owesImport(c, a) && c.Intent.Kind == r.Intent.Kind && !isBeside(c) }):
+	case w.refusedOver(r, func(c *v1.Claim) bool { return w.owesImport(c, a) && c.Intent.Kind == r.Intent.Kind && !isBeside(c) }):
 		w.seen["owes an import"]++
 		return "DRIFT"
-	case r.Strict && w.any(func(c *v1.Claim) bool { return w.owes(c, a) && w.atOdds[stepAndToken{a.Step, c.Token}] == a.Epoch }):
+	case r.Strict && w.any(func(c *v1.Claim) bool {
+		return w.owesAnyhow(c, a) && w.atOdds[stepAndToken{a.Step, c.Token}] == a.Epoch
+	}):
 		w.seen["at odds"]++
 		return "DRIFT"
 	case r.Budget != "" && !known:
@@ -104,11 +106,15 @@ func (w *witness) differs(c *v1.Claim, r *v1.ClaimRequest) bool {
 // refusedOver reports whether any claim is in the way, and holds a strict attempt to those that it owes.
 func (w *witness) refusedOver(r *v1.ClaimRequest, inTheWay func(*v1.Claim) bool) bool {
 	for _, c := range w.claims {
-		if r.Strict && inTheWay(c) && w.owes(c, r.Attempt) {
+		if r.Strict && inTheWay(c) && w.owesAnyhow(c, r.Attempt) {
 			w.atOdds[stepAndToken{r.Attempt.Step, c.Token}] = r.Attempt.Epoch
 		}
 	}
 	return w.any(inTheWay)
+}
+
+func (w *witness) owesAnyhow(c *v1.Claim, a *v1.Attempt) bool {
+	return w.owes(c, a) || w.owesImport(c, a)
 }
 
 func (w *witness) succeededByOther(c *v1.Claim, step string) bool {

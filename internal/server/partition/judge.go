@@ -269,8 +269,8 @@ func (l *leadership) deliver(j *judgement, v *verdict) {
 		l.tracker.Found(now, e.Task.Key(), settlement.Finding)
 		l.stuck.found(&e.Task, settlement.Finding)
 	}
-	if v.outcome.Blocked && q.Owner != nil && now < q.WaitUntil {
-		l.waiters.park(q)
+	if until := parkedUntil(q, &v.outcome, now); q.Owner != nil && now < until {
+		l.waiters.park(q, until)
 		l.tracker.Awaited(now, e.Task.Key())
 		return
 	}

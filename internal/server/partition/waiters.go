@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"container/list"
 	"time"
 
@@ -114,8 +115,25 @@ func wantOf(op *v1.Op) want {
 
 func (ws *waiters) has(task ledger.Key) bool { return ws.tasks[task] != nil }
 
-// park takes a request whose committed verdict is that it is blocked.
-func (ws *waiters) park(q *call.Request) {
+// lingerTime is how long a claim waits for the calls that were started along with it to arrive. Those take a
+// millisecond or so. A caller who made no such call hears its refusal this much later.
+const lingerTime = 250 * time.Millisecond
+
+// parkedUntil is when a request with this outcome is to be answered at the latest. It is 0 for most.
+func parkedUntil(q *call.Request, outcome *ledger.Outcome, now time.Duration) time.Duration {
+	switch {
+	case outcome.Blocked:
+		q.LingersUntil = 0
+		return q.WaitUntil
+	case outcome.Lingers:
+		q.LingersUntil = cmp.Or(q.LingersUntil, now+lingerTime)
+		return min(q.WaitUntil, q.LingersUntil)
+	}
+	return 0
+}
+
+// park takes a request whose committed verdict is that it is blocked, or lingers. Each change wakes one that lingers.
+func (ws *waiters) park(q *call.Request, until time.Duration) {
 	w := ws.woken[q]
 	if w == nil {
 		w = ws.add(q)
@@ -123,7 +141,7 @@ func (ws *waiters) park(q *call.Request) {
 		w.queue.window = 1
 		ws.endWake(w)
 	}
-	ws.timeouts.add(w, q.WaitUntil)
+	ws.timeouts.add(w, until)
 	q.Park(func() { ws.remove(w) })
 }
 

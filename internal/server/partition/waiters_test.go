@@ -35,7 +35,7 @@ func (r *waitingRoom) parkClaims(n int, subject func(i int) string) (requests []
 	for i := range n {
 		op := wire.OpOf(&v1.ClaimRequest{Intent: &v1.Intent{Kind: "seat", Subject: subject(i)}})
 		q := &call.Request{Task: waitedTask, Command: wire.ForOp(namespace, op), WaitUntil: time.Minute}
-		r.park(q)
+		r.park(q, q.WaitUntil)
 		requests = append(requests, q)
 	}
 	return requests
@@ -153,5 +153,26 @@ func TestASlotPassesDownItsQueueInLinearTime(t *testing.T) {
 func finish(step func() (done bool)) {
 	for done := false; !done; {
 		done = step()
+	}
+}
+
+func TestARefusalThatLingersIsHeldBrieflyHoweverOftenItIsJudged(t *testing.T) {
+	t.Parallel()
+	q, lingers, blocked := &call.Request{WaitUntil: time.Minute}, &ledger.Outcome{Lingers: true}, &ledger.Outcome{Blocked: true}
+	for _, judged := range []struct {
+		outcome   *ledger.Outcome
+		at, until time.Duration
+	}{
+		{lingers, time.Second, time.Second + lingerTime},
+		{lingers, time.Second + lingerTime/2, time.Second + lingerTime},
+		{blocked, time.Second + lingerTime/2, time.Minute},
+		{lingers, 10 * time.Second, 10*time.Second + lingerTime},
+		{blocked, 20 * time.Second, time.Minute},
+		{lingers, time.Minute - time.Millisecond, time.Minute},
+		{&ledger.Outcome{}, 0, 0},
+	} {
+		if until := parkedUntil(q, judged.outcome, judged.at); until != judged.until {
+			t.Errorf("%+v at %v is parked until %v, not %v", *judged.outcome, judged.at, until, judged.until)
+		}
 	}
 }

@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// No money moves while a booking is owed. A retry inherits a room of 300, and asks at once for a room of 900
+// and a charge of 900. Whichever arrives first, the charge is not granted until the retry has repeated, kept or
+// changed the room. See journal/owed-bookings.md.
+
+// owes reports whether a step's attempt has yet to account for an effect: its own, one that another step
+// has amended without a change, or an import with no step.
+func (t rulebook) owes(s *step, c *claim) bool {
+	if e := s.entry(c.at); e != nil {
+		return e.owed()
+	}
+	return c.state == committed && (t.owesImport(s, c.at) || hasClaim(t.inheritedHeirs(s, true), c))
+}
+
+// claimsAtOdds returns the inherited effects over which an attempt was refused, and that it still owes.
+func (t rulebook) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
+	for _, at := range s.linked(linkAtOdds) {
+		if e := s.entry(at); e != nil && !e.owed() {
+			continue
+		}
+		if c := t.claimAt(at); t.owes(s, c) && !dry.cancels(c) && !dry.keeps(c) {
+			owed = append(owed, c)
+		}
+	}
+	return append(owed, dry.atOdds...)
+}
+
+// holdAtOdds makes the drift guard cover every kind, for those of some claims that the attempt owes.
+func (x *call) holdAtOdds(s *step, claims []*claim) {
+	for _, c := range claims[:min(len(claims), MaxRefusalClaims)] {
+		readable := s.entry(c.at) != nil || x.env.Level >= wire.MoneyLevel // 0.6.0 expects only a step's own claims in this list.
+		if readable && x.owes(s, c) {
+			x.link(s, linkAtOdds, c)
+		}
+	}
+}
+
+// owedBookings returns the owed effects that a claim needs. A charge that names no needs is taken to pay for every booking.
+func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
+	s := v.step
+	if t.owesNothing(s) {
+		return nil
+	}
+	var owed []*claim
+	switch {
+	case len(r.Needs) > 0 || v.losesNeed:
+		owed = slices.DeleteFunc(slices.Clone(v.needs), func(c *claim) bool {
+			// Only a step that claims its kind owes an import, so a payment step may need one.
+			return !t.owes(s, c) || t.owesImport(s, c.at) || v.dry.accountsFor(c)
+		})
+	case paysForAll(r):
+		owed = slices.DeleteFunc(t.owedClaims(s, "", &v.dry), func(c *claim) bool { return !t.isBooking(c) })
+	}
+	if len(owed) == 0 || t.knowsPrice(r, v) {
+		return nil
+	}
+	answered := t.firstAnswerTo(r, v)
+	return slices.DeleteFunc(owed, func(c *claim) bool {
+		return answered != 0 && answered < t.owedSince(s, c) || hasClaim(v.dry.refusedOver, c)
+	})
+}
+
+// knowsPrice reports whether a caller asks for just what the bookings cost as they stand, as a model does that was
+// briefed on them. That money is right whether or not they stay. An amount that was worked out from the needs shows nothing.
+func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
+	bookings := v.needs
+	if paysForAll(r) && len(v.step.claims) <= callsSearched {
+		bookings = t.inheritedHeirs(v.step, false)
+		for i := range v.step.claims {
+			if e := &v.step.claims[i]; e.state == committed {
+				bookings = append(bookings, t.claimOf(e))
+			}
+		}
+		bookings = slices.DeleteFunc(bookings, func(c *claim) bool { return !t.isBooking(c) })
+	}
+	return r.Amount != 0 && len(r.PricedOn) == 0 && !v.unpriced && r.Amount == totalOf(bookings)
+}
+
+const chargeKind = "payment"
+
+func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && r.Intent.Kind == chargeKind }
+
+func (t rulebook) isBooking(c *claim) bool {
+	n := t.graph.at(c.at)
+	return len(n.needs)+len(n.wants) == 0 && c.heldSlot().kind != chargeKind
+}
+
+// callsSearched bounds how many of a step's claims are read for an exception to the rule.
+const callsSearched = 64
+
+// firstAnswerTo returns where an earlier attempt's call for the same slot was committed or failed, or 0. A program that
+// holds a card and then books has that answer before it books, so its retry cannot repeat the booking first.
+func (t rulebook) firstAnswerTo(r *v1.ClaimRequest, v *claimVerdict) offset {
+	s, kind, left := v.step, kindHash(v.slot.kind), callsSearched
+	for i := 0; i < len(s.claims) && s.claims[i].at < s.began && left > 0; i++ {
+		e := &s.claims[i]
+		isBase := v.base != nil && e.at == v.base.at
+		if e.kind != kind || e.state == committed && !isBase || (t.graph.amendedBy(e.at) != 0) != amends(r) {
+			continue
+		}
+		left--
+		switch c := t.claimOf(e); {
+		case c.heldSlot() != v.slot:
+		case c.commitSeq != 0:
+			return t.effectsAfter(c.commitSeq-1, 1)[0]
+		default:
+			return c.last
+		}
+	}
+	return 0
+}
+
+// owedSince returns the grant of the oldest call that led to an effect, and that the attempt has yet to repeat.
+func (t rulebook) owedSince(s *step, c *claim) offset {
+	since := c.at
+	for at := t.graph.at(c.at).follows; at != 0; at = t.graph.at(at).follows {
+		if e := s.entry(at); e != nil && !e.accounted {
+			since = at
+		}
+	}
+	return since
+}
+
+// needBeingReplaced returns an effect that a claim's needs name, and that its own attempt has cancelled for a
+// replacement which is not granted yet. Without this a charge could slip in between the two, and leave that room out.
+func (t rulebook) needBeingReplaced(r *v1.ClaimRequest, v *claimVerdict) *claim {
+	for _, need := range r.Needs {
+		if need.Intent == nil {
+			continue
+		}
+		c := t.ownVacancy(v.step, new(slotOf(need.Intent)))
+		if c != nil && c.cancelledBy == v.step.began && t.graph.at(c.at).successor < v.step.began && !v.dry.cancels(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+// lingers reports whether a refusal may be only because a parallel call of the same attempt has yet to arrive.
+func (v *claimVerdict) lingers() bool {
+	return v.ruling == claimDrifts || v.ruling == claimOwesBooking || v.ruling == claimNeedReplaced
+}
