@@ -1,13 +1,14 @@
 # P34: a generator from another context charges in its reader's attempt
 
-Status: open.
+Status: fixed.
 
-It is what the fix of [P24](P24-generators-thread-charges-in-an-enclosing-attempt.md) leaves, as its author (a model) saw. A Python generator begins an attempt in one context, and is resumed inside a `with` block of another.
-A thread that it then starts records its calls in that block's attempt.
+A Python generator began an attempt in one context, and was resumed inside a `with` block of another. A thread that it then started recorded its calls in that block's attempt.
 
-**Cause.** The thread's stack and context are those of a thread that the block itself started, and neither leads to the generator.
+**Cause.** A generator shares its reader's context, so the SDK searched the stack for the attempt. A thread's stack does not lead to the generator.
 
-**Tried.** P24's test of whether a generator has moved cannot say who moved it. Applied to generators of other contexts, it would refuse every parallel call in a server that also streams jobs,
-and the use of `Context.run` that the refusal recommends. `sys.monitoring` could tell, from Python 3.12 on.
+**Fix.** The search is gone, and the current attempt is the context's. A block that could stay open across a `yield` is refused as it is entered, unless it is a context manager's.
+`@intentledger.isolated` gives a generator its own context, and an async one its own task. That also removed the search of all tasks for the one to interrupt.
 
-Test: `test/known/run.py P34`.
+**Tried.** Refusing only when a call is in doubt. The reader's context shows nothing of a generator that began elsewhere, so every call of the process would be in doubt.
+
+Tests: `sdk/python/tests/test_generators.py`.

@@ -1,11 +1,12 @@
 # P36: tools that differ only in data pass for each other
 
-Status: open.
+Status: fixed, with a limit.
 
-It is what the fix of [P23](P23-tools-with-one-name-pass-for-each-other.md) leaves, as its author (a model) saw. Two tools with one name and equal arguments still count as one call if they differ only in
-numbers or in data that is read at run time, and no adapter offers both. So they do if the retry's process has not made the first, or the effect is from before level 4.
+Two tools with one name and equal arguments counted as one call if they differed only in numbers or in data that was read at run time, or if the retry's process had not made the first.
 
-**No fix is possible** without refusing ordinary work. A closure around a cabin that was read from a file cannot be told from one around a run's id, whose retry must be a repeat.
-Nor can a tool that this process does not know be told from an earlier deployment's version of the same tool. Older effects have nothing stored to compare.
+**Fix.** In Python a digest of the plain values that a function closes over is part of its tool's name, so it holds across processes. A stated `name` or `request` takes its place.
+[sameness.md](../sameness.md) has the options and what each cost.
 
-Test: `test/known/run.py P36`.
+**Limit.** Data in a list, a dict, a mutable object or a global is not seen, since it also changes between equal calls.
+
+Tests: `test_two_tools_with_one_name_do_not_pass_for_each_other` and `test_two_definitions_with_one_name_do_not_pass_for_each_other` in `sdk/python/tests/test_sameness.py`.

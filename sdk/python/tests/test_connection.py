@@ -1,3 +1,5 @@
+import http.client
+import http.server
 import socket
 import subprocess
 import sys
@@ -90,6 +92,28 @@ def test_the_environments_proxy_is_not_used(cluster, monkeypatch):
         for address in (cluster[0], cluster[0].replace("127.0.0.1", "localhost")):
             with Ledger(address) as ledger:
                 assert ledger.effects("trip") == []
+
+
+@pytest.mark.parametrize("status", [400, 502, 503, None], ids=lambda status: str(status or "hangs up"))
+def test_a_proxy_that_fails_the_upgrade_still_carries_a_step(cluster, task, status):
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if self.headers["Upgrade"]:
+                return status and self.send_error(status)
+            node = http.client.HTTPConnection(cluster[0])
+            node.request("POST", self.path, body, {"Content-Type": self.headers["Content-Type"]})
+            answer = node.getresponse()
+            self.send_response(answer.status)
+            self.end_headers()
+            self.wfile.write(answer.read())
+            node.close()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        with Ledger(f"127.0.0.1:{proxy.server_port}") as ledger:
+            assert ledger.run(task, "step", lambda _: "done") == "done"
+        proxy.shutdown()
 
 
 def test_a_parked_request_is_sent_once_however_long_it_waits(task, monkeypatch):

@@ -1,4 +1,4 @@
-"""A generator shares its caller's context, also while it is inside the `with` block of an attempt."""
+"""Which attempt is current. A generator shares its reader's context, unless it is isolated."""
 
 import asyncio
 import contextlib
@@ -16,12 +16,14 @@ def current():
     return il.Attempt.current().task
 
 
+@il.isolated
 def job(ledger, task):
     with ledger.begin(task, "pay"):
         yield current()
         yield current()
 
 
+@il.isolated
 async def ajob(ledger, task, ask):
     async with await ledger.begin(task, "pay"):
         yield current()
@@ -41,6 +43,7 @@ def test_jobs_that_take_turns_charge_in_their_own_tasks(ledger, task, bank):
     def charge(grant):
         return bank.charge(grant.token, 100)
 
+    @il.isolated
     def pay(order):
         with ledger.begin(order, "pay") as attempt:
             yield "paying"
@@ -77,6 +80,7 @@ def test_a_context_manager_lends_its_attempt_to_its_user(ledger, task):
         with ledger.begin(name, "pay"):
             yield
 
+    @il.isolated
     def wrapped(name):
         with step(name):
             yield
@@ -97,17 +101,13 @@ def test_async_jobs_that_take_turns_keep_their_attempts(task):
     assert asyncio.run(main()) == [f"{task}-1", f"{task}-2"] * 2 + [None] * 2
 
 
-def test_a_task_that_either_of_two_jobs_could_have_started_is_refused(task):
+def test_the_tasks_of_jobs_that_take_turns_keep_their_attempts(task):
     async def main():
-        async with il.AsyncLedger() as ledger:
-            first, second = (ajob(ledger, f"{task}-{i}", in_another_task) for i in (1, 2))
-            await anext(first)
-            await anext(second)
-            with pytest.raises(il.LedgerError, match="could belong to"):
-                await anext(first)
-            assert [found async for found in second] == [f"{task}-2"]
+        async with il.AsyncLedger() as ledger, await ledger.begin(task, "watch"):
+            jobs = [ajob(ledger, f"{task}-{i}", in_another_task) for i in (1, 2)]
+            return [await asyncio.wait_for(anext(running, None), 30) for running in jobs * 3], current()
 
-    asyncio.run(main())
+    assert asyncio.run(main()) == ([f"{task}-1", f"{task}-2"] * 2 + [None] * 2, task)
 
 
 def test_a_job_that_runs_an_event_loop_does_not_claim_the_steps_in_it(ledger, task):
@@ -115,6 +115,7 @@ def test_a_job_that_runs_an_event_loop_does_not_claim_the_steps_in_it(ledger, ta
         async with il.AsyncLedger() as client:
             return await client.run(f"{task}-inner", "pay", lambda _: in_another_task())
 
+    @il.isolated
     def outer():
         with ledger.begin(task, "pay"):
             yield asyncio.run(inner())
@@ -141,6 +142,7 @@ def test_a_block_that_a_job_enters_through_a_helper_is_the_current_one(ledger, t
     def enter(stack):
         stack.enter_context(ledger.begin(f"{task}-inner", "pay"))
 
+    @il.isolated
     def nested():
         with ledger.begin(task, "pay"):
             with contextlib.ExitStack() as stack:
@@ -169,62 +171,17 @@ def in_another_thread():
         return pool.submit(contextvars.copy_context().run, current).result()
 
 
-def test_the_thread_of_a_job_that_is_resumed_in_a_newer_block_is_refused(ledger, task):
+def test_the_thread_of_a_job_that_is_resumed_in_another_context_keeps_its_attempt(ledger, task):
+    @il.isolated
     def threaded():
         with ledger.begin(f"{task}-order", "pay"):
             yield
             yield in_another_thread()
 
     running = threaded()
-    next(running)
+    contextvars.Context().run(next, running)
     with ledger.begin(task, "watch"):
-        assert in_another_thread() == task
-        with pytest.raises(il.LedgerError, match="could belong to"):
-            next(running)
-        assert in_another_thread() == task
-
-
-def test_so_is_a_thread_that_such_a_job_leaves_behind_at_the_same_yield(ledger, task):
-    def starting():
-        with ledger.begin(f"{task}-order", "pay"):
-            for _round in range(2):
-                yield contextvars.copy_context()
-
-    running = starting()
-    next(running)
-    with ledger.begin(task, "watch"), ThreadPoolExecutor(1) as pool:
-        with pytest.raises(il.LedgerError, match="could belong to"):
-            pool.submit(next(running).run, current).result()
-        assert current() == task
-        running.close()
-
-
-@pytest.mark.parametrize("begun_inside", [False, True])
-def test_the_task_of_an_async_job_does_not_pass_for_its_consumers(task, begun_inside):
-    async def main():
-        async with il.AsyncLedger() as ledger:
-            running = ajob(ledger, f"{task}-order", in_another_task)
-            if not begun_inside:
-                await anext(running)
-            async with await ledger.begin(task, "watch"):
-                if begun_inside:  # As wait_for advances it.
-                    await asyncio.ensure_future(anext(running))
-                with pytest.raises(il.LedgerError, match="could belong to"):
-                    await anext(running)
-
-    asyncio.run(main())
-
-
-def test_a_job_in_a_context_of_its_own_and_its_consumer_may_both_start_threads(ledger, task):
-    def threaded():
-        with ledger.begin(f"{task}-order", "pay"):
-            yield
-            yield in_another_thread()
-
-    running, own = threaded(), contextvars.Context()
-    own.run(next, running)
-    with ledger.begin(task, "watch"):
-        assert (own.run(next, running), in_another_thread()) == (f"{task}-order", task)
+        assert (next(running), in_another_thread()) == (f"{task}-order", task)
     running.close()
 
 
@@ -235,6 +192,7 @@ def test_a_step_that_a_job_begins_may_start_tasks_while_the_job_goes_on(task):
             await resumed.wait()
             return await in_another_task()
 
+    @il.isolated
     async def streamed(ledger):
         begun, resumed = asyncio.Event(), asyncio.Event()
         async with await ledger.begin(task, "pay"):
@@ -252,6 +210,7 @@ def test_a_step_that_a_job_begins_may_start_tasks_while_the_job_goes_on(task):
 
 @pytest.mark.parametrize("reader", [lambda step: step, asyncio.ensure_future], ids=["same task", "another task"])
 def test_the_end_of_a_jobs_attempt_interrupts_the_job_and_not_its_reader(ledger, task, reader):
+    @il.isolated
     async def streamed(client):
         async with await client.begin(task, "pay", lease=1) as attempt:
             yield attempt
@@ -284,21 +243,76 @@ class Step(contextlib.ExitStack):
         enter_step(self, *self.names)
 
 
-def test_jobs_that_enter_through_helpers_keep_their_attempts(ledger, task):
-    def managed(name):
-        with Step(ledger, name):
-            yield
-            yield current()
+@contextlib.contextmanager
+def lent_step(ledger, task):
+    with ledger.begin(task, "pay"):
+        yield
 
-    def stacked(name):
-        with contextlib.ExitStack() as stack:
-            enter_step(stack, ledger, name)
-            yield
-            yield current()
 
-    names = [f"{task}-{i}" for i in range(4)]
-    jobs = [kind(name) for kind, name in zip([managed, stacked] * 2, names, strict=True)]
-    assert list(list(itertools.zip_longest(*jobs))[1]) == names
+def directly(ledger, task):
+    with ledger.begin(task, "pay"):
+        yield current()
+
+
+def managed(ledger, task):
+    with Step(ledger, task):
+        yield current()
+
+
+def lent(ledger, task):
+    with lent_step(ledger, task):
+        yield current()
+
+
+def stacked(ledger, task):
+    with contextlib.ExitStack() as stack:
+        enter_step(stack, ledger, task)
+        yield current()
+
+
+@pytest.mark.parametrize("generator", [directly, managed, lent, stacked])
+def test_a_job_that_yields_in_its_block_is_refused_until_it_is_isolated(ledger, task, generator):
+    with pytest.raises(il.Invalid, match="isolated"):
+        next(generator(ledger, task))
+    ledger.begin(task, "pay", patience=0).release()
+    jobs = [il.isolated(generator)(ledger, f"{task}-{i}") for i in (1, 2)]
+    assert list(itertools.zip_longest(*jobs)) == [(f"{task}-1", f"{task}-2")]
+
+
+def test_an_async_job_that_yields_in_its_block_is_refused_and_released(ledger, task):
+    async def main():
+        async with il.AsyncLedger() as client:
+            with pytest.raises(il.Invalid, match="isolated"):
+                await anext(ajob.__wrapped__(client, task, in_this_task))
+
+    asyncio.run(main())
+    ledger.begin(task, "pay", patience=0).release()
+
+
+def test_an_async_job_that_its_reader_closes_is_released(ledger, task):
+    async def main():
+        async with il.AsyncLedger() as client, contextlib.aclosing(ajob(client, task, in_this_task)) as running:
+            await anext(running)
+
+    asyncio.run(main())
+    ledger.begin(task, "pay", patience=0).release()
+
+
+def test_a_tool_that_is_called_in_an_earlier_steps_context_keeps_the_next_from_finishing(ledger, task, bank):
+    @il.protect(provider=bank.provider, intent=il.Intent("refund"), amount=80)
+    def refund(grant):
+        return bank.charge(grant.token, -80)
+
+    def apologize(_):
+        with pytest.raises(il.Ended, match="whose attempt is over"):
+            kept[0].run(refund)
+        return "sorry"
+
+    kept = []
+    ledger.run(task, "greet", lambda _: kept.append(contextvars.copy_context()))
+    with pytest.raises(il.Unmet):
+        ledger.run(task, "return", apologize)
+    assert ledger.run(task, "return", lambda _: refund()) == "charged"
 
 
 def test_a_step_that_a_job_runs_to_its_end_may_start_threads(ledger, task):

@@ -12,7 +12,6 @@ from test_agents import book, pay, stay
 from test_langgraph import ASK, Agent
 
 import intentledger as il
-from intentledger._core.cluster import Cluster
 from intentledger.langgraph import run_graph
 from intentledger.pydantic_ai import iter_agent
 
@@ -165,22 +164,6 @@ def test_a_declined_call_leaves_nothing_behind(ledger, task, bank):
                 attempt.perform(il.Intent("payment"), lambda _: "paid", provider=bank.provider, request="card 2")
         eventually(lambda: sum(observer.observed.values()) == 2)
     assert (observer.observed, ledger.get_task(task).open) == ({"granted": 1, "repeat": 1}, [])
-
-
-def test_it_records_nothing_in_a_cluster_below_level_2(ledger, monkeypatch, task, hotel, caplog):
-    do = Cluster.do
-
-    async def as_an_old_node(cluster, request, response, **options):
-        if type(request).__name__ == "CheckTurnRequest":
-            raise il.Invalid("unknown operation")
-        return await do(cluster, request, response, **options)
-
-    monkeypatch.setattr(Cluster, "do", as_an_old_node)
-    with il.Ledger(observe_only=True) as observer:
-        observer.begin(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider)
-        eventually(lambda: observer.observed)
-    assert (observer.observed, ledger.standing(task).effects) == ({"unjudged": 1}, [])
-    assert "level 2" in caplog.text
 
 
 @pytest.mark.parametrize("finish", [False, True])

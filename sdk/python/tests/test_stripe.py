@@ -168,7 +168,7 @@ def test_a_payment_that_is_processing_waits_and_then_ends(ledger, task, server, 
     time.sleep(0.01)
     with pytest.raises(Parked):
         shop.serve().charge(patience=0.3)
-    server.payments[0]["status"] = end
+    server.payments[0].update(status=end, amount_received=500 if end == "succeeded" else 0)
     assert shop.charge(card="pm_processing" if end == "succeeded" else "pm_card_visa") == {"id": standing}
     assert [p["id"] for p in server.payments if p["status"] != "canceled"] == [standing]
 
@@ -227,7 +227,7 @@ def test_a_cancel_returns_what_an_amendment_left(shop, server, ledger, task):
 
 
 def test_a_cancel_returns_a_payment_that_was_imported_with_no_amount(shop, server, ledger, task, binary):
-    old = server._pay({"payment_method": "pm_card_visa", "amount": 300, "metadata[slot_token]": ""}, "").body
+    old = server._pay({"payment_method": "pm_card_visa", "amount": 300, "metadata[slot_token]": ""}).body
     row = ["--task", task, "--kind", "payment", "--provider", task, "--receipt", old["id"]]
     subprocess.run([binary, "import", *row], check=True)
     with ledger.begin(task, "cancel") as attempt:

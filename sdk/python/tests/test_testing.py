@@ -112,7 +112,8 @@ def test_a_first_run_whose_grant_finds_its_lease_unconfirmed_waits_for_the_renew
     def agent(ledger, hotel):
         with ledger.begin(task, "hotel") as attempt:
             monkeypatch.setattr(Lease, "holds", lambda lease: next(looks) > 2 and holds(lease))
-            return attempt.perform(LODGING, lambda g: hotels.act(g.token, hotel), provider=hotels.provider).receipt
+            options = {"provider": hotels.provider, "request": "a room"}
+            return attempt.perform(LODGING, lambda g: hotels.act(g.token, hotel), **options).receipt
 
     assert local.crash_and_retry(agent, "Harbour", "Station") == "Harbour"
 
@@ -183,7 +184,9 @@ def test_a_halted_run_that_serves_its_provider_takes_no_check(local, task, fault
         provider = il.Provider(task, check=il.checks.fencing(find), chore_timeout=600)
         ledger.set_provider(provider)
         ledger.serve(provider)
-        room = il.protect(provider=provider, intent=LODGING)(lambda grant: rooms.setdefault(grant.token, hotel))
+        room = il.protect(provider=provider, intent=LODGING, name="book")(
+            lambda grant: rooms.setdefault(grant.token, hotel)
+        )
         return ledger.run(task, "hotel", lambda _: room())
 
     assert getattr(local, fault)(agent, "Harbour", "Station") == "Harbour"

@@ -110,7 +110,8 @@ def test_a_need_that_is_pending_is_waited_for(client, task, make):
 
 
 @pytest.mark.parametrize("mend", ["cancel", "keep", "amend", "replace"])
-def test_a_step_that_ends_a_base_finishes_once_it_has_dealt_with_the_dependent(client, task, attempt, make, mend):
+def test_a_step_that_ends_a_base_finishes_once_it_has_dealt_with_the_dependent(client, task, make, mend):
+    attempt = client.begin(task, "trip", allow_undone=mend == "cancel")  # It then ends without the charge below.
     make(attempt, "Harbour", amount=300)
     charge = make(attempt, "charge", CHARGE, amount=300, needs=[ROOM])
     make(attempt, "Station", amount=450, if_differs="swap")
@@ -235,7 +236,8 @@ def test_an_amendment_and_its_cancel_see_the_whole_chain(ledger, client, task, a
     assert client.standing(task).totals == {"payment": 400}
     assert [c.state for c in client.effects(task)] == ["committed", "amended", "committed", "amended", "committed"]
     attempt.cancel(third.token)
-    assert (undone[0].amended, undone[0].receipt) == ([(first.token, 300, 300), (second.token, 150, 450)], -50)
+    parts = [(part.token, part.receipt, part.amount) for part in undone[0].amended]
+    assert (parts, undone[0].receipt) == ([(first.token, 300, 300), (second.token, 150, 450)], -50)
     assert (undone[0].original_request, undone[0].request) == (300, 400)
 
 
@@ -343,7 +345,7 @@ def test_a_caller_that_gives_up_leaves_no_grant_behind(ledger, task, make, hotel
     room, visa = make(booking, "Harbour"), make(booking, "visa", il.Intent("visa"), pending)
 
     async def give_up():
-        async with il.AsyncLedger() as client, await client.begin(task, "change") as attempt:
+        async with il.AsyncLedger() as client, await client.begin(task, "change", allow_undone=True) as attempt:
             if what == "batch":
                 asked = attempt.perform_all(seats("ann", "bob", needs=[visa]), pytest.fail, provider=hotel.provider)
             else:

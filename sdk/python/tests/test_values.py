@@ -6,10 +6,12 @@ import inspect
 import json
 import random
 from collections.abc import Iterable
+from decimal import Decimal
 from typing import Annotated
 
 import pydantic
 import pytest
+import stripe
 
 import intentledger as il
 from intentledger._injected import default_request
@@ -241,3 +243,13 @@ def test_a_field_of_the_graphs_state_is_never_left_out():
     assert decode(request(of({"guests": {"bob", "ada"}}))) == {"guests": ["ada", "bob"]}
     with pytest.raises(TypeError, match="timedelta is not JSON"):
         request(of({"guests": datetime.timedelta(1)}))
+
+
+def test_a_fraction_that_no_float_holds_keeps_its_digits():
+    assert decode(b'{"rate":0.1,"wei":1.000000000000000001}') == {"rate": 0.1, "wei": Decimal("1.000000000000000001")}
+
+
+def test_a_stripe_object_is_a_receipt_less_its_client_secret(ledger, task, bank):
+    payment = stripe.PaymentIntent.construct_from({"id": "pi_1", "client_secret": "s", "metadata": {"a": "b"}}, "key")
+    pay = il.protect(provider=bank.provider, intent=il.Intent("payment"))(lambda grant: grant.token and payment)
+    assert ledger.run(task, "pay", lambda _: pay()) == {"id": "pi_1", "metadata": {"a": "b"}}

@@ -115,7 +115,7 @@ class Trip:
         while any(self.providers.ask("undelivered").values()):
             time.sleep(0.05)
 
-    def run(self, step, work):
+    def run(self, step, work, **options):
         """Retries as an orchestrator would. A step is Undone once a later one has changed what it made.
 
         It is Stale if a webhook has ended its effect before its finish. Nothing else in these stories may make it so.
@@ -123,7 +123,7 @@ class Trip:
         self.step = step
         while True:
             try:
-                self.ledger.run(self.task, step, work, lease=1)
+                self.ledger.run(self.task, step, work, lease=1, **options)
                 return
             except il.Undone:
                 return
@@ -191,10 +191,10 @@ def late_answers(trip):
         trip.pay("transfer", late="confirmed", if_differs="replace")
 
     trip.run("hotel", lambda _: trip.stay("Harbour", 100))
-    trip.run("debit", debit_that_bounces)
+    trip.run("debit", debit_that_bounces, allow_undone=True)
     trip.await_webhooks()
     trip.run("card", lambda _: trip.pay())
-    trip.run("full hotel", swap_that_fails)
+    trip.run("full hotel", swap_that_fails, allow_undone=True)
     trip.run("swap", swap)
     trip.await_webhooks()
 

@@ -10,6 +10,7 @@ from ._base import StepOptions as StepOptions
 from ._blocking import Attempt as Attempt
 from ._blocking import Ledger as Ledger
 from ._blocking import Worker as Worker
+from ._generators import isolated as isolated
 from ._grant import Grant as Grant
 from ._model import Amended as Amended
 from ._model import Budget as Budget

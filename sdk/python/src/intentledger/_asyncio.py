@@ -19,7 +19,7 @@ from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._tracing import span
 from ._values import decode
-from .errors import Finished, Refused
+from .errors import Finished, Invalid, Refused
 
 
 class AsyncAttempt(BaseAttempt):
@@ -34,7 +34,7 @@ class AsyncAttempt(BaseAttempt):
     ) -> Performed:
         """As `Attempt.perform`. `call` runs in this task."""
         with self._perform_span(intent, options) as traced:
-            return traced.performed(await self._engine.arun(self._perform_job(intent, options), call))
+            return traced.performed(await self._engine.arun(self._perform_job(intent, call, options), call))
 
     async def perform_all(
         self,
@@ -77,8 +77,12 @@ class AsyncAttempt(BaseAttempt):
             await self._engine.arun(lambda _: steps.release(self._state))
 
     async def __aenter__(self) -> Self:
-        self._block = _current.enter(self)
-        self._body = interrupted_by(self._state.broken, self._block.generator)
+        try:
+            self._block = _current.enter(self)
+        except Invalid:
+            await self.release()
+            raise
+        self._body = interrupted_by(self._state.broken)
         return self
 
     async def __aexit__(self, *failure: Any) -> None:

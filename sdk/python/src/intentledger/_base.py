@@ -25,7 +25,7 @@ from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import payload
 from ._model import Claim, Intent, Performed, Task
-from ._options import EffectOptions, Item, Need, effect_of, effects_of, need_messages
+from ._options import EffectOptions, Item, Need, described, effect_of, effects_of, need_messages
 from ._provider import Provider, remember
 from ._settings import Settings
 from ._tool_call import turned_down, watched
@@ -59,8 +59,7 @@ class StepOptions(TypedDict, total=False):
     allow_undone: bool
     """Whether it may finish though a protected call failed and nothing has filled that slot since.
 
-    The default is True, but False under an adapter or once a `tool_node` has run:
-    a model's apology must not become the result.
+    By default it may not, so that a caught decline or a model's apology does not become the result.
     """
 
 
@@ -237,10 +236,10 @@ class BaseAttempt:
     def _effect(self, intent: Intent, options: EffectOptions) -> Effect:
         return effect_of(self._state.ref, intent, options)
 
-    def _perform_job(self, intent: Intent, options: EffectOptions) -> Work[Performed]:
+    def _perform_job(self, intent: Intent, call: Callable[..., Any], options: EffectOptions) -> Work[Performed]:
         self._check_process()
         try:
-            effect = self._effect(intent, options)
+            effect = self._effect(intent, described(self._state.ref, call, options))
         except Invalid as error:
             return _then_raise(self._turned_down_job(None, error), error)
         guard = guard_place.get()

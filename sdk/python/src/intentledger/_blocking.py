@@ -43,7 +43,7 @@ class Attempt(BaseAttempt):
         if inspect.iscoroutinefunction(call):
             raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
         with self._perform_span(intent, options) as traced:
-            return traced.performed(self._engine.run(self._perform_job(intent, options), call))
+            return traced.performed(self._engine.run(self._perform_job(intent, call, options), call))
 
     def perform_all(
         self, items: Sequence[Item], call: Callable[[list[Grant]], Sequence[Any]], *, provider: str | Provider
@@ -104,7 +104,11 @@ class Attempt(BaseAttempt):
             self._engine.run(lambda _: steps.release(self._state))
 
     def __enter__(self) -> Self:
-        self._block = _current.enter(self)
+        try:
+            self._block = _current.enter(self)
+        except Invalid:
+            self.release()
+            raise
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -19,7 +19,6 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
-from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
 from ._core.call import Abandoned, Call, Unsent
@@ -28,7 +27,7 @@ from ._core.inbox import soon, wake
 from ._core.latch import Latch
 from ._core.leases import Renewer
 from ._core.observer import Observer
-from ._core.scope import GRACE, GeneratorInterruption, Interruption, Scope, in_thread
+from ._core.scope import GRACE, Interruption, Scope, in_thread
 from ._settings import Settings
 from .errors import Ended, Invalid
 
@@ -293,8 +292,8 @@ def _result(end: _End, call: Call | None) -> Any:
     return end.result
 
 
-def interrupted_by(stop: Latch, generator: FrameType | None = None) -> Interruption:
+def interrupted_by(stop: Latch) -> Interruption:
     """Cancels the body when `stop` is set, from any thread, and raises its value instead."""
-    body = Interruption() if generator is None else GeneratorInterruption(generator)
+    body = Interruption()
     stop.listen(lambda cause: soon(body.loop, body.cut, cause))
     return body

@@ -69,12 +69,23 @@ class Follows(NamedTuple):
     how: Literal["replace", "swap", "amend"]
 
 
-class Amended(NamedTuple):
-    """An effect as it was before an amendment. `amount` was its total then."""
+class Amended:
+    """An earlier part of an effect. `amount` was the effect's total after it."""
 
-    token: str
-    receipt: Any
-    amount: int
+    def __init__(self, message: pb.Amended) -> None:
+        self.token, self.amount = message.token, message.amount
+        self.receipt_left_out = message.receipt_left_out
+        """The answer had no room for it. Reading `receipt` then raises, so that no cancel passes over this part."""
+        self._receipt = message.receipt
+
+    @property
+    def receipt(self) -> Any:
+        if self.receipt_left_out:
+            raise LookupError(f"the answer had no room for the receipt of {self.token}: find that part by its token")
+        return decode(self._receipt)
+
+    def __repr__(self) -> str:
+        return f"<Amended {self.token} {self.amount}>"
 
 
 class Claim:
@@ -119,7 +130,7 @@ class Claim:
         """One line for a model. Only a claim that the ledger refused or handed over has it."""
         base = message.follows
         self.follows = None if base is None else Follows(base.token, cast(Any, base.how.name.lower()))
-        self._amended = [Amended(part.token, decode(part.receipt), part.amount) for part in message.amended]
+        self._amended = list(map(Amended, message.amended))
         self._amended_was_read = False
         self._original_request = message.amended[0].request if message.amended else None
         self._earliest = self.claimed_at - message.worker_lag_ms / 1000

@@ -6,13 +6,14 @@ from dataclasses import KW_ONLY, dataclass
 from typing import Any, Literal, Required, TypedDict, get_args
 
 from ._core.effect import Effect
+from ._core.makers import Maker
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import checked_intent, payload, whole
 from ._model import Claim, IfDiffers, Intent, Needs, Performed, intent_message
 from ._provider import Provider, needs_token
+from ._sameness import definition_of, held_by, hidden_in, tool_name
 from ._tracing import trace_id
 from ._values import decimals_in
-from ._variants import Variant
 from .errors import Invalid
 
 Ref = str | Claim | Performed
@@ -29,7 +30,7 @@ class EffectOptions(TypedDict, total=False):
     """Journaled before the call. It must be enough for the check to look the call up or to repeat it."""
     tool: str
     """Names the caller, if the request alone does not say what the call does. Another tool's call then differs."""
-    _variant: Variant
+    _maker: Maker
     budget: str
     amount: int | Callable[[Needs], int] | None
     """In minor units. It and `request` may be functions of the list of effects that the call needs."""
@@ -63,6 +64,19 @@ class Item:
     on_loss: OnLoss = "list"
 
 
+def described(attempt: pb.Attempt, call: Callable[..., Any], options: EffectOptions) -> EffectOptions:
+    """A call that states no `request` or `tool`, nor by its `needs` what it is for, repeats only its own step's."""
+    if options.get("request") is not None or "tool" in options:
+        return options
+    maker = Maker(definition_of(call), (attempt.step, attempt.epoch))
+    name = "" if options.get("needs") else _step_as_tool(attempt)
+    return {**options, "tool": tool_name(name, held_by(call)), "_maker": maker}
+
+
+def _step_as_tool(attempt: pb.Attempt) -> str:
+    return tool_name("step", [attempt.step])
+
+
 def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Effect:
     if unknown := options.keys() - EffectOptions.__annotations__.keys():
         raise TypeError(f"perform() got unexpected keyword arguments {sorted(unknown)}")
@@ -86,11 +100,9 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         cancel_on_loss=on_loss == "cancel",
         follows=_follows(options.get("replaces"), options.get("amends"), if_differs),
     )
-    if (variant := options.get("_variant")) is not None:
-        request.tool_variant, request.other_variants = variant.number, variant.others()
     terms, finish = (options.get("request"), options.get("amount")), options.get("finish", False)
     if not any(map(callable, terms)):
-        return Effect(intent, _with_terms(request, *terms), finish, needs_token(provider))
+        return Effect(intent, _with_terms(request, *terms), finish, needs_token(provider), maker=options.get("_maker"))
     if not request.needs:
         raise Invalid("amount and request can be functions of the needs only if the call has needs")
     context = contextvars.copy_context()
@@ -101,6 +113,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
 
 def _with_terms(claim: pb.ClaimRequest, request: Any, amount: Any) -> pb.ClaimRequest:
     claim.request = payload("request", request, is_request=True)
+    claim.tool = tool_name(claim.tool, hidden_in(request))
     claim.decimals = decimals_in(request, claim.request)
     claim.amount, claim.amount_is_zero = whole("amount", 0 if amount is None else amount), amount == 0
     return claim
@@ -126,6 +139,7 @@ def effects_of(attempt: pb.Attempt, items: Sequence[Item], provider: str | Provi
         if callable(item.amount) or callable(item.request):
             raise Invalid("an item's amount and request cannot be functions")
         options: Any = {**vars(item), "provider": provider}
+        options["tool"] = _step_as_tool(attempt) if item.request is None and not item.needs else ""
         effects.append(effect_of(attempt, options.pop("intent"), options))
     return effects
 

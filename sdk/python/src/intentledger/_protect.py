@@ -10,15 +10,16 @@ from ._asyncio import AsyncAttempt
 from ._base import BaseAttempt
 from ._blocking import Attempt
 from ._core.turn import Phase
+from ._current import refuse_stray_call
 from ._grant import Grant
 from ._injected import default_request
 from ._input import checked_intent
 from ._model import IfDiffers, Intent, Performed
 from ._options import EffectOptions, Need, OnLoss, Ref
 from ._provider import Provider
+from ._sameness import UnstatedTool
 from ._tool_call import tool_call, tool_call_of
 from ._values import Pending
-from ._variants import Variant
 from .errors import Declined, Invalid, NotPerformed, Stale
 
 P = ParamSpec("P")
@@ -70,6 +71,7 @@ def protect(
     replaces: Ref | Callable[..., Ref | None] | None = None,
     amends: Ref | Callable[..., Ref | None] | None = None,
     request: Callable[..., Any] | None = None,
+    name: str | None = None,
     before: Callable[..., object] | None = None,
 ) -> Callable[[Callable[Concatenate[Grant, P], R]], Callable[P, R]]:
     """Makes each call of a tool a `perform` in the current attempt.
@@ -81,7 +83,8 @@ def protect(
     All options but `if_differs` and `on_loss` may be functions of any of the tool's
     arguments, which they ask for by name. `amount` and `request` may also ask for `needs`, the effects that the
     call needs. The request is by default all of the arguments, less those that a framework injects for one run.
-    The function's name then counts too, so another tool's call with the same arguments differs.
+    The function's name then counts too, and so do the text and numbers that it closes over. With `name`, only that
+    counts: give one to a tool that is made anew for each run, around the run's id.
 
     `before` runs ahead of each claim, so it can wait for an approval while nothing is held. The call goes
     ahead only if it returns True or nothing. It may be async if the tool is.
@@ -104,11 +107,10 @@ def protect(
         options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
         options_of["amount"] = _from_arguments_and_needs("amount", amount, signature)
         options_of["request"] = _from_arguments_and_needs("request", request, signature)
-        variant = Variant(tool) if request is None else None
-        if variant is not None:
+        constants: dict[str, Any] = dict(if_differs=if_differs, on_loss=on_loss, tool=name or "")
+        unstated = UnstatedTool(tool) if request is None and name is None else None
+        if request is None:
             options_of["request"] = default_request(tool, signature)
-            options_of["tool"] = lambda _: variant.name
-            options_of["_variant"] = lambda _: variant
 
         def plan(arguments: Mapping[str, Any]) -> tuple[Intent, EffectOptions]:
             try:
@@ -116,9 +118,11 @@ def protect(
                 wanted = intent_of(arguments)
             except ValueError as e:  # Such as a date that a model made up.
                 raise Invalid(f"the arguments of {tool.__name__}: {e}") from e
-            return checked_intent(wanted), cast(EffectOptions, options | {"if_differs": if_differs, "on_loss": on_loss})
+            options |= constants | (unstated.options() if unstated else {})
+            return checked_intent(wanted), cast(EffectOptions, options)
 
         def blocking(*args: Any, **kwargs: Any) -> Any:
+            refuse_stray_call()
             attempt, wanted = Attempt.current(), None
             with ExitStack() as call_ends:
                 try:
@@ -137,6 +141,7 @@ def protect(
             async def call(grant: Grant) -> Any:
                 return _receipt(await cast(Any, tool(grant, *args, **kwargs)))
 
+            refuse_stray_call()
             attempt, wanted = AsyncAttempt.current(), None
             with ExitStack() as call_ends:
                 try:
@@ -156,7 +161,7 @@ def protect(
         wrapper.__signature__ = signature
         wrapper.__annotations__ = {k: v for k, v in tool.__annotations__.items() if k != parameters[0].name}
         wrapper._intentledger_plan, wrapper._intentledger_guarded = plan, before is not None
-        wrapper._intentledger_variant = variant
+        wrapper._intentledger_unstated = unstated
         return cast(Callable[P, R], wrapper)
 
     return decorate
@@ -165,6 +170,14 @@ def protect(
 def plan_of(function: object) -> Plan | None:
     """For a protected tool, what tells its effect from its arguments."""
     return getattr(function, "_intentledger_plan", None)
+
+
+def offered(functions: Mapping[str, object]) -> None:
+    """Takes note of an agent's tools, by the names that its model sees. Those names part functions that share one."""
+    tools = {name: tool for name, f in functions.items() if (tool := getattr(f, "_intentledger_unstated", None))}
+    for tool in tools.values():
+        if any(other.name == tool.name and other.function != tool.function for other in tools.values()):
+            tool.offered_as = min(name for name, other in tools.items() if other.function == tool.function)
 
 
 def has_guard(function: object) -> bool:

@@ -96,7 +96,8 @@ class _Recorder:
             self._refused(ask, end)
         elif isinstance(end, Performed):
             standing = end.amended_to or end.claim
-            self._add(pb.CallOutcome(end=pb.CallEnd.KEPT if end.differs else pb.CallEnd.OBTAINED, token=standing.token))
+            how = pb.CallEnd.KEPT if end.differs else pb.CallEnd.OBTAINED
+            self._add(pb.CallOutcome(end=how, token=standing.token, intent=intent_message(end.claim.intent)))
             if self.call is not None and (end.differs or standing.disputed):
                 self.call.member.fail()
         elif isinstance(ask, Keep):

@@ -47,7 +47,16 @@ def _plain(is_request: bool, value: Any) -> Any:
         return dataclasses.asdict(value)
     if hasattr(value, "model_dump"):
         return Dumper(_encoders[is_request].encode, is_request).dump(value)
+    if type(value).__module__.startswith("stripe.") and hasattr(value, "to_dict"):
+        return _less_client_secrets(value.to_dict())
     raise TypeError(f"{type(value).__name__} is not JSON")
+
+
+def _less_client_secrets(value: Any) -> Any:
+    """Whoever has a payment's client secret can complete it, so Stripe says not to store one."""
+    if isinstance(value, dict):
+        return {key: _less_client_secrets(part) for key, part in value.items() if key != "client_secret"}
+    return list(map(_less_client_secrets, value)) if isinstance(value, list) else value
 
 
 # Keys are sorted so that equal values are equal bytes.
@@ -105,13 +114,14 @@ def decode(data: bytes) -> Any:
     except (ValueError, RecursionError):
         return text
     # A booking code such as 12E45 is also a number, which would not read as it was typed.
-    return text if isinstance(value, float) and repr(value) != text.strip() else value
+    return text if isinstance(value, float | decimal.Decimal) and repr(value) != text.strip() else value
 
 
-def _finite(text: str) -> float:
+def _finite(text: str) -> float | decimal.Decimal:
+    """A fraction that no float holds keeps its digits, so that a check does not send a rounded one."""
     if not math.isfinite(number := float(text)):
         raise ValueError(f"{text} is not a finite number")
-    return number
+    return number if decimal.Decimal(repr(number)) == decimal.Decimal(text) else decimal.Decimal(text)
 
 
 def _restore(value: dict[str, Any]) -> Any:

@@ -270,7 +270,7 @@ async def sdk(function, *args, **kwargs):
 async def do(c):
     global ledger
     a = attempts.get(c.get("attempt"))
-    step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms", "leave_unfounded")
+    step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms", "leave_unfounded", "allow_undone")
     if "requires" in c:
         step["requires"] = [intent_of(c, "requires", "requires_subject", "requires_in", "requires_out")]
     if c.get("reopen"):

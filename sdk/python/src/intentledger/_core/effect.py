@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Intent, Needs
+from .makers import Maker
 
 
 @dataclass(frozen=True)
@@ -16,6 +17,8 @@ class Effect:
     """No call can be made at its provider without the token."""
     price: Callable[[Needs], pb.ClaimRequest] | None = None
     """Completes `request` from the effects that it needs. It runs the caller's code, so not on the core's thread."""
+    maker: Maker | None = None
+    """Its function, if the caller has not stated what the call is."""
 
     def __post_init__(self) -> None:
         self.request.start_unread = pb.StartUnread.ALWAYS if self.needs_token else pb.StartUnread.IF_NEEDED

@@ -73,13 +73,14 @@ class Http:
         return response.from_binary(body) if status == 200 else error_from(body)
 
     async def upgrade(self) -> Connection | None:
-        """Returns None behind a proxy that passes no upgrades."""
-        status, _, connection = await self._post("Stream/Exchange", _UPGRADE, b"")
+        """Returns None behind a proxy that passes no upgrades. One that speaks HTTP/2 to the node answers 502."""
+        try:
+            status, _, connection = await self._post("Stream/Exchange", _UPGRADE, b"")
+        except ConnectionError:  # If the node has gone, the next call shows that.
+            return None
         if status == 101:
             return connection
         connection.writer.transport.abort()
-        if status in (502, 503, 504):
-            raise ConnectionError(f"a proxy answered {status}")
         return None
 
     def close(self) -> None:

@@ -25,16 +25,14 @@ _Marking = Callable[[], Awaitable[None]]
 class Marks:
     """Made on the core's thread as a call is offered, and closed once the call has ended."""
 
-    def __init__(self, a: AttemptState, call: Call, *, unread: bool) -> None:
+    def __init__(self, a: AttemptState, call: Call) -> None:
         self._a, self._tokens = a, [grant._token for grant in call.grants]
         self._loop, self._core = asyncio.get_running_loop(), threading.get_ident()
         self._scopes: list[Scope] = []
         self._over: Ended | None = None
         self._sending_amount = asyncio.Lock()
-        if call.grant._needs_token and not unread:  # The cluster is of an older release.
-            self._start(partial(self._mark_tokens, read=False))
         for grant in call.grants:
-            grant._record_read = partial(self._wait_for, partial(self._mark_tokens, read=True))
+            grant._record_read = partial(self._wait_for, self._mark_tokens)
             grant._record_amount = partial(self._record_amount, grant._token)
 
     async def close(self) -> None:
@@ -91,8 +89,8 @@ class Marks:
             return
         raise Ended("the client is closed")
 
-    async def _mark_tokens(self, *, read: bool) -> None:
-        await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=read) for token in self._tokens])
+    async def _mark_tokens(self) -> None:
+        await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=True) for token in self._tokens])
 
     async def _mark_amount(self, request: pb.MarkRequest) -> None:
         async with self._sending_amount:

@@ -13,7 +13,7 @@ from contextlib import suppress
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import review_pb
-from ..errors import Conflict, Fenced, LedgerError, TaskClosed, Unavailable
+from ..errors import Conflict, LedgerError, TaskClosed, Unavailable
 from . import task as tasks
 from .cluster import Cluster
 from .scope import GRACE, spawn
@@ -34,7 +34,6 @@ class Observer:
         """By task: its jobs, of which the first is running, and what runs them."""
         self._backlog = 0
         self._warned = -math.inf
-        self._level_ok = False
         self._refused: dict[str, Conflict] = {}
         """By task: why its first settings were not taken, until a caller has been told."""
 
@@ -70,7 +69,6 @@ class Observer:
         with suppress(TimeoutError):
             async with asyncio.timeout(GRACE):
                 await self._caught_up(task)
-                await self._check_level(task)
                 return [await tasks.overlapping(self._cluster, task, intent) for intent in intents]
         raise Unavailable(f"observe-only mode could not read what stands within {GRACE} s")
 
@@ -111,21 +109,6 @@ class Observer:
             self._queues[task][0].append(mark)
             await done.wait()
 
-    async def _check_level(self, task: str) -> None:
-        """Keeps an observer from a cluster that would drop parts of its imports and reads.
-
-        Only one at level 2 or later knows CheckTurn, and so can say that an attempt which was never begun is fenced.
-        """
-        if self._level_ok:
-            return
-        probe = pb.CheckTurnRequest(attempt=pb.Attempt(task=task, step="intentledger/observer", epoch=1))
-        try:
-            with suppress(Fenced, TaskClosed):
-                await self._cluster.do(probe, pb.CheckTurnResponse)
-        except LedgerError as error:
-            raise Unavailable(f"no cluster at level 2 or later has answered: {error}") from error
-        self._level_ok = True
-
     def record(self, call: review_pb.ImportRequest) -> None:
         if not self.later(call.task, lambda: self._import(call)):
             self._counts["unjudged"] += 1
@@ -135,10 +118,7 @@ class Observer:
         try:
             if call.task:  # Its provider must have been set. Providers' settings are queued under the empty name.
                 await self._caught_up("")
-            await self._check_level(call.task)
             verdict = (await self._cluster.do(call, review_pb.ImportResponse)).verdict
-            if not verdict:
-                raise LedgerError("the call's leader is of a release that gives no verdicts: upgrade all nodes")
         except TaskClosed:
             verdict = "task_closed"
         except LedgerError:

@@ -8,6 +8,7 @@ from contextlib import ExitStack, suppress
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim, Needs, Performed
 from ..errors import Kept, LedgerError, NotFound, Refused, Unresolved, words
+from . import makers
 from .attempt import UNANSWERED, AttemptState
 from .call import Offer, Unsent
 from .claim import claim, patiently
@@ -33,6 +34,8 @@ async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, g
             if follows is not None and follows.how != "replace":
                 call_ends.enter_context(a.drift.calling(place))
         performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
+        if not performed.differs:
+            makers.obtained(performed.token, effect.maker)
         await _await_swapped(a, scope, performed.claim)
         return performed
 

@@ -10,6 +10,7 @@ from ..errors import Unmet
 
 FAILURES = pb.CallEnd.FAILED, pb.CallEnd.CANCEL_FAILED
 HELD = pb.CallEnd.OBTAINED, pb.CallEnd.KEPT
+_MAX_OUTCOMES = 1000  # Half of what a Finish may carry.
 
 
 @dataclass
@@ -45,7 +46,7 @@ class CallRecord:
     def __init__(self, allow_undone: bool | None) -> None:
         self._allow_undone = allow_undone
         self.by_adapter = False
-        """A model makes the calls. Plain code that catches a refusal is taken to have dealt with it."""
+        """A model makes the calls."""
         self.entries: list[Entry] = []
         self.shown: set[str] = set()
         """The effects that a refusal has shown in place of what was asked for."""
@@ -58,15 +59,11 @@ class CallRecord:
         """The entries that have a place in a graph, and are not in the journal yet."""
 
     @property
-    def _failures_count(self) -> bool:
-        return self.by_adapter if self._allow_undone is None else not self._allow_undone
-
-    @property
     def any_failed(self) -> bool:
-        return self._failures_count and any(entry.failed for entry in self.entries)
+        return not self._allow_undone and any(entry.failed for entry in self.entries)
 
     def add(self, entry: Entry, place: Any = None) -> None:
-        if self.by_adapter or self._failures_count:
+        if self.by_adapter or not self._allow_undone:
             self.entries.append(entry)
         if place is not None:
             self.unsaved.append((place, entry))
@@ -110,14 +107,33 @@ class CallRecord:
                 outcomes.append(entry.outcome)
         if unmended:
             raise Unmet.of([None], decode(result))
+        if len(outcomes) > _MAX_OUTCOMES:
+            outcomes = _unsettled(outcomes)
         return outcomes + [pb.CallOutcome(end=pb.CallEnd.KEPT, token=token) for token in sorted(self._accepted())]
 
     def _accepted(self) -> set[str]:
-        """A model that was told what stands, and ends its work, keeps it. It may lack a tool to say so.
+        """A caller that was told what stands, and ends its work, keeps it. It may lack a tool to say so.
 
         But it may have been shown the very effect that it failed to change.
         """
-        if not self.by_adapter:
+        if self._allow_undone is False and not self.by_adapter:
             return set()
         told = self.shown if any(entry.change for entry in self.entries) else self.shown | self.briefed
         return told - {entry.outcome.token for entry in self.entries if entry.failed}
+
+
+def _unsettled(outcomes: list[pb.CallOutcome]) -> list[pb.CallOutcome]:
+    """Drops each failure whose very slot was obtained later, and each success that can make no other good."""
+    failures: list[pb.CallOutcome] = []
+    for end in outcomes:
+        if end.end in FAILURES:
+            failures.append(end)
+        elif end.end == pb.CallEnd.OBTAINED:
+            failures = [failed for failed in failures if failed.token or failed.intent != end.intent]
+    tokens = {token for failed in failures for token in (failed.token, *failed.in_the_way)}
+    kinds = {failed.intent.kind for failed in failures if failed.intent is not None}
+
+    def may_mend(end: pb.CallOutcome) -> bool:
+        return end.token in tokens or (end.intent is not None and end.intent.kind in kinds)
+
+    return [end for end in outcomes if (end in failures if end.end in FAILURES else may_mend(end))]

@@ -1,12 +1,9 @@
 """Cancellation that carries its cause, and that a report to the ledger can outlast."""
 
 import asyncio
-import gc
-import inspect
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import CancelledError, Future
-from types import FrameType
 from typing import Any, Self, TypeVar
 
 from ..errors import LedgerError
@@ -15,8 +12,6 @@ T = TypeVar("T")
 
 GRACE = 2.0
 """How long the SDK outlasts its caller to tell the ledger how a claim ended. It covers a failover."""
-_LOOK_AGAIN = 0.25
-_WRAPPERS = ("async_generator_asend", "async_generator_athrow", "anext_awaitable", "coroutine_wrapper")
 
 
 class Interruption:
@@ -40,41 +35,6 @@ class Interruption:
         task, self._task = self._task, None
         if task and self._cause and task.uncancel() <= self._cancelling and kind is asyncio.CancelledError:
             raise self._cause from None
-
-
-class GeneratorInterruption(Interruption):
-    """For a body in an async generator. Any task may advance that, and while it has yielded none is in the body."""
-
-    def __init__(self, frame: FrameType) -> None:
-        super().__init__()
-        self._task = None
-        self._frame: FrameType | None = frame
-
-    def cut(self, cause: Exception | None) -> None:
-        if self._frame is None or self._cause is not None:
-            return
-        self._task = next((t for t in asyncio.all_tasks(self.loop) if _awaits(t.get_coro(), self._frame)), None)
-        if self._task is None:
-            self.loop.call_later(_LOOK_AGAIN, self.cut, cause)
-            return
-        self._cancelling = self._task.cancelling()
-        super().cut(cause)
-
-    def __exit__(self, kind: object, *_: object) -> None:
-        self._frame = None
-        super().__exit__(kind)
-
-
-def _awaits(awaited: Any, frame: FrameType) -> bool:
-    """Whether a frame is in the chain of what a suspended coroutine awaits."""
-    if inspect.iscoroutine(awaited):
-        return _awaits(awaited.cr_await, frame)
-    if inspect.isasyncgen(awaited):
-        return awaited.ag_frame is frame or _awaits(awaited.ag_await, frame)
-    if inspect.isgenerator(awaited):
-        return _awaits(awaited.gi_yieldfrom, frame)
-    # What `anext` and its like return shows its generator only to the garbage collector.
-    return type(awaited).__name__ in _WRAPPERS and _awaits(next(iter(gc.get_referents(awaited)), None), frame)
 
 
 class Scope:

@@ -79,7 +79,7 @@ async def _call(
         # An observed tool may send a key of its own, so its unread token proves nothing.
         grants = Grant._of(answers, needs_token=needed and not a.observed)
         call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch, observed=a.observed)
-        marks = Marks(a, call, unread=all(answer.unread for answer in answers))
+        marks = Marks(a, call)
         try:
             ends = await _offer(scope, offer, call)
         finally:

@@ -135,7 +135,6 @@ class _StandIn:
         call.amount_unknown, call.pending = unclear, claim.pending
         call.needs, call.cancel_on_loss, call.claimed_amount = asked.needs, asked.cancel_on_loss, asked.amount
         call.tool, call.decimals = asked.tool, asked.decimals
-        call.tool_variant, call.other_variants = asked.tool_variant, asked.other_variants
         self._observer.record(call)
 
     def _resolve(self, r: pb.ResolveRequest) -> pb.Claim:

@@ -95,9 +95,6 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
         except Undone as refusal:
             refusal.task, refusal.step = step.task, step.name
             raise
-        if not answer.view:
-            await release(a)
-            raise LedgerError("this SDK needs a cluster at level 2: upgrade the nodes first")
         return a
 
 

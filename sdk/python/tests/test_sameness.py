@@ -2,6 +2,8 @@
 
 import dataclasses
 import enum
+import functools
+import json
 import uuid
 from decimal import Decimal
 
@@ -22,12 +24,9 @@ class Size(enum.Enum):
     SINGLE, SUITE = 1, 2
 
 
-def single():
-    pass
-
-
-def suite():
-    pass
+@dataclasses.dataclass(frozen=True)
+class Cabin:
+    beds: int
 
 
 def tool_for(hotel, size, **options):
@@ -47,45 +46,112 @@ class Desk:
         return self.hotel.book(grant, self.size)
 
 
-class OtherDesk:
-    def book(self, grant, name):
-        pytest.fail("its slot is held")
+SIZES = {
+    "text read at run time": json.loads('["single", "suite"]'),
+    "number": (1, 2),
+    "enum": list(Size),
+    "frozen dataclass": (Cabin(1), Cabin(2)),
+    "attribute": ("single", "suite"),
+}
 
 
-@pytest.mark.parametrize("kind", ["literal", "enum", "function", "attribute", "class", "lambda"])
+@pytest.mark.parametrize("kind", SIZES)
 def test_two_tools_with_one_name_do_not_pass_for_each_other(ledger, task, hotel, kind):
-    protect = il.protect(provider=hotel.provider, intent=ROOM, if_differs="swap")
-    lambdas = [
-        lambda grant, name: hotel.book(grant, "a single"),
-        lambda grant, name: hotel.book(grant, "a suite"),
-    ]
+    def make(size):
+        if kind == "attribute":
+            return il.protect(provider=hotel.provider, intent=ROOM, if_differs="swap")(Desk(hotel, size).book)
+        return tool_for(hotel, size, if_differs="swap")
 
-    def make(i):
-        if sizes := {"literal": ("single", "suite"), "enum": list(Size), "function": (single, suite)}.get(kind):
-            return tool_for(hotel, sizes[i], if_differs="swap")
-        if kind == "lambda":
-            return protect(lambdas[i])
-        return protect((OtherDesk() if kind == "class" and i else Desk(hotel, ("single", "suite")[i])).book)
-
+    first, second = SIZES[kind]
     with ledger.begin(task, "book"):
-        room = make(0)("Harbour")
+        room = make(first)("Harbour")
     with pytest.raises(il.Differs, match="another tool"):
-        ledger.run(task, "book", lambda _: make(1)("Harbour"))
-    assert [ledger.run(task, "book", lambda _: make(0)("Harbour"))] == hotel.standing() == [room]
+        ledger.run(task, "book", lambda _: make(second)("Harbour"))
+    assert [ledger.run(task, "book", lambda _: make(first)("Harbour"))] == hotel.standing() == [room]
 
 
-@pytest.mark.parametrize("of_run", [lambda _: uuid.uuid4().hex, lambda number: number], ids=["id", "count"])
-def test_a_tool_that_is_made_anew_for_each_run_is_one_tool(ledger, task, hotel, of_run):
+def test_two_definitions_with_one_name_do_not_pass_for_each_other(ledger, task, hotel):
+    protect = il.protect(provider=hotel.provider, intent=ROOM)
+    single = protect(lambda grant: hotel.book(grant, "a single"))
+    suite = protect(lambda grant: hotel.book(grant, "a suite"))
     with ledger.begin(task, "book"):
-        room = tool_for(hotel, of_run(1))("Harbour")
-    assert ledger.run(task, "book", lambda _: tool_for(hotel, of_run(2))("Harbour")) == room
+        single()
+    with pytest.raises(il.Invalid, match="another function"):
+        ledger.run(task, "book", lambda _: suite())
+    assert ledger.run(task, "book", lambda _: single()) == "a single"
 
 
-def test_a_call_that_was_stored_with_no_variant_is_repeated(ledger, task, hotel):
+@pytest.mark.parametrize("stated", [{"name": "book"}, {"request": lambda name: name}], ids=["name", "request"])
+def test_a_tool_that_is_made_anew_for_each_run_is_one_tool_if_it_says_so(ledger, task, hotel, stated):
+    with ledger.begin(task, "book"):
+        room = tool_for(hotel, uuid.uuid4().hex, **stated)("Harbour")
+    assert ledger.run(task, "book", lambda _: tool_for(hotel, uuid.uuid4().hex, **stated)("Harbour")) == room
+
+
+def test_a_name_matches_what_was_stored_under_the_functions_name(ledger, task, hotel):
     with ledger.begin(task, "book") as attempt:
         attempt.perform(ROOM, hotel.book, provider=hotel.provider, request={"name": "Harbour"}, tool="book")
-    tools = tool_for(hotel, "single"), tool_for(hotel, "suite")
-    assert ledger.run(task, "book", lambda _: tools[0]("Harbour")) == "a room"
+    assert ledger.run(task, "book", lambda _: tool_for(hotel, "single", name="book")("Harbour")) == "a room"
+
+
+def test_a_call_with_no_request_repeats_only_its_own_steps(ledger, task, hotel):
+    def book(attempt):
+        return attempt.perform(ROOM, hotel.book, provider=hotel.provider).receipt
+
+    with ledger.begin(task, "book") as attempt:
+        assert book(attempt) == book(attempt) == "a room"
+    assert ledger.run(task, "book", book) == "a room"
+    with pytest.raises(il.Differs, match="request"):
+        ledger.run(task, "change", book)
+
+
+@pytest.mark.parametrize("bind", ["closure", "partial"])
+def test_a_retry_with_no_request_that_chooses_anew_is_refused(ledger, task, hotel, bind):
+    def book(attempt, room):
+        call = functools.partial(hotel.book, room=room) if bind == "partial" else lambda grant: hotel.book(grant, room)
+        return attempt.perform(ROOM, call, provider=hotel.provider).receipt
+
+    with ledger.begin(task, "book") as attempt:
+        book(attempt, "Harbour")
+    with pytest.raises(il.Differs):
+        ledger.run(task, "book", lambda attempt: book(attempt, "Station"))
+    assert ledger.run(task, "book", lambda attempt: book(attempt, "Harbour")) == "Harbour"
+
+
+def test_two_calls_of_one_attempt_with_no_request_do_not_count_as_one(ledger, task, hotel):
+    with ledger.begin(task, "book") as attempt:
+        attempt.perform(ROOM, lambda grant: hotel.book(grant, "Harbour"), provider=hotel.provider)
+        with pytest.raises(il.Invalid, match="request"):
+            attempt.perform(ROOM, lambda grant: hotel.book(grant, "Station"), provider=hotel.provider)
+
+
+class Payer(pydantic.BaseModel):
+    name: str = "Ada"
+    _card: str = ""
+
+
+def payer_with(card):
+    payer = Payer()
+    payer._card = card
+    return payer
+
+
+@dataclasses.dataclass
+class Wallet:
+    card: dataclasses.InitVar[str]
+
+    def __post_init__(self, card):
+        self._card = card
+
+
+@pytest.mark.parametrize("holding", [payer_with, Wallet])
+def test_a_field_that_is_not_stored_still_parts_two_calls(ledger, task, hotel, holding):
+    book = tool_for(hotel, "a room")
+    with ledger.begin(task, "book"):
+        room = book(holding("visa"))
+    with pytest.raises(il.Differs):
+        ledger.run(task, "book", lambda _: book(holding("amex")))
+    assert ledger.run(task, "book", lambda _: book(holding("visa"))) == room
 
 
 def graph_calling(ledger, task, tools, name):
@@ -105,7 +171,7 @@ def graph_calling(ledger, task, tools, name):
 @pytest.mark.parametrize("framework", [OpenAI, Pydantic, None], ids=["OpenAI", "Pydantic", "LangGraph"])
 def test_an_agent_tells_a_factorys_tools_apart_by_the_names_that_its_model_sees(ledger, task, hotel, framework):
     def told(name):
-        tools = [tool_for(hotel, beds) for beds in (1, 2)]
+        tools = [tool_for(hotel, [beds]) for beds in (1, 2)]
         tools[0].__name__, tools[1].__name__ = "book_single", "book_double"
         if framework is None:
             return graph_calling(ledger, task, tools, name)
@@ -117,9 +183,9 @@ def test_an_agent_tells_a_factorys_tools_apart_by_the_names_that_its_model_sees(
             framework(task, False, tools, [[(name, {"name": "Harbour"})], crash])()
         return crashed.value.args[0]
 
-    assert told("book_single") == "1 at Harbour"
+    assert told("book_single") == "[1] at Harbour"
     assert told("book_double").startswith("Not done")
-    assert told("book_single") == "1 at Harbour"
+    assert told("book_single") == "[1] at Harbour"
 
 
 def test_one_function_that_is_offered_twice_is_one_tool(ledger, task, hotel):
@@ -130,16 +196,6 @@ def test_one_function_that_is_offered_twice_is_one_tool(ledger, task, hotel):
     tools = [il.protect(provider=hotel.provider, intent=ROOM, if_differs=how)(reserve) for how in ("refuse", "swap")]
     tools[0].__name__, tools[1].__name__ = names = "book_room", "change_room"
     assert [graph_calling(ledger, task, tools, name) for name in names] == ["Harbour", "Harbour"]
-
-
-def test_a_lambda_that_a_deployment_has_moved_is_the_same_tool(ledger, task, hotel):
-    def deployed(lines):
-        source = "\n" * lines + "(lambda grant: grant.fence,\nlambda grant: grant.token)"
-        return [il.protect(provider=hotel.provider, intent=ROOM)(tool) for tool in eval(source)][1]
-
-    with ledger.begin(task, "book"):
-        token = deployed(0)()
-    assert ledger.run(task, "book", lambda _: deployed(1)()) == token
 
 
 class Stay(pydantic.BaseModel):

@@ -1,0 +1,78 @@
+"""A step whose code catches the failure of a protected call."""
+
+from contextlib import suppress
+
+import pytest
+
+import intentledger as il
+
+PAYMENT, ROOM = il.Intent("payment"), il.Intent("lodging")
+
+
+def decline(grant):
+    raise il.Declined("no funds")
+
+
+def test_a_caught_decline_does_not_finish_the_step(ledger, task, bank):
+    def pay(attempt, *calls):
+        for call in calls:
+            with suppress(il.NotPerformed):
+                return attempt.perform(PAYMENT, call, provider=bank.provider, amount=300).receipt
+        return "sorry"
+
+    with pytest.raises(il.Unmet):
+        ledger.run(task, "pay", lambda attempt: pay(attempt, decline))
+    assert ledger.run(task, "tip", lambda attempt: pay(attempt, decline), allow_undone=True) == "sorry"
+    assert ledger.run(task, "pay", lambda a: pay(a, decline, lambda grant: bank.charge(grant.token, 300))) == "charged"
+
+
+def test_a_step_that_was_shown_what_stands_may_keep_it(ledger, task, hotel):
+    book = il.protect(provider=hotel.provider, intent=ROOM)(hotel.book)
+
+    def change(_):
+        try:
+            return book("Station")
+        except il.Differs as refusal:
+            return refusal.claims[0].receipt
+
+    ledger.run(task, "book", lambda _: book("Harbour"))
+    with pytest.raises(il.Unmet):
+        ledger.run(task, "change", change, allow_undone=False)
+    assert ledger.run(task, "change", change) == "Harbour"
+
+
+def test_a_cancel_that_lacks_a_receipt_is_not_taken_for_done(ledger, task):
+    nights = set()
+
+    def cancel(claim):
+        for part in [*claim.amended, claim]:
+            nights.discard(part.receipt and part.receipt["night"])
+        return il.Finding("cancelled")
+
+    def extend(attempt, night, amends):
+        def call(_):
+            nights.add(night)
+            return {"night": night, "voucher": "x" * 400_000}
+
+        return attempt.perform(ROOM, call, provider=task, amount=100 * night, amends=amends).token
+
+    ledger.set_provider(inn := il.Provider(task, cancel=cancel))
+    ledger.serve(inn)
+    token = None
+    for night in range(1, 7):
+        token = ledger.run(task, f"night-{night}", lambda attempt: extend(attempt, night, token))  # noqa: B023
+    with pytest.raises((il.Unresolved, il.Kept)):
+        ledger.run(task, "cancel", lambda attempt: attempt.cancel(token).state, patience=2)
+    assert nights
+
+
+def test_a_step_of_thousands_of_calls_finishes_once_its_one_failure_is_made_good(ledger, task, hotel):
+    def seat_everyone(attempt):
+        with suppress(il.NotPerformed):
+            attempt.perform(il.Intent("seat", "0"), decline, provider=hotel.provider)
+        for first in range(0, 2100, 100):
+            seats = [il.Item(il.Intent("seat", str(number))) for number in range(first, first + 100)]
+            attempt.perform_all(seats, lambda grants: [grants[0].token] * len(grants), provider=hotel.provider)
+        return "seated"
+
+    assert ledger.run(task, "seats", seat_everyone) == "seated"
