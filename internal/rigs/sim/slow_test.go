@@ -311,3 +311,29 @@ func (s scene) holdData(from, to *machine) (release func()) {
 		l.bytesPerS = 0
 	}
 }
+
+func TestManyDamagedReplicasMendOverSlowLinksAndNothingCrossesTwice(t *testing.T) {
+	const partitions = 16
+	play(t, roomy(3, partitions), func(s scene) {
+		sick := s.machines[0]
+		var trips []*trip
+		for group := range uint32(partitions) {
+			trips = append(trips, s.tripIn(group+1))
+			g := s.begin(trips[group], "hotel", time.Minute)
+			s.do(&v1.DecideRequest{Attempt: g.attempt, Decision: &v1.Decision{Key: "plan", Value: make([]byte, 400*kib)}})
+		}
+		s.sleep(3 * time.Second)
+		for _, t := range trips {
+			for _, r := range s.chunks(sick, t) {
+				s.spoil(sick, t, r)
+			}
+		}
+		carried := s.limitLinks(256 * kib)
+		s.restart(sick)
+		s.sleep(time.Second)
+		sick.scrub()
+		s.within(45*time.Second, "every replica is mended", func() bool { return s.counted("log: mended the state") == partitions })
+		s.expect(carried() < partitions*400*kib*3/2, "the links carried %d KiB", carried()/kib)
+		s.limitLinks(0)
+	})
+}

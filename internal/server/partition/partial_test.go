@@ -154,7 +154,8 @@ func (m *member) forgetIdleTask() {
 
 func (m *member) Diverged(r *replica.Replica) { r.Close() }
 
-func (m *member) MayPull() bool { return true }
+func (m *member) MayPull(uint32) bool      { return true }
+func (m *member) Transferring(uint64) bool { return false }
 
 func (m *member) Deaf(uint64) bool { return false }
 func (m *member) Busy(uint64) bool { return false }

@@ -65,6 +65,11 @@ func (r *Replica) answerSalvage(to uint64, request *wire.SalvageRequest) {
 	})
 }
 
+// NoRecords answers a SalvageRequest for a node that has no replica of the group.
+func NoRecords(m *wire.GroupMessage) *wire.GroupMessage {
+	return &wire.GroupMessage{Group: m.Group, Kind: &wire.GroupMessage_Salvage{Salvage: &wire.Salvage{Id: m.GetSalvageRequest().Id}}}
+}
+
 // wantsSnapshot reports whether a snapshot is to replace the state even if the log has all that it shows.
 func (r *Replica) wantsSnapshot() bool { return r.mending != nil && r.mending.WantsSnapshot() }
 
@@ -93,6 +98,10 @@ func (o mendingOwner) Peers() []uint64             { return o.r.peers() }
 func (o mendingOwner) MeetLevel(level uint32) bool { return o.r.meetLevel(level) }
 func (o mendingOwner) Pulling() bool               { return o.r.Pulling() }
 func (o mendingOwner) Reopen(news string)          { o.r.reopen(news) }
+
+func (o mendingOwner) MayPull() bool                 { return o.r.host.MayPull(o.r.group) }
+func (o mendingOwner) Gone(peer uint64) bool         { return o.r.host.Gone(peer) }
+func (o mendingOwner) Transferring(peer uint64) bool { return o.r.host.Transferring(peer) }
 
 func (o mendingOwner) AskForRecords(peer uint64, request *wire.SalvageRequest) {
 	o.r.send(peer, &wire.GroupMessage{Kind: &wire.GroupMessage_SalvageRequest{SalvageRequest: request}})

@@ -62,8 +62,10 @@ type Host interface {
 	Wake(r *Replica)
 	// LeaderChanged reports that Leader or Serving has a new answer.
 	LeaderChanged(r *Replica)
-	// MayPull reports whether there is room to receive one more snapshot.
-	MayPull() bool
+	// MayPull reports whether it is a group's turn to receive a snapshot or to mend. It keeps its place by asking in every tick.
+	MayPull(group uint32) bool
+	// Transferring reports that a long transfer to or from a member is getting on.
+	Transferring(member uint64) bool
 	// MayCopy reports whether old entries may be sent now, and Copied how many bytes were.
 	MayCopy() bool
 	Copied(size int)

@@ -23,6 +23,8 @@ type snapshotHost struct {
 	r *Replica
 }
 
+func (h snapshotHost) MayPull() bool { return h.Host.MayPull(h.r.group) }
+
 // Send delays the request for a first page until the log is synced. The starts that came with the offer
 // are then durable before the snapshot is, which may make this replica a voter.
 func (h snapshotHost) Send(to uint64, m *wire.GroupMessage) {

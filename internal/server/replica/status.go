@@ -55,7 +55,7 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 	case r.failure != nil:
 		return "an operator, because it has stopped: " + r.failure.Error()
 	case r.mending != nil && (vouched || r.refetch.blocked):
-		return r.mending.WaitsFor()
+		return r.mending.WaitsFor(name)
 	case r.refetch.blocked:
 		return r.refetch.WaitsFor()
 	case !vouched && len(r.standing.Unreported()) == 0:

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxPulls is how many snapshots a node receives at once, though each shard may have one.
+	// maxPulls is how many of a node's replicas receive a snapshot or mend at once, though each shard may have one.
 	maxPulls = 2
 	// ordinaryTaskBytes is about what a finished task takes in memory.
 	ordinaryTaskBytes = 8 << 10
@@ -58,15 +58,11 @@ func (h replicaHost) LeaderChanged(r *replica.Replica) {
 	h.s.unstrand(g)
 }
 
-func (h replicaHost) MayPull() bool {
-	pulls := 0
-	for _, r := range h.s.replicas {
-		if r.Pulling() {
-			pulls++
-		}
-	}
-	return pulls < max(maxPulls/h.s.partitionShards(), 1)
+func (h replicaHost) MayPull(group uint32) bool {
+	return h.s.pulls.Turn(group, max(maxPulls/h.s.partitionShards(), 1))
 }
+
+func (h replicaHost) Transferring(member uint64) bool { return h.s.link(member).Status().Transferring }
 
 func (h replicaHost) Placement(group uint32) *wire.Placement { return h.s.placement(group) }
 

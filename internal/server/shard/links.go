@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"intentledger/internal/server/bulk"
 	"intentledger/internal/server/peers"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/wire"
@@ -20,7 +21,8 @@ const numberedStartsLevel = 2
 // links is a shard's traffic with other nodes. Each pass sends a peer one envelope, or a few.
 type links struct {
 	linkByID map[uint64]*link
-	allLinks []*link // in a fixed order
+	allLinks []*link           // in a fixed order
+	pulls    bulk.Line[uint32] // of groups; see MayPull
 	toSend   []*link
 	callsAt  sync.Map // each link's, by member. All shards use the control shard's.
 }
@@ -168,6 +170,8 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 		replicaHost{s}.Send(e.From, replica.ReportNothing(m))
 	case m.GetEntryRequest() != nil:
 		replicaHost{s}.Send(e.From, replica.NoEntries(m))
+	case m.GetSalvageRequest() != nil:
+		replicaHost{s}.Send(e.From, replica.NoRecords(m))
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"intentledger/internal/common/apikey"
 	"intentledger/internal/common/certs"
 	"intentledger/internal/common/netaddr"
+	"intentledger/internal/server/bulk"
 )
 
 // Credentials are both empty for a keyless cluster.
@@ -116,7 +117,7 @@ func (c *Client) At(addr string) (*Client, error) {
 		url = "http://" + addr
 	}
 	client := connect.NewClient(
-		connecthttp.NewTransport(&http.Client{Transport: c.http}, url, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)),
+		connecthttp.NewTransport(&http.Client{Transport: bulk.Transport{RoundTripper: c.http}}, url, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)),
 		bearer(c.key))
 	return &Client{
 		Admin:  ledgerv1connect.NewAdminClient(client),

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/bulk"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/tools/apiclient"
 )
@@ -22,6 +23,8 @@ const (
 	writePatience = 5 * time.Second
 	mostPatience  = 30 * time.Second
 	retryPause    = 50 * time.Millisecond
+	// pagesAtOnce of a log, of 1 MiB each, keep a link of 1 Gbit/s busy up to a round trip of 60 ms.
+	pagesAtOnce = 8
 	// shunFor is how long requests stay away from a leader that could not be reached. Another node
 	// forwards them meanwhile, as it must if only the given address is open to this machine.
 	shunFor = 5 * time.Second
@@ -41,6 +44,7 @@ type cluster struct {
 	Options
 	id       string
 	patience time.Duration
+	pages    pageLine
 	endless  bool // No request is ever given up.
 
 	mu      sync.Mutex
@@ -52,6 +56,13 @@ type cluster struct {
 type node struct {
 	client   *apiclient.Client
 	failedAt time.Time
+}
+
+func newCluster(o Options, id string) *cluster {
+	return &cluster{
+		Options: o, id: id, patience: readPatience, pages: make(pageLine, pagesAtOnce),
+		nodes: []*node{{client: o.Client}}, leaders: map[uint32]*node{},
+	}
 }
 
 // dial reads the catalog at the given node, and learns of the others.
@@ -66,8 +77,7 @@ func dial(ctx context.Context, o Options) (*cluster, *v1.ReadCatalogResponse, er
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &cluster{Options: o, id: catalog.Routes.GetCluster(), patience: readPatience, leaders: map[uint32]*node{}}
-	c.nodes = []*node{{client: o.Client}}
+	c := newCluster(o, catalog.Routes.GetCluster())
 	c.learn(catalog.Routes.GetMembers())
 	for _, route := range catalog.Routes.GetRoutes() {
 		c.leaders[route.Partition] = c.members[route.Replicas[0]]
@@ -121,15 +131,46 @@ func (c *cluster) failed(group uint32, at *node) {
 	c.leaders[group] = slices.MinFunc(c.nodes, func(a, b *node) int { return a.failedAt.Compare(b.failedAt) })
 }
 
+// A pageLine bounds the pages in flight. Requests whose answers are small join the nil one.
+type pageLine chan struct{}
+
+func (l pageLine) join(ctx context.Context) error {
+	if l == nil {
+		return nil
+	}
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l pageLine) leave() {
+	if l != nil {
+		<-l
+	}
+}
+
 // call repeats a request, which must be safe to repeat, until a node answers or refuses it.
 func call[Response any](ctx context.Context, c *cluster, group uint32, send func(context.Context, *apiclient.Client) (Response, error)) (Response, error) {
-	began, patience := time.Now(), c.patience
+	return callInLine(ctx, c, nil, group, send)
+}
+
+// callInLine leaves the line between tries, so that a partition that is down holds up no other.
+func callInLine[Response any](ctx context.Context, c *cluster, line pageLine, group uint32, send func(context.Context, *apiclient.Client) (Response, error)) (Response, error) {
+	var failedFor time.Duration // The time in line does not count.
+	patience := c.patience
 	for {
-		at := c.nodeFor(group)
-		try, cancel := context.WithTimeout(ctx, patience)
+		if err := line.join(ctx); err != nil {
+			return *new(Response), err
+		}
+		at, sent := c.nodeFor(group), time.Now()
+		try, cancel := bulk.Watch(ctx, patience)
 		response, err := send(try, at.client)
 		silent := try.Err() != nil
 		cancel()
+		line.leave()
 		switch {
 		case err == nil:
 			if forwarded, ok := any(response).(interface{ GetServedBy() uint64 }); ok {
@@ -144,7 +185,7 @@ func call[Response any](ctx context.Context, c *cluster, group uint32, send func
 			return response, err
 		}
 		err = fmt.Errorf("%s, at %s: %w", directory.GroupName(group), at.client.Addr(), err)
-		if !c.endless && time.Since(began) > c.Timeout {
+		if failedFor += time.Since(sent) + retryPause; !c.endless && failedFor > c.Timeout {
 			return response, fmt.Errorf("gave up after %s: %w", c.Timeout, err)
 		}
 		c.Progress.Trouble.Store(&err)

@@ -13,6 +13,9 @@ import (
 // prove that it continues that history.
 var errNeedsScan = errors.New("the log does not show that it extends the backup")
 
+// A partition that is this far behind may answer with a full page. One that keeps up gets only what was written meanwhile.
+const behindAfter = time.Second
+
 // readLog reads a partition's log from p up to the present. It moves p past each page, and then
 // gives take the page's changes.
 func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change) error) error {
@@ -20,9 +23,13 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		return errNeedsScan
 	}
 	for {
-		after := &v1.LogPosition{Index: p.Index, Term: p.Term, Checksum: uint64(p.Checksum)}
+		after := p.position()
 		var asked time.Time
-		page, err := call(ctx, c, p.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadLogResponse, error) {
+		var line pageLine
+		if time.Since(p.Time) > behindAfter {
+			line = c.pages
+		}
+		page, err := callInLine(ctx, c, line, p.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadLogResponse, error) {
 			asked = time.Now()
 			return client.Backup.ReadLog(ctx, &v1.ReadLogRequest{Cluster: c.id, Partition: p.ID, After: after})
 		})
@@ -55,6 +62,10 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 			return err
 		}
 	}
+}
+
+func (p *Partition) position() *v1.LogPosition {
+	return &v1.LogPosition{Index: p.Index, Term: p.Term, Checksum: uint64(p.Checksum)}
 }
 
 func (p *Partition) moveTo(position *v1.LogPosition, leader uint64) {

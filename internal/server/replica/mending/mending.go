@@ -18,6 +18,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"intentledger/internal/server/bulk"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/mend"
 	"intentledger/internal/server/replica/members"
@@ -26,7 +27,7 @@ import (
 )
 
 const (
-	// Both waits double with each pass that leaves something unmended, up to 16 times.
+	// Both waits double with each pass that leaves something unmended, up to 16 times. The first counts only silence.
 	salvageTimeout = 500 * time.Millisecond
 	mendAgainAfter = 100 * time.Millisecond
 	// Peers may need a checkpoint or two before they are recent enough. After this many passes the
@@ -47,6 +48,12 @@ type Replica interface {
 	Rand() *rand.Rand
 	// Peers lists the other members that may hold a replica.
 	Peers() []uint64
+	// MayPull reports whether it is this replica's turn among the node's. It keeps its place by asking in every tick.
+	MayPull() bool
+	// Gone reports that a peer answers no ping.
+	Gone(peer uint64) bool
+	// Transferring reports that a long transfer to or from a peer is getting on.
+	Transferring(peer uint64) bool
 	AskForRecords(peer uint64, request *wire.SalvageRequest)
 	// Work runs work on the state lane, and then done on the loop. It runs neither once m has been overtaken.
 	Work(m *Mending, work func() error, done func())
@@ -88,6 +95,8 @@ type Mending struct {
 
 	todo, unmended []storage.KeyRange // of this pass
 	silent         []uint64           // peers that have not answered in this pass
+	silentBefore   []uint64           // the same, of the last pass
+	progressed     bool               // this pass has mended something
 	failedPasses   int
 	resumeAt       time.Duration
 
@@ -101,7 +110,7 @@ type Mending struct {
 	pausedUntil time.Duration      // 0 if it has never paused
 
 	request *wire.SalvageRequest // the one that is out, to sources[0]
-	askedAt time.Duration
+	wait    bulk.Wait
 }
 
 // OfHoles fills holes in a state whose mark is at an index.
@@ -119,14 +128,27 @@ func Renewal(c Config, index uint64) *Mending {
 func (m *Mending) Renews() bool { return m.renewal != nil }
 
 // Tick begins a pass, or gives up on a peer, if that is due.
+//
+// A node's replicas take turns at their passes. That bounds the pages on its links, and the pieces in its memory.
 func (m *Mending) Tick() {
-	switch now := m.replica.Now(); {
+	now := m.replica.Now()
+	if now < m.resumeAt {
+		return
+	}
+	switch hasTurn := m.replica.MayPull(); {
 	case m.WantsSnapshot():
 		m.awaitSnapshot(now)
-	case m.assembly == nil && now >= m.resumeAt:
+	case m.assembly == nil && hasTurn:
 		m.beginAssembly()
-	case m.request != nil && now-m.askedAt > m.backOff(salvageTimeout):
-		m.request, m.silent = nil, append(m.silent, m.sources[0])
+	case m.request != nil:
+		m.awaitPage(now, m.sources[0])
+	}
+}
+
+func (m *Mending) awaitPage(now time.Duration, peer uint64) {
+	silence := m.wait.Silence(now, m.replica.Transferring(peer))
+	if silence > m.backOff(salvageTimeout) || silence > 0 && m.replica.Gone(peer) {
+		m.request, m.silent = nil, append(m.silent, peer)
 		m.nextSource()
 	}
 }
@@ -171,7 +193,7 @@ func (m *Mending) beginAssembly() {
 func (m *Mending) askSource(keys []storage.KeyRange) {
 	request := &wire.SalvageRequest{Id: m.replica.Rand().Uint64(), Keys: mend.ToWire(keys)}
 	if source := m.sources[0]; source != m.config.Self {
-		m.request, m.askedAt = request, m.replica.Now()
+		m.request, m.wait = request, bulk.WaitFrom(m.replica.Now())
 		m.replica.AskForRecords(source, request)
 		return
 	}
@@ -253,6 +275,7 @@ func (m *Mending) nextSource() {
 func (m *Mending) endAssembly() {
 	m.todo = slices.Concat(storage.Subtract(m.taken, m.assembly.Keys()), m.todo)
 	m.unmended = append(m.unmended, m.lacking...)
+	m.progressed = m.progressed || len(storage.Subtract(m.assembly.Keys(), m.lacking)) > 0
 	m.assembly, m.taken, m.gathered = nil, nil, 0
 	switch {
 	case len(m.todo) > 0:
@@ -271,6 +294,7 @@ func (m *Mending) endAssembly() {
 
 func (m *Mending) planNextPass() {
 	m.resumeAt = m.replica.Now() + m.backOff(mendAgainAfter)
+	m.silentBefore, m.progressed = m.silent, false
 	m.todo, m.unmended, m.silent = storage.Subtract(m.unmended, nil), nil, nil
 	m.failedPasses++
 	if m.renewal == nil && m.failedPasses >= passesBeforeLog {
@@ -281,14 +305,17 @@ func (m *Mending) planNextPass() {
 }
 
 // WaitsFor says in words what keeps the replica from being whole.
-func (m *Mending) WaitsFor() string {
+func (m *Mending) WaitsFor(name func(member uint64) string) string {
 	switch {
 	case m.renewal != nil:
 		return "its peers' states, in place of entries that its log has lost"
 	case m.WantsSnapshot():
 		return "a snapshot, since one of its damaged tasks is large"
-	case m.failedPasses < quietPasses:
+	case m.failedPasses < quietPasses || m.progressed:
 		return "its damaged records to be fetched from its peers"
+	}
+	if running := slices.DeleteFunc(slices.Clone(m.silentBefore), m.replica.Gone); len(running) > 0 {
+		return fmt.Sprintf("its damaged records from %s, which runs but has not answered", name(running[0]))
 	}
 	left := len(m.todo) + len(m.taken) + len(m.unmended)
 	return fmt.Sprintf("a good copy of its damaged records, which no running replica has; ranges of keys left: %d", left)

@@ -2,6 +2,7 @@ package mending
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -81,6 +82,12 @@ func (o *owner) EntriesAfterMark() ([]*pb.Entry, uint64)  { return o.log, o.comm
 func (o *owner) Pulling() bool                            { return false }
 func (o *owner) Reopen(news string)                       { o.reopened = news }
 
+func (o *owner) MayPull() bool            { return true }
+func (o *owner) Gone(uint64) bool         { return false }
+func (o *owner) Transferring(uint64) bool { return false }
+
+func name(member uint64) string { return fmt.Sprint("n", member) }
+
 func (o *owner) Work(_ *Mending, work func() error, done func()) {
 	must(o.t, work())
 	done()
@@ -135,8 +142,8 @@ func TestASilentPeerIsPassedOver(t *testing.T) {
 func TestPeersWithLowerMarksCannotSayThatAHistoryHasEnded(t *testing.T) {
 	o := newOwner(t, map[uint64]*storage.GroupState{2: storeWithTrip(t, ownMark-1), 3: storeWithTrip(t, ownMark-1)})
 	m := o.mendHoles()
-	if o.reopened != "" || !strings.HasPrefix(m.WaitsFor(), "a good copy") {
-		t.Errorf("it has %q, and waits for %s", o.reopened, m.WaitsFor())
+	if o.reopened != "" || !strings.HasPrefix(m.WaitsFor(name), "a good copy") {
+		t.Errorf("it has %q, and waits for %s", o.reopened, m.WaitsFor(name))
 	}
 }
 
@@ -160,5 +167,12 @@ func TestARenewalTakesTheMarkOfTheStoreThatItCopied(t *testing.T) {
 	o.expectTrip(ownMark + 9)
 	if mark := o.state.Mark(); mark.Index != ownMark+9 {
 		t.Errorf("its mark is %v", mark)
+	}
+}
+
+func TestAPeerThatRunsAndHasNotAnsweredMayHaveAGoodCopy(t *testing.T) {
+	o := newOwner(t, map[uint64]*storage.GroupState{2: storeWithTrip(t, ownMark-1)})
+	if waitsFor := o.mendHoles().WaitsFor(name); !strings.Contains(waitsFor, "from n3, which runs") {
+		t.Errorf("it waits for %s", waitsFor)
 	}
 }

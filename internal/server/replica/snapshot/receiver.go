@@ -5,13 +5,14 @@ import (
 	"errors"
 	"time"
 
+	"intentledger/internal/server/bulk"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
 
 const (
 	askAgainAfter = 500 * time.Millisecond
-	// A pull that gets no page for this long is given up.
+	// A pull is given up after this much silence.
 	abandonAfter = 5 * time.Second
 )
 
@@ -37,7 +38,7 @@ type pull struct {
 	request  *wire.PageRequest // for the next page
 	view     uint64            // that the first page was of
 	askedAt  time.Duration
-	heardAt  time.Duration
+	wait     bulk.Wait // since the last page
 	writing  bool
 	complete bool
 }
@@ -80,7 +81,7 @@ func (r *Receiver) Accept(offer Offer) (started bool) {
 	}
 	r.postponed = nil
 	request := &wire.PageRequest{Term: offer.Term, Index: offer.At.Index}
-	r.pull = &pull{Offer: offer, into: r.state.Import(), request: request, heardAt: r.host.Now()}
+	r.pull = &pull{Offer: offer, into: r.state.Import(), request: request, wait: bulk.WaitFrom(r.host.Now())}
 	r.askPage()
 	return true
 }
@@ -94,15 +95,16 @@ func (r *Receiver) askPage() {
 // Tick takes the replica's term. It returns a postponed offer of that term once there is room for it.
 func (r *Receiver) Tick(term uint64) (postponed *Offer) {
 	now := r.host.Now()
+	hasTurn := (r.pull != nil || r.postponed != nil) && r.host.MayPull()
 	switch p := r.pull; {
-	case p == nil && r.postponed != nil && r.host.MayPull():
+	case p == nil && hasTurn:
 		offer := r.postponed
 		r.postponed = nil
 		if offer.Term == term {
 			return offer
 		}
 	case !p.awaitsPage():
-	case p.Term < term || now-p.heardAt > abandonAfter:
+	case p.Term < term || p.wait.Silence(now, r.host.Transferring(p.From)) > abandonAfter:
 		r.Abandon()
 	case now-p.askedAt > askAgainAfter:
 		r.askPage()
@@ -131,7 +133,7 @@ func (r *Receiver) ReceivePage(from uint64, page *wire.Page, complete func(Offer
 		}
 		return err
 	}, func() {
-		p.writing, p.heardAt = false, r.host.Now()
+		p.writing, p.wait = false, bulk.WaitFrom(r.host.Now())
 		switch {
 		case r.pull != p || garbled:
 		case len(page.Next) > 0:

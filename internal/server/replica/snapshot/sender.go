@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"intentledger/internal/server/bulk"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -27,8 +28,10 @@ type Host interface {
 	// Work runs work beside the loop, and then done on it. Jobs keep their order.
 	Work(work func() error, done func())
 	Send(to uint64, m *wire.GroupMessage)
-	// MayPull reports whether the node has room to receive one more snapshot.
+	// MayPull reports whether it is this replica's turn to receive. It keeps its place by asking in every tick.
 	MayPull() bool
+	// Transferring reports that a long transfer to or from a member is getting on.
+	Transferring(member uint64) bool
 	// Matched returns how much of the log a follower has. It is false unless this replica leads that one.
 	Matched(follower uint64) (index uint64, leads bool)
 }
@@ -45,7 +48,8 @@ type Sender struct {
 	offeredAt map[uint64]time.Duration // or when that follower last asked for a page
 	pinned    uint64                   // the index of the view that a page was last read from
 	pinnedAt  time.Duration
-	pulledBy  []uint64 // the followers that have asked for pages
+	nextAsk   bulk.Wait // for the request that follows the last page
+	pulledBy  []uint64  // the followers that have asked for pages
 }
 
 // NewSender returns a Sender with nothing on offer.
@@ -77,7 +81,7 @@ func (s *Sender) SendPage(to uint64, request *wire.PageRequest) {
 		return
 	}
 	s.Offered(to)
-	s.pinned, s.pinnedAt = request.Index, s.host.Now()
+	s.pinned, s.pinnedAt, s.nextAsk = request.Index, s.host.Now(), bulk.WaitFrom(s.host.Now())
 	if !slices.Contains(s.pulledBy, to) {
 		s.pulledBy = append(s.pulledBy, to)
 	}
@@ -106,7 +110,7 @@ func (s *Sender) Tick() (lapsed []uint64) {
 	}
 	// Raft may hold an offer that has not been sent yet, and so is not in offeredAt.
 	onOffer := len(s.offeredAt) > 0 || now-s.viewedAt <= offerLapses
-	beingPulled := now-s.pinnedAt <= abandonAfter
+	beingPulled := s.nextAsk.Silence(now, slices.ContainsFunc(s.pulledBy, s.host.Transferring)) <= abandonAfter
 	if !onOffer && !beingPulled {
 		s.Close()
 	}

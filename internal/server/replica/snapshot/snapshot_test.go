@@ -70,6 +70,8 @@ func (p *pair) saveWithConfig(index uint64, value, config string) {
 func (p *pair) Now() time.Duration { return p.now }
 func (p *pair) MayPull() bool      { return !p.full }
 
+func (p *pair) Transferring(uint64) bool { return false }
+
 func (p *pair) Matched(uint64) (uint64, bool) { return p.matched, !p.deposed }
 
 func (p *pair) Work(work func() error, done func()) {
