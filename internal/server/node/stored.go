@@ -75,6 +75,9 @@ func (n *control) trustInDisk() replica.Trust {
 	case n.config.Disk.Log.Contradicted():
 		n.Log.Warn("the data folder lacks writes that this node has acknowledged: it is an old copy, or has lost the end of its log")
 		trust = replica.Contradicted
+	case n.config.Disk.Log.Copied():
+		n.Log.Warn("the data folder is a copy, so it counts as old until its peers have answered")
+		trust = replica.Contradicted
 	}
 	return trust
 }

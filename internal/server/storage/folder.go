@@ -56,6 +56,9 @@ func (o Options) Open(dir, identity string) (*Disk, error) {
 		if isMapped {
 			d.Log.takeOverWitness(identity)
 		}
+		if err := d.Log.watchBirths(f); err != nil {
+			return errors.Join(err, d.Close(), unmap())
+		}
 		d.release = unmap
 		return nil
 	})

@@ -39,6 +39,7 @@ type Log struct {
 	id           uint64
 	witnessed    bool
 	contradicted bool
+	copied       bool // See birth.go.
 	// Damage took records that no summary made up for, so positions or hard states may be missing.
 	incomplete bool
 	droppedEnd bool // Open dropped a last frame that was not proved to be torn.
@@ -72,7 +73,7 @@ func newLog(p Parts, o Options) *Log {
 		random:  p.Random,
 		groups:  map[uint32]*GroupLog{},
 		frame:   make([]byte, frameHeaderSize),
-		writer:  writer{dir: p.Dir, witness: p.Witness, afterWitness: func() {}, segmentSize: o.SegmentSize},
+		writer:  writer{dir: p.Dir, witness: p.Witness, afterWitness: func() {}, afterWrite: func(uint32) error { return nil }, segmentSize: o.SegmentSize},
 	}
 }
 
@@ -103,6 +104,9 @@ func (l *Log) Witnessed() bool { return l.witnessed }
 // Contradicted reports whether, at Open, the log was known to lack a synced write. Either the witness knew
 // of one that the log does not end in, or frames are missing that no later summary makes up for.
 func (l *Log) Contradicted() bool { return l.contradicted || l.incomplete }
+
+// Copied reports whether, at Open, the log's files were known to be copies, which may be old.
+func (l *Log) Copied() bool { return l.copied }
 
 // LostRecords reports that Open found damage that may have taken positions or hard states. The log
 // is then not witnessed. One that is not witnessed may also have lost its end without a trace.

@@ -74,6 +74,7 @@ type writer struct {
 	dir          Dir
 	witness      *Witness
 	afterWitness func() // It follows each store into the witness.
+	afterWrite   func(segment uint32) error
 	segmentSize  int64
 
 	segment  *segment // Where the last frame went,
@@ -106,7 +107,7 @@ func (wr *writer) write(w *Write, witness *Witness) error {
 	witness.confirm(sum)
 	wr.afterWitness()
 	wr.segment, wr.end, wr.sum = w.segment, end, sum
-	if err := wr.retire(w.dropped); err != nil {
+	if err := errors.Join(wr.afterWrite(w.segment.number), wr.retire(w.dropped)); err != nil {
 		return err
 	}
 	return wr.removeSpare(w)
