@@ -19,6 +19,7 @@ func runKey(ctx context.Context, args []string) error {
 		{"create", "make a key and print its secret, once", runKeyCreate},
 		{"list", "list the keys that you administer", runKeyList},
 		{"revoke", "end a key for good", runKeyRevoke},
+		{"confirm", "let suspended keys work again", runKeyConfirm},
 	}, args)
 }
 
@@ -82,38 +83,115 @@ func runKeyList(ctx context.Context, args []string) error {
 			return printJSON(listed)
 		}
 		w := newTable()
-		fmt.Fprintln(w, "NAME\tNAMESPACE\tROLE\tSTATE")
+		fmt.Fprintln(w, "NAME\tNAMESPACE\tROLE\tSTATE\tMADE BY")
 		for _, k := range listed.Keys {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", k.Name, k.Namespace, frontend.RoleName(k.Role), either(k.Revoked, "revoked", "active"))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", k.Name, k.Namespace, frontend.RoleName(k.Role), keyState(k), k.MadeBy)
 		}
 		return w.Flush()
 	})
 }
 
-const keyRevokeHelp = `Usage: intentledger key revoke NAME
+func keyState(k *v1.Key) string {
+	return either(k.Revoked, "revoked", either(k.Suspended, "suspended", "active"))
+}
 
-Ends a key for good, with its open streams and waiting calls. Keys that it made stay. The
-last key that operates the cluster cannot be revoked.
+const keyRevokeHelp = `Usage: intentledger key revoke NAME [--descendants suspend|keep]
 
-Example:
-  intentledger key revoke booking-workers`
+Ends a key for good, with its open streams and waiting calls. The last key that operates the
+cluster cannot be revoked.
+
+Whoever had the key could make more. So the keys that it made, and those that they made, are
+suspended until you confirm them. Your own key is spared, and so are a first key's descendants.
+
+Examples:
+  intentledger key revoke leaked-on-call
+  intentledger key revoke old-deploy --descendants keep`
 
 func runKeyRevoke(ctx context.Context, args []string) error {
 	f := newFlags("key revoke", keyRevokeHelp)
 	node := addClientFlags(f, keyTimeout)
+	descendants := f.String("descendants", "", "`WHAT` to do with the keys that it made: suspend or keep (default: keep for a first key, else suspend)")
 	name, err := f.parseName(args, "key")
 	if err != nil {
 		return err
 	}
+	request := &v1.RevokeKeyRequest{Name: name}
+	switch *descendants {
+	case "":
+	case "keep", "suspend":
+		request.KeepDescendants = new(*descendants == "keep")
+	default:
+		return f.mistake("--descendants must be suspend or keep")
+	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		response, err := client.Admin.RevokeKey(ctx, &v1.RevokeKeyRequest{Name: name})
+		response, err := client.Admin.RevokeKey(ctx, request)
 		if err != nil {
 			return err
 		}
 		fmt.Printf("Revoked the key %s.\n", name)
+		for _, k := range response.Descendants {
+			fmt.Printf("The key %s, made by %s, %s.\n", k.Name, k.MadeBy, either(k.Suspended, "is suspended until you run intentledger key confirm", "still works"))
+		}
 		if len(response.Unreached) > 0 {
 			fmt.Fprintf(os.Stderr, "These nodes have not confirmed that, and may honour the key until they hear from a peer: %q\n", response.Unreached)
 		}
 		return nil
 	})
+}
+
+const keyConfirmHelp = `Usage: intentledger key confirm NAME...
+       intentledger key confirm --all
+
+Lets a suspended key work again. A key is suspended if it came from a backup, which cannot show a
+later revocation, or if the key that made it has been revoked. Revoke those that you do not trust
+before you use --all.
+
+Example:
+  intentledger key confirm booking-workers`
+
+func runKeyConfirm(ctx context.Context, args []string) error {
+	f := newFlags("key confirm", keyConfirmHelp)
+	node := addClientFlags(f, time.Minute)
+	all := f.Bool("all", false, "confirm every suspended key that you administer")
+	names, err := f.parseOperands(args)
+	if err != nil {
+		return err
+	}
+	if *all == (len(names) > 0) {
+		return f.mistake("give either the names of keys, or --all")
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		if *all {
+			if names, err = suspendedKeys(ctx, client); err != nil {
+				return err
+			}
+		}
+		for _, name := range names {
+			err := apiclient.Retry(ctx, func() error {
+				_, err := client.Admin.ConfirmKey(ctx, &v1.ConfirmKeyRequest{Name: name})
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			fmt.Printf("Confirmed the key %s.\n", name)
+		}
+		if len(names) == 0 {
+			fmt.Println("No key is suspended.")
+		}
+		return nil
+	})
+}
+
+func suspendedKeys(ctx context.Context, client *apiclient.Client) (names []string, err error) {
+	err = apiclient.Retry(ctx, func() error {
+		listed, err := client.Admin.ListKeys(ctx, &v1.ListKeysRequest{})
+		for _, k := range listed.GetKeys() {
+			if k.Suspended {
+				names = append(names, k.Name)
+			}
+		}
+		return err
+	})
+	return names, err
 }

@@ -9,7 +9,7 @@ import (
 	"intentledger/internal/tools/backup"
 )
 
-const restoreHelp = `Usage: intentledger restore --from DIR --addr ADDR [--partitions N] [--replicas 3]
+const restoreHelp = `Usage: intentledger restore --from DIR --addr ADDR [--partitions N] [--replicas 3] [--confirm-keys NAME,...]
        intentledger restore --from DIR --check
 
 Creates the cluster from a backup, in place of init. The nodes must have empty data folders, and
@@ -17,6 +17,7 @@ may be more or fewer than the old cluster's. It first reads the whole backup, an
 a file is damaged or missing, or if the cluster is in use. If it is interrupted, run it again.
 
 The new cluster is held: it grants no claim until you run intentledger release-hold.
+The backup's API keys are suspended until you confirm them, here or with intentledger key confirm.
 
 Examples:
   intentledger restore --from /backups/ledger --check
@@ -37,6 +38,8 @@ func runRestore(ctx context.Context, args []string) error {
 	shape := addShapeFlags(f)
 	from := f.String("from", "", "`DIR` of the backup")
 	onlyCheck := f.Bool("check", false, "only check the backup; this needs no cluster")
+	var confirmed list
+	f.Var(&confirmed, "confirm-keys", "`NAMES` of API keys that have not been revoked since the backup, and are to work at once")
 	if err := f.parse(args, "from"); err != nil {
 		return err
 	}
@@ -65,7 +68,7 @@ func runRestore(ctx context.Context, args []string) error {
 	var restored backup.Restored
 	err = node.withOptions(ctx, func(o backup.Options) error {
 		return withProgress(func() (err error) {
-			restored, err = folder.Restore(ctx, o, request)
+			restored, err = folder.Restore(ctx, o, request, confirmed)
 			return err
 		}, func() string {
 			loaded := min(o.Progress.Bytes.Load(), total.Bytes.Load()) // Some is sent twice after a failover.

@@ -87,7 +87,6 @@ func TestReleaseHoldLeavesAHoldThatBeganWhileItListed(t *testing.T) {
 			time.Sleep(10 * time.Second) // The hold is then older than the command was when it sent this.
 		}
 		if strings.HasSuffix(r.URL.Path, "/ReleaseHold") && calls.Add(1) == 1 {
-			time.Sleep(250 * time.Millisecond) // The command cannot date a hold more closely, if its listing is slow.
 			if err := errors.Join(n.Kill(), n.Start(), c.WaitServing(t.Context())); err != nil {
 				t.Error(err)
 			}

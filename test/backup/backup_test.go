@@ -156,7 +156,7 @@ func TestAClusterThatLostWritesCannotSpoilItsBackup(t *testing.T) {
 			if compacted {
 				old.loseTheLog()
 			}
-			old.start("backup", "--to", dir).want(1, "the cluster has lost writes", "back up to a new one")
+			old.start("backup", "--to", dir).want(1, "the cluster has lost writes", "It has had a hold", "back up to a new one")
 
 			if !timeOf(t, dir).Equal(before) {
 				t.Fatalf("the backup's time moved from %s to %s", before, timeOf(t, dir))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -81,7 +82,7 @@ type run struct {
 // start runs a command at the first node. It is killed when the test ends.
 func (s *site) start(command string, args ...string) *run {
 	r := &run{t: s.t}
-	r.cmd = exec.CommandContext(s.t.Context(), clustertest.Binary(s.t, "intentledger"), append([]string{command, "--addr", s.Nodes[0].Addr}, args...)...)
+	r.cmd = exec.CommandContext(s.t.Context(), clustertest.Binary(s.t, "intentledger"), slices.Concat(strings.Fields(command), []string{"--addr", s.Nodes[0].Addr}, args)...)
 	r.cmd.Env = []string{"INTENTLEDGER_KEY=" + s.creds.Key, "INTENTLEDGER_CA=" + s.creds.CAFile}
 	r.cmd.Stdout, r.cmd.Stderr = &r.output, &r.output
 	must(s.t, r.cmd.Start())
@@ -117,14 +118,16 @@ func (s *site) backUp(dir string) {
 	s.start("backup", "--to", dir).want(0, "has all that cluster")
 }
 
-// releaseHold does as the command advises if a partition has logged its hold meanwhile, as one may just after its node starts.
+// releaseHold first waits until every partition has logged its hold. The command rightly refuses one that begins after it does.
 func (s *site) releaseHold() {
 	s.t.Helper()
-	release := s.start("release-hold", "--accept-data-loss")
-	for tries := 1; tries < 5 && release.cmd.Wait() != nil && strings.Contains(release.output.String(), "while the release waited"); tries++ {
-		release = s.start("release-hold", "--accept-data-loss")
-	}
-	release.want(0)
+	read(s.t, s.api.Admin.ReleaseHold, &v1.ReleaseHoldRequest{})
+	s.start("release-hold", "--accept-data-loss").want(0)
+}
+
+func (s *site) held() bool {
+	s.t.Helper()
+	return len(read(s.t, s.api.Admin.ReleaseHold, &v1.ReleaseHoldRequest{}).Partitions) > 0
 }
 
 // restore starts a new cluster from a backup.

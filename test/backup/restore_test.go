@@ -3,10 +3,12 @@ package backup
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,7 +86,7 @@ func (s *site) restoreHalf(dir string) {
 	must(s.t, err)
 	defer folder.Close()
 	o := backup.Options{Client: s.api, Timeout: time.Minute, Progress: &backup.Progress{}}
-	if _, err := folder.Restore(s.t.Context(), o, &v1.InitRequest{Partitions: 3}); !errors.Is(err, backup.ErrDamaged) || o.Progress.Tasks.Load() == 0 {
+	if _, err := folder.Restore(s.t.Context(), o, &v1.InitRequest{Partitions: 3}, nil); !errors.Is(err, backup.ErrDamaged) || o.Progress.Tasks.Load() == 0 {
 		s.t.Fatalf("the restore ended with %v after %d tasks", err, o.Progress.Tasks.Load())
 	}
 }
@@ -241,6 +243,8 @@ func TestASecuredClusterKeepsItsNamespacesAndKeys(t *testing.T) {
 	wantCode(t, err, connect.CodePermissionDenied)
 	_, err = limited.api.Backup.ReadLog(t.Context(), &v1.ReadLogRequest{Partition: 1})
 	wantCode(t, err, connect.CodePermissionDenied)
+	_, err = limited.api.Backup.ReportLoss(t.Context(), &v1.ReportLossRequest{Partition: 1})
+	wantCode(t, err, connect.CodePermissionDenied)
 	_, err = limited.api.Backup.RestoreTasks(t.Context(), &v1.RestoreTasksRequest{Partition: 1})
 	wantCode(t, err, connect.CodePermissionDenied)
 	_, err = limited.api.Backup.RestoreCatalog(t.Context(), &v1.RestoreCatalogRequest{})
@@ -250,7 +254,19 @@ func TestASecuredClusterKeepsItsNamespacesAndKeys(t *testing.T) {
 	// The new nodes have the old certificates, and so the first key that was revoked.
 	newHome := t.TempDir()
 	must(t, os.Rename(copyOf(t, filepath.Join(home, "certs")), filepath.Join(newHome, "certs")))
-	restored := restore(t, dir, localcluster.Options{Nodes: 3, Secure: true, Dir: newHome})
+	restored := newSite(t, localcluster.Options{Nodes: 3, Secure: true, Empty: true, Dir: newHome})
+	restored.start("restore", "--from", dir).want(1, "no key could operate the new one", "--confirm-keys")
+	restored.start("restore", "--from", dir, "--confirm-keys", "leaked").want(1, `no unrevoked key named "leaked"`)
+	restored.start("restore", "--from", dir, "--confirm-keys", "on-call").want(0, "The cluster is held", "2 of the backup's API keys are suspended")
+	for _, key := range []string{agent, travel} {
+		_, err := restored.as(key).api.Review.ListProviders(t.Context(), &v1.ListProvidersRequest{})
+		if !strings.Contains(fmt.Sprint(err), "is suspended") {
+			t.Fatalf("a key that nobody has confirmed gets %v", err)
+		}
+	}
+	restored.as(onCall).start("status").want(1, "keys are suspended")
+	restored.as(onCall).start("key confirm", "leaked").want(1, "cannot be undone")
+	restored.as(onCall).start("key confirm", "--all").want(0, "Confirmed the key workers", "Confirmed the key travel")
 	for _, key := range []string{agent, travel} {
 		restored.as(key).wantSame(old.as(key), tasks)
 	}
@@ -286,7 +302,7 @@ func TestAKeyThatIsMadeBeforeTheBackupsKeysArriveStopsNoRestore(t *testing.T) {
 	_, err = fresh.api.Init(t.Context(), &v1.InitRequest{Partitions: 2, Replicas: 1, Restore: name}) // All that a restore has done in its first moment.
 	must(t, err)
 	newKey := read(t, fresh.api.Admin.CreateKey, workers).Secret
-	fresh.start("restore", "--from", dir, "--replicas", "1").want(0, "Finished restoring", `the backup's key of that name is now "workers.restored-`)
+	fresh.start("restore", "--from", dir, "--replicas", "1", "--confirm-keys", "workers").want(0, "Finished restoring", `the backup's key of that name is now "workers.restored-`)
 	for _, key := range []string{oldKey, newKey} {
 		fresh.as(key).wantBookings([]booking{booked})
 	}

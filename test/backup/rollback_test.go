@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -35,15 +36,28 @@ func (s *site) putBack(copied string) {
 	node.Argv = node.Argv[:len(node.Argv)-1]
 }
 
-// putBackUnnoticed starts the only node on a cold copy, as after a reboot. Nothing holds its ledger, and it
-// takes the next term, as it did just after the copy was made. So both histories have the same terms.
+// putBackUnnoticed starts the only node on a cold copy, as after a block snapshot and a reboot. Nothing holds its ledger,
+// and it takes the next term, as it did just after the copy was made. So both histories have the same terms.
 func (s *site) putBackUnnoticed(copied string) {
-	node := s.Nodes[0]
+	// A snapshot keeps the files' birth times. A copy cannot, so it must lose the note of them.
+	notes, err := filepath.Glob(filepath.Join(copied, "intentledger-born-*"))
+	must(s.t, err)
+	for _, note := range notes {
+		must(s.t, os.Remove(note))
+	}
+	s.rebootOn(s.Nodes[0], copied)
+	must(s.t, s.WaitServing(s.t.Context()))
+}
+
+// rebootOn takes a copy of the node's folder, or "" for the folder itself.
+func (s *site) rebootOn(node *localcluster.Node, copied string) {
 	must(s.t, node.Terminate())
 	peerAddr, err := netaddr.Peer(node.Addr)
-	must(s.t, errors.Join(err, storage.ForgetWitness(peerAddr), os.RemoveAll(node.Data), os.Rename(copied, node.Data)))
+	must(s.t, errors.Join(err, storage.ForgetWitness(peerAddr)))
+	if copied != "" {
+		must(s.t, errors.Join(os.RemoveAll(node.Data), os.Rename(copied, node.Data)))
+	}
 	must(s.t, node.Start())
-	must(s.t, s.WaitServing(s.t.Context()))
 }
 
 func (s *site) mustBook(task string, requestBytes int) booking {
@@ -55,7 +69,7 @@ func (s *site) mustBook(task string, requestBytes int) booking {
 // wantRefused backs up a cluster that has lost a booking, which the folder must keep.
 func (s *site) wantRefused(dir string, lost booking) {
 	s.t.Helper()
-	s.start("backup", "--to", dir).want(1, "the cluster has lost writes")
+	s.start("backup", "--to", dir).want(1, "the cluster has lost writes", "It is now held")
 	restore(s.t, dir, oneNode, "--replicas", "1").wantBookings([]booking{lost})
 }
 
@@ -148,6 +162,9 @@ func TestALaterDirectoryDoesNotPassForTheSameHistory(t *testing.T) {
 				must(t, old.ledger.SetProvider(t.Context(), client.Provider{Name: name}))
 			}
 			old.start("backup", "--to", dir).want(1, "the cluster has lost writes", fmt.Sprint("the directory lacks ", lost))
+			if old.held() {
+				t.Error("it is held again for a loss that it has been held for")
+			}
 		})
 	}
 }

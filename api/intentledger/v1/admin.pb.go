@@ -894,7 +894,10 @@ type ReleaseHoldRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AcceptDataLoss bool                   `protobuf:"varint,1,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"` // Without it, nothing changes and the held partitions are listed.
 	// From a listing. If there are any, the request is refused as aborted when a hold has begun since.
-	Holds         []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Names of nodes that the operator has stopped. The release does not wait for them to hear of the recovery.
+	Stopped       []string `protobuf:"bytes,80,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	SkipDown      bool     `protobuf:"varint,81,opt,name=skip_down,json=skipDown,proto3" json:"skip_down,omitempty"` // Pass over the partitions that do not answer, instead of failing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,11 +946,26 @@ func (x *ReleaseHoldRequest) GetHolds() []*HoldID {
 	return nil
 }
 
+func (x *ReleaseHoldRequest) GetStopped() []string {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+func (x *ReleaseHoldRequest) GetSkipDown() bool {
+	if x != nil {
+		return x.SkipDown
+	}
+	return false
+}
+
 type ReleaseHoldResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Partitions     []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`                                // Those that are held, or were.
 	Holds          []*HoldID              `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`                                                  // One for each of those.
 	YoungestHoldMs *uint64                `protobuf:"varint,3,opt,name=youngest_hold_ms,json=youngestHoldMs,proto3,oneof" json:"youngest_hold_ms,omitempty"` // The least time for which a leader has known one of them. Nodes before 0.5.0 do not say.
+	Down           []uint32               `protobuf:"varint,80,rep,packed,name=down,proto3" json:"down,omitempty"`                                           // With skip_down: the partitions that were passed over.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1001,6 +1019,13 @@ func (x *ReleaseHoldResponse) GetYoungestHoldMs() uint64 {
 		return *x.YoungestHoldMs
 	}
 	return 0
+}
+
+func (x *ReleaseHoldResponse) GetDown() []uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return nil
 }
 
 // Tells a partition's hold from its earlier and later ones.
@@ -1225,11 +1250,14 @@ func (*RemoveResponse) Descriptor() ([]byte, []int) {
 }
 
 type Key struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // Unique in the cluster.
-	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Role          Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=intentledger.v1.Role" json:"role,omitempty"`
-	Revoked       bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // Unique in the cluster.
+	Namespace string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Role      Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=intentledger.v1.Role" json:"role,omitempty"`
+	Revoked   bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// It works again once it is confirmed. It came from a backup, or from a key that has been revoked.
+	Suspended     bool   `protobuf:"varint,80,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	MadeBy        string `protobuf:"bytes,81,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"` // The name of the key that created it. Empty for a first key, or one from before level 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1318,20 @@ func (x *Key) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Key) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Key) GetMadeBy() string {
+	if x != nil {
+		return x.MadeBy
+	}
+	return ""
 }
 
 type CreateKeyRequest struct {
@@ -1405,10 +1447,13 @@ func (x *CreateKeyResponse) GetSecret() string {
 }
 
 type RevokeKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Whether the keys that it made, and those that they made, go on working. If not, they are suspended.
+	// The default is true for a first key, and false for any other. The caller's own key always goes on.
+	KeepDescendants *bool `protobuf:"varint,80,opt,name=keep_descendants,json=keepDescendants,proto3,oneof" json:"keep_descendants,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RevokeKeyRequest) Reset() {
@@ -1448,9 +1493,17 @@ func (x *RevokeKeyRequest) GetName() string {
 	return ""
 }
 
+func (x *RevokeKeyRequest) GetKeepDescendants() bool {
+	if x != nil && x.KeepDescendants != nil {
+		return *x.KeepDescendants
+	}
+	return false
+}
+
 type RevokeKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unreached     []string               `protobuf:"bytes,1,rep,name=unreached,proto3" json:"unreached,omitempty"` // Nodes that have not confirmed it. Each honours the key until it hears from a peer.
+	Unreached     []string               `protobuf:"bytes,1,rep,name=unreached,proto3" json:"unreached,omitempty"`      // Nodes that have not confirmed it. Each honours the key until it hears from a peer.
+	Descendants   []*Key                 `protobuf:"bytes,80,rep,name=descendants,proto3" json:"descendants,omitempty"` // Those that are not revoked, as they are now.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1545,93 @@ func (x *RevokeKeyResponse) GetUnreached() []string {
 	return nil
 }
 
+func (x *RevokeKeyResponse) GetDescendants() []*Key {
+	if x != nil {
+		return x.Descendants
+	}
+	return nil
+}
+
+type ConfirmKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmKeyRequest) Reset() {
+	*x = ConfirmKeyRequest{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmKeyRequest) ProtoMessage() {}
+
+func (x *ConfirmKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmKeyRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmKeyRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ConfirmKeyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ConfirmKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmKeyResponse) Reset() {
+	*x = ConfirmKeyResponse{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmKeyResponse) ProtoMessage() {}
+
+func (x *ConfirmKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmKeyResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmKeyResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
 type ListKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1500,7 +1640,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1652,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1665,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type ListKeysResponse struct {
@@ -1537,7 +1677,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1689,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1702,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1642,16 +1782,19 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\"m\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\"\xa4\x01\n" +
 	"\x12ReleaseHoldRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12-\n" +
-	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\"\xa8\x01\n" +
+	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\x12\x18\n" +
+	"\astopped\x18P \x03(\tR\astopped\x12\x1b\n" +
+	"\tskip_down\x18Q \x01(\bR\bskipDown\"\xbc\x01\n" +
 	"\x13ReleaseHoldResponse\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
 	"partitions\x12-\n" +
 	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\x12-\n" +
-	"\x10youngest_hold_ms\x18\x03 \x01(\x04H\x00R\x0eyoungestHoldMs\x88\x01\x01B\x13\n" +
+	"\x10youngest_hold_ms\x18\x03 \x01(\x04H\x00R\x0eyoungestHoldMs\x88\x01\x01\x12\x12\n" +
+	"\x04down\x18P \x03(\rR\x04downB\x13\n" +
 	"\x11_youngest_hold_ms\"<\n" +
 	"\x06HoldID\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
@@ -1662,23 +1805,31 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\rDrainResponse\"#\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
-	"\x0eRemoveResponse\"|\n" +
+	"\x0eRemoveResponse\"\xb3\x01\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12)\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x15.intentledger.v1.RoleR\x04role\x12\x18\n" +
-	"\arevoked\x18\x04 \x01(\bR\arevoked\"o\n" +
+	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
+	"\tsuspended\x18P \x01(\bR\tsuspended\x12\x17\n" +
+	"\amade_by\x18Q \x01(\tR\x06madeBy\"o\n" +
 	"\x10CreateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12)\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x15.intentledger.v1.RoleR\x04role\"S\n" +
 	"\x11CreateKeyResponse\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"&\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"k\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"1\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x10keep_descendants\x18P \x01(\bH\x00R\x0fkeepDescendants\x88\x01\x01B\x13\n" +
+	"\x11_keep_descendants\"i\n" +
 	"\x11RevokeKeyResponse\x12\x1c\n" +
-	"\tunreached\x18\x01 \x03(\tR\tunreached\"\x11\n" +
+	"\tunreached\x18\x01 \x03(\tR\tunreached\x126\n" +
+	"\vdescendants\x18P \x03(\v2\x14.intentledger.v1.KeyR\vdescendants\"'\n" +
+	"\x11ConfirmKeyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12ConfirmKeyResponse\"\x11\n" +
 	"\x0fListKeysRequest\"<\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.intentledger.v1.KeyR\x04keys*V\n" +
@@ -1691,7 +1842,7 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\vROLE_READER\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_AGENT\x10\x02\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x032\xc5\x05\n" +
+	"\rROLE_OPERATOR\x10\x032\x9c\x06\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1c.intentledger.v1.InitRequest\x1a\x1d.intentledger.v1.InitResponse\x12I\n" +
 	"\x06Status\x12\x1e.intentledger.v1.StatusRequest\x1a\x1f.intentledger.v1.StatusResponse\x12F\n" +
@@ -1700,7 +1851,9 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x05Drain\x12\x1d.intentledger.v1.DrainRequest\x1a\x1e.intentledger.v1.DrainResponse\x12I\n" +
 	"\x06Remove\x12\x1e.intentledger.v1.RemoveRequest\x1a\x1f.intentledger.v1.RemoveResponse\x12R\n" +
 	"\tCreateKey\x12!.intentledger.v1.CreateKeyRequest\x1a\".intentledger.v1.CreateKeyResponse\x12R\n" +
-	"\tRevokeKey\x12!.intentledger.v1.RevokeKeyRequest\x1a\".intentledger.v1.RevokeKeyResponse\x12O\n" +
+	"\tRevokeKey\x12!.intentledger.v1.RevokeKeyRequest\x1a\".intentledger.v1.RevokeKeyResponse\x12U\n" +
+	"\n" +
+	"ConfirmKey\x12\".intentledger.v1.ConfirmKeyRequest\x1a#.intentledger.v1.ConfirmKeyResponse\x12O\n" +
 	"\bListKeys\x12 .intentledger.v1.ListKeysRequest\x1a!.intentledger.v1.ListKeysResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (
@@ -1716,7 +1869,7 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_intentledger_v1_admin_proto_goTypes = []any{
 	(HoldState)(0),              // 0: intentledger.v1.HoldState
 	(Role)(0),                   // 1: intentledger.v1.Role
@@ -1743,17 +1896,19 @@ var file_intentledger_v1_admin_proto_goTypes = []any{
 	(*CreateKeyResponse)(nil),   // 22: intentledger.v1.CreateKeyResponse
 	(*RevokeKeyRequest)(nil),    // 23: intentledger.v1.RevokeKeyRequest
 	(*RevokeKeyResponse)(nil),   // 24: intentledger.v1.RevokeKeyResponse
-	(*ListKeysRequest)(nil),     // 25: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),    // 26: intentledger.v1.ListKeysResponse
-	(*Member)(nil),              // 27: intentledger.v1.Member
+	(*ConfirmKeyRequest)(nil),   // 25: intentledger.v1.ConfirmKeyRequest
+	(*ConfirmKeyResponse)(nil),  // 26: intentledger.v1.ConfirmKeyResponse
+	(*ListKeysRequest)(nil),     // 27: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),    // 28: intentledger.v1.ListKeysResponse
+	(*Member)(nil),              // 29: intentledger.v1.Member
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
-	27, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
+	29, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
 	6,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
 	8,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
 	8,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
 	10, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	27, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	29, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
 	7,  // 6: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
 	9,  // 7: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
 	0,  // 8: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
@@ -1762,30 +1917,33 @@ var file_intentledger_v1_admin_proto_depIdxs = []int32{
 	1,  // 11: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
 	1,  // 12: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
 	20, // 13: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	20, // 14: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
-	2,  // 15: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
-	4,  // 16: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
-	11, // 17: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	13, // 18: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
-	16, // 19: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
-	18, // 20: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	21, // 21: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	23, // 22: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	25, // 23: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	3,  // 24: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	5,  // 25: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	12, // 26: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	14, // 27: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
-	17, // 28: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	19, // 29: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	22, // 30: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	24, // 31: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	26, // 32: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 14: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
+	20, // 15: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	2,  // 16: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
+	4,  // 17: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
+	11, // 18: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
+	13, // 19: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
+	16, // 20: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	18, // 21: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	21, // 22: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	23, // 23: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	25, // 24: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
+	27, // 25: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	3,  // 26: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 27: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	12, // 28: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	14, // 29: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	17, // 30: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	19, // 31: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	22, // 32: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	24, // 33: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	26, // 34: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
+	28, // 35: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	26, // [26:36] is the sub-list for method output_type
+	16, // [16:26] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_admin_proto_init() }
@@ -1795,13 +1953,14 @@ func file_intentledger_v1_admin_proto_init() {
 	}
 	file_intentledger_v1_stream_proto_init()
 	file_intentledger_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_intentledger_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_admin_proto_rawDesc), len(file_intentledger_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -856,6 +856,119 @@ func (x *ReadLogResponse) GetSamePast() bool {
 	return false
 }
 
+// A partition begins no second hold for one loss, nor any if it has had a recovery since the backup copied it.
+type ReportLossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Partition     uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Copied        *LogPosition           `protobuf:"bytes,3,opt,name=copied,proto3" json:"copied,omitempty"`                   // The last entry that the backup has of it.
+	OnlyAsk       bool                   `protobuf:"varint,4,opt,name=only_ask,json=onlyAsk,proto3" json:"only_ask,omitempty"` // Change nothing.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLossRequest) Reset() {
+	*x = ReportLossRequest{}
+	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLossRequest) ProtoMessage() {}
+
+func (x *ReportLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLossRequest.ProtoReflect.Descriptor instead.
+func (*ReportLossRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReportLossRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *ReportLossRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *ReportLossRequest) GetCopied() *LogPosition {
+	if x != nil {
+		return x.Copied
+	}
+	return nil
+}
+
+func (x *ReportLossRequest) GetOnlyAsk() bool {
+	if x != nil {
+		return x.OnlyAsk
+	}
+	return false
+}
+
+type ReportLossResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Known         bool                   `protobuf:"varint,1,opt,name=known,proto3" json:"known,omitempty"` // The partition is held for this loss, or has been.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLossResponse) Reset() {
+	*x = ReportLossResponse{}
+	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLossResponse) ProtoMessage() {}
+
+func (x *ReportLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLossResponse.ProtoReflect.Descriptor instead.
+func (*ReportLossResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReportLossResponse) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
 type RestoreCatalogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -866,7 +979,7 @@ type RestoreCatalogRequest struct {
 
 func (x *RestoreCatalogRequest) Reset() {
 	*x = RestoreCatalogRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +991,7 @@ func (x *RestoreCatalogRequest) String() string {
 func (*RestoreCatalogRequest) ProtoMessage() {}
 
 func (x *RestoreCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1004,7 @@ func (x *RestoreCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreCatalogRequest) GetCluster() string {
@@ -917,7 +1030,7 @@ type RestoreCatalogResponse struct {
 
 func (x *RestoreCatalogResponse) Reset() {
 	*x = RestoreCatalogResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1042,7 @@ func (x *RestoreCatalogResponse) String() string {
 func (*RestoreCatalogResponse) ProtoMessage() {}
 
 func (x *RestoreCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1055,7 @@ func (x *RestoreCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RestoreCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreCatalogResponse) GetKeysSkipped() uint32 {
@@ -966,7 +1079,7 @@ type RestoreTasksRequest struct {
 
 func (x *RestoreTasksRequest) Reset() {
 	*x = RestoreTasksRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1091,7 @@ func (x *RestoreTasksRequest) String() string {
 func (*RestoreTasksRequest) ProtoMessage() {}
 
 func (x *RestoreTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1104,7 @@ func (x *RestoreTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTasksRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTasksRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestoreTasksRequest) GetCluster() string {
@@ -1040,7 +1153,7 @@ type RestoreTasksResponse struct {
 
 func (x *RestoreTasksResponse) Reset() {
 	*x = RestoreTasksResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1165,7 @@ func (x *RestoreTasksResponse) String() string {
 func (*RestoreTasksResponse) ProtoMessage() {}
 
 func (x *RestoreTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1178,7 @@ func (x *RestoreTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTasksResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTasksResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreTasksResponse) GetServedBy() uint64 {
@@ -1158,7 +1271,14 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\fwrites_per_s\x18\x06 \x01(\x04R\n" +
 	"writesPerS\x12\x14\n" +
 	"\x05stamp\x18\a \x01(\x06R\x05stamp\x12\x1b\n" +
-	"\tsame_past\x18\b \x01(\bR\bsamePast\"e\n" +
+	"\tsame_past\x18\b \x01(\bR\bsamePast\"\x9c\x01\n" +
+	"\x11ReportLossRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x124\n" +
+	"\x06copied\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x06copied\x12\x19\n" +
+	"\bonly_ask\x18\x04 \x01(\bR\aonlyAsk\"*\n" +
+	"\x12ReportLossResponse\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\bR\x05known\"e\n" +
 	"\x15RestoreCatalogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\";\n" +
@@ -1173,11 +1293,13 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\x14RestoreTasksResponse\x12\x1b\n" +
 	"\tserved_by\x18\x01 \x01(\x04R\bservedBy\x12#\n" +
 	"\runsaved_bytes\x18\x02 \x01(\x04R\funsavedBytes\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x06R\x05stamp2\xc4\x03\n" +
+	"\x05stamp\x18\x03 \x01(\x06R\x05stamp2\x9b\x04\n" +
 	"\x06Backup\x12X\n" +
 	"\vReadCatalog\x12#.intentledger.v1.ReadCatalogRequest\x1a$.intentledger.v1.ReadCatalogResponse\x12R\n" +
 	"\tReadTasks\x12!.intentledger.v1.ReadTasksRequest\x1a\".intentledger.v1.ReadTasksResponse\x12L\n" +
-	"\aReadLog\x12\x1f.intentledger.v1.ReadLogRequest\x1a .intentledger.v1.ReadLogResponse\x12a\n" +
+	"\aReadLog\x12\x1f.intentledger.v1.ReadLogRequest\x1a .intentledger.v1.ReadLogResponse\x12U\n" +
+	"\n" +
+	"ReportLoss\x12\".intentledger.v1.ReportLossRequest\x1a#.intentledger.v1.ReportLossResponse\x12a\n" +
 	"\x0eRestoreCatalog\x12&.intentledger.v1.RestoreCatalogRequest\x1a'.intentledger.v1.RestoreCatalogResponse\x12[\n" +
 	"\fRestoreTasks\x12$.intentledger.v1.RestoreTasksRequest\x1a%.intentledger.v1.RestoreTasksResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
@@ -1193,7 +1315,7 @@ func file_intentledger_v1_backup_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_backup_proto_rawDescData
 }
 
-var file_intentledger_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_intentledger_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*Catalog)(nil),                // 0: intentledger.v1.Catalog
 	(*CatalogProvider)(nil),        // 1: intentledger.v1.CatalogProvider
@@ -1207,43 +1329,48 @@ var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*ReadTasksResponse)(nil),      // 9: intentledger.v1.ReadTasksResponse
 	(*ReadLogRequest)(nil),         // 10: intentledger.v1.ReadLogRequest
 	(*ReadLogResponse)(nil),        // 11: intentledger.v1.ReadLogResponse
-	(*RestoreCatalogRequest)(nil),  // 12: intentledger.v1.RestoreCatalogRequest
-	(*RestoreCatalogResponse)(nil), // 13: intentledger.v1.RestoreCatalogResponse
-	(*RestoreTasksRequest)(nil),    // 14: intentledger.v1.RestoreTasksRequest
-	(*RestoreTasksResponse)(nil),   // 15: intentledger.v1.RestoreTasksResponse
-	(*SetProviderRequest)(nil),     // 16: intentledger.v1.SetProviderRequest
-	(*Key)(nil),                    // 17: intentledger.v1.Key
-	(*GetRoutesResponse)(nil),      // 18: intentledger.v1.GetRoutesResponse
+	(*ReportLossRequest)(nil),      // 12: intentledger.v1.ReportLossRequest
+	(*ReportLossResponse)(nil),     // 13: intentledger.v1.ReportLossResponse
+	(*RestoreCatalogRequest)(nil),  // 14: intentledger.v1.RestoreCatalogRequest
+	(*RestoreCatalogResponse)(nil), // 15: intentledger.v1.RestoreCatalogResponse
+	(*RestoreTasksRequest)(nil),    // 16: intentledger.v1.RestoreTasksRequest
+	(*RestoreTasksResponse)(nil),   // 17: intentledger.v1.RestoreTasksResponse
+	(*SetProviderRequest)(nil),     // 18: intentledger.v1.SetProviderRequest
+	(*Key)(nil),                    // 19: intentledger.v1.Key
+	(*GetRoutesResponse)(nil),      // 20: intentledger.v1.GetRoutesResponse
 }
 var file_intentledger_v1_backup_proto_depIdxs = []int32{
 	1,  // 0: intentledger.v1.Catalog.providers:type_name -> intentledger.v1.CatalogProvider
 	2,  // 1: intentledger.v1.Catalog.keys:type_name -> intentledger.v1.CatalogKey
-	16, // 2: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
-	17, // 3: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
+	18, // 2: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
+	19, // 3: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
 	0,  // 4: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
-	18, // 5: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
+	20, // 5: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
 	6,  // 6: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
 	7,  // 7: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
 	6,  // 8: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
 	5,  // 9: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
 	5,  // 10: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
 	5,  // 11: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
-	0,  // 12: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
-	3,  // 13: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
-	8,  // 14: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
-	10, // 15: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
-	12, // 16: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
-	14, // 17: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
-	4,  // 18: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
-	9,  // 19: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
-	11, // 20: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
-	13, // 21: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
-	15, // 22: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 12: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
+	0,  // 13: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
+	3,  // 14: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
+	8,  // 15: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
+	10, // 16: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
+	12, // 17: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
+	14, // 18: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
+	16, // 19: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
+	4,  // 20: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
+	9,  // 21: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
+	11, // 22: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
+	13, // 23: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
+	15, // 24: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
+	17, // 25: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_backup_proto_init() }
@@ -1260,7 +1387,7 @@ func file_intentledger_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_backup_proto_rawDesc), len(file_intentledger_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

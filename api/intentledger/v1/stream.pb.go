@@ -30,7 +30,10 @@ type ExchangeRequest struct {
 	// Ids whose results are no longer wanted. They stop waiting; a write may still land.
 	Abandon []uint64 `protobuf:"varint,2,rep,packed,name=abandon,proto3" json:"abandon,omitempty"`
 	// The client heeds quiet_ms. Once set, it holds for the rest of the stream.
-	AllowsQuiet   bool `protobuf:"varint,3,opt,name=allows_quiet,json=allowsQuiet,proto3" json:"allows_quiet,omitempty"`
+	AllowsQuiet bool `protobuf:"varint,3,opt,name=allows_quiet,json=allowsQuiet,proto3" json:"allows_quiet,omitempty"`
+	// The highest generation that the client has seen in this cluster's routes. A node that is behind it
+	// has missed a recovery, so it carries out none of these operations and ends the stream as unavailable.
+	Generation    uint64 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +87,13 @@ func (x *ExchangeRequest) GetAllowsQuiet() bool {
 		return x.AllowsQuiet
 	}
 	return false
+}
+
+func (x *ExchangeRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type ExchangeResponse struct {
@@ -1126,6 +1136,7 @@ type GetRoutesRequest struct {
 	// Leaders change within a version, so this is for clients that follow served_by.
 	KnownCluster  string `protobuf:"bytes,1,opt,name=known_cluster,json=knownCluster,proto3" json:"known_cluster,omitempty"`
 	KnownVersion  uint64 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	Generation    uint64 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"` // As in ExchangeRequest, if known_cluster is this node's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1185,13 @@ func (x *GetRoutesRequest) GetKnownVersion() uint64 {
 	return 0
 }
 
+func (x *GetRoutesRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type GetRoutesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -1181,7 +1199,8 @@ type GetRoutesResponse struct {
 	Cluster string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The node has many clients, so a new one may be one of a rush. It should put off whatever can wait.
 	Crowded       bool   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"` // 0 from a node that does not heed known_version.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`        // 0 from a node that does not heed known_version.
+	Generation    uint64 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"` // Rises with each recovery from lost or old disks. It comes even if the routes are left out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1266,13 @@ func (x *GetRoutesResponse) GetCrowded() bool {
 func (x *GetRoutesResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *GetRoutesResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -1425,11 +1451,14 @@ var File_intentledger_v1_stream_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"u\n" +
+	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"\x95\x01\n" +
 	"\x0fExchangeRequest\x12%\n" +
 	"\x03ops\x18\x01 \x03(\v2\x13.intentledger.v1.OpR\x03ops\x12\x18\n" +
 	"\aabandon\x18\x02 \x03(\x04R\aabandon\x12!\n" +
-	"\fallows_quiet\x18\x03 \x01(\bR\vallowsQuiet\"x\n" +
+	"\fallows_quiet\x18\x03 \x01(\bR\vallowsQuiet\x12\x1e\n" +
+	"\n" +
+	"generation\x18P \x01(\x04R\n" +
+	"generation\"x\n" +
 	"\x10ExchangeResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n" +
@@ -1502,16 +1531,22 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
-	"\arefusal\x18\x03 \x01(\v2\x18.intentledger.v1.RefusalR\arefusal\"\\\n" +
+	"\arefusal\x18\x03 \x01(\v2\x18.intentledger.v1.RefusalR\arefusal\"|\n" +
 	"\x10GetRoutesRequest\x12#\n" +
 	"\rknown_cluster\x18\x01 \x01(\tR\fknownCluster\x12#\n" +
-	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xc4\x01\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\x12\x1e\n" +
+	"\n" +
+	"generation\x18P \x01(\x04R\n" +
+	"generation\"\xe4\x01\n" +
 	"\x11GetRoutesResponse\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12.\n" +
 	"\x06routes\x18\x02 \x03(\v2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\tR\acluster\x12\x18\n" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\xbb\x01\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1e\n" +
+	"\n" +
+	"generation\x18P \x01(\x04R\n" +
+	"generation\"\xbb\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

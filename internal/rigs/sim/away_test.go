@@ -28,7 +28,16 @@ func (r *rewind) recoverWithout(away ...*machine) {
 		m.restored = false
 	}
 	r.awaitHoldUnaided()
-	r.resume()
+	var stopped []string
+	for _, m := range away {
+		stopped = append(stopped, m.member.Name)
+	}
+	for range 5 {
+		if r.try(pick(r.dice, r.others(away...)...), releaseCommand(), 3*patience).GetReleaseHold() != nil {
+			r.fail(checkDurable, "the hold is released with no word on %v", stopped)
+		}
+	}
+	r.resume(stopped...)
 }
 
 // comeBack starts machines, and demands that none of them answers without what was written since the recovery.

@@ -7,8 +7,8 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-func releaseCommand() *wire.Command {
-	return &wire.Command{Kind: &wire.Command_ReleaseHold{ReleaseHold: &v1.ReleaseHoldRequest{AcceptDataLoss: true}}}
+func releaseCommand(stopped ...string) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_ReleaseHold{ReleaseHold: &v1.ReleaseHoldRequest{AcceptDataLoss: true, Stopped: stopped}}}
 }
 
 // releaseHolds is the operator who has vouched, or read of a loss, and must now end the holds that follow. A replica

@@ -129,8 +129,8 @@ func (r *rewind) awaitHold() {
 	})
 }
 
-// resume releases the hold, and writes to every partition.
-func (r *rewind) resume() {
+// resume releases the hold, and writes to every partition. It takes the names of the nodes that the operator has stopped.
+func (r *rewind) resume(stopped ...string) {
 	dir := r.history.dir // Its routes are those of any version.
 	for group := uint32(1); group < dir.Groups(); group++ {
 		task := r.unique("t")
@@ -139,7 +139,7 @@ func (r *rewind) resume() {
 		}
 		begin := &v1.BeginRequest{Task: task, Step: "s", AttemptId: r.unique("a"), LeaseMs: uint32(time.Hour.Milliseconds())}
 		r.demand(healWithin, func() string {
-			r.try(r.anyServer(), releaseCommand(), patience)
+			r.try(r.anyServer(), releaseCommand(stopped...), patience)
 			reply := r.try(r.anyServer(), r.command(begin), patience)
 			if reply.GetResult().GetBegin() != nil {
 				return ""

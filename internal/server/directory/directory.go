@@ -220,7 +220,9 @@ func (d draft) change(c *wire.Command) *v1.Result {
 	case *wire.Command_PutKey:
 		return d.putKey(kind.PutKey)
 	case *wire.Command_RevokeKey:
-		return d.revokeKey(kind.RevokeKey)
+		return d.revokeKey(kind.RevokeKey, c.SuspendsDescendants, c.Actor)
+	case *wire.Command_ConfirmKey:
+		return d.confirmKey(kind.ConfirmKey)
 	case *wire.Command_FirstKey:
 		d.noteFirstKey(kind.FirstKey)
 	case *wire.Command_Op:

@@ -34,30 +34,78 @@ func (d draft) putKey(key *wire.StoredKey) *v1.Result {
 	return nil
 }
 
-func (d draft) revokeKey(name string) *v1.Result {
+// revokeKey may also suspend the keys that descend from the named one, since whoever misused it could have made them.
+// It spares the key of the operator who asks, and those that descend from that.
+func (d draft) revokeKey(name string, suspendsDescendants bool, actor string) *v1.Result {
 	i, known := d.ofKey[name]
 	if !known {
 		return wire.Errorf(connect.CodeNotFound, "there is no key named %q", name)
 	}
-	// Before any member has named its first key, the directory cannot tell which keys operate the cluster.
-	if len(d.FirstKeys) > 0 {
-		if refusal := CheckRevocation(Keys(d.Directory), name); refusal != nil {
-			return wire.Failed(refusal)
+	before := slices.Clone(d.Keys)
+	if suspendsDescendants {
+		for _, key := range Descendants(before, name, actor) {
+			d.editKey(d.ofKey[key.Name]).Suspended = true
 		}
 	}
-	d.Keys[i] = d.Keys[i].CloneVT()
-	d.Keys[i].Key.Revoked = true
+	// Before any member has named its first key, the directory cannot tell which keys operate the cluster.
+	if refusal := CheckRevocation(Keys(d.Directory), name); refusal != nil && len(d.FirstKeys) > 0 {
+		d.Keys = before
+		return wire.Failed(refusal)
+	}
+	revoked := d.editKey(i)
+	revoked.Revoked, revoked.Suspended = true, false
 	return nil
+}
+
+func (d draft) confirmKey(name string) *v1.Result {
+	i, known := d.ofKey[name]
+	switch {
+	case !known: // A first key is never suspended, and need not be stored.
+	case d.Keys[i].Key.Revoked:
+		return wire.Errorf(connect.CodeFailedPrecondition, "the key %q has been revoked, which cannot be undone", name)
+	default:
+		d.editKey(i).Suspended = false
+	}
+	return nil
+}
+
+func (d draft) editKey(i int) *v1.Key {
+	d.Keys[i] = d.Keys[i].CloneVT()
+	return d.Keys[i].Key
+}
+
+// Descendants lists the unrevoked keys that the named one made, or that those made in turn.
+// It leaves out the spared key and its own descendants.
+func Descendants(all []*wire.StoredKey, name, spared string) (keys []*v1.Key) {
+	madeBy := map[string][]*v1.Key{}
+	for _, k := range all {
+		if k.Key.Name != spared {
+			madeBy[k.Key.MadeBy] = append(madeBy[k.Key.MadeBy], k.Key)
+		}
+	}
+	keys = madeBy[name]
+	delete(madeBy, name)
+	for i := 0; i < len(keys); i++ {
+		keys = append(keys, madeBy[keys[i].Name]...)
+		delete(madeBy, keys[i].Name)
+	}
+	return slices.DeleteFunc(keys, (*v1.Key).GetRevoked)
+}
+
+// Operates reports whether a key can administer the whole cluster now.
+func Operates(key *v1.Key) bool {
+	return key.Namespace == ClusterNamespace && !key.Revoked && !key.Suspended
 }
 
 // CheckRevocation refuses that of the last key that operates the cluster. all must hold the named key.
 func CheckRevocation(all []*wire.StoredKey, name string) *v1.Error {
-	operators := slices.DeleteFunc(slices.Clone(all), func(k *wire.StoredKey) bool { return k.Key.Namespace != ClusterNamespace || k.Key.Revoked })
+	operators := slices.DeleteFunc(slices.Clone(all), func(k *wire.StoredKey) bool { return !Operates(k.Key) })
 	if len(operators) != 1 || operators[0].Key.Name != name {
 		return nil
 	}
 	return wire.Errorf(connect.CodeFailedPrecondition,
-		"%q is the last key that operates the cluster; first create another operator's key in the namespace %q", name, ClusterNamespace).GetError()
+		"%q is the last key that operates the cluster, apart from any that are suspended or would be; "+
+			"first create another operator's key in the namespace %q, and revoke with that", name, ClusterNamespace).GetError()
 }
 
 // FirstKey is the key whose hash came with a node's certificates.

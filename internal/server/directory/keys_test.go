@@ -30,7 +30,7 @@ func TestTheLastOperatorIsNotRevokedWhateverItsCallerHasChecked(t *testing.T) {
 		name    string
 		refused bool
 	}{{first.Key.Name, false}, {"day", false}, {"night", true}, {"day", false}, {"workers", false}} {
-		if result := d.revokeKey(step.name); (result.GetError() != nil) != step.refused {
+		if result := d.revokeKey(step.name, false, ""); (result.GetError() != nil) != step.refused {
 			t.Errorf("the revocation of %s is answered %v", step.name, result)
 		}
 	}

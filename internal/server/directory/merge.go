@@ -10,7 +10,7 @@ import (
 
 // merge takes in a copy that has changes which the draft lacks. If the copy is newer, it has all of the
 // draft's changes too. Otherwise the draft's were made after a recovery, and where they clash those stand.
-// Either way a key stays revoked, and a provider keeps the stricter of its safety settings.
+// Either way a key stays revoked or suspended, and a provider keeps the stricter of its safety settings.
 func (d draft) merge(c *wire.Directory, newer bool) {
 	d.Level = max(d.Level, c.Level)
 	d.mergeMembers(c.Members, newer)
@@ -61,7 +61,8 @@ func (d draft) mergeKey(key *wire.StoredKey) {
 	case !known:
 		d.Keys = append(d.Keys, key)
 		d.extend(d.Directory)
-	case key.Key.GetRevoked() && bytes.Equal(key.Hash, d.Keys[i].Hash):
+	case !bytes.Equal(key.Hash, d.Keys[i].Hash) || d.Keys[i].Key.GetRevoked():
+	case key.Key.GetRevoked() || key.Key.GetSuspended():
 		d.Keys[i] = key
 	}
 }

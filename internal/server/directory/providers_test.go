@@ -184,7 +184,7 @@ func TestAChangeLeavesEarlierVersionsAsTheyWere(t *testing.T) {
 		l.resize(n, 7)
 	}
 	l.next(func(d draft) {
-		d.revokeKey("k")
+		d.revokeKey("k", false, "")
 		d.noteWorker(&wire.Provider{Namespace: "ns", Settings: numbered(0), Cancels: wire.Cancels_CANCELS_NO})
 	})
 	for n := range providers {

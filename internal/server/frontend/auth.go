@@ -183,9 +183,11 @@ func (k *keyring) authenticate(r *http.Request) (*identity, error) {
 		return nil, errNoCluster
 	}
 	who := &identity{hash: apikey.HashOf(secret)}
-	inDoubt := func() bool { return k.host.Freshness() < needed || k.find(who.hash) == nil }
+	inDoubt := func() bool {
+		return k.host.Freshness() < needed || k.find(who.hash) == nil || k.find(who.hash).Suspended
+	}
 	if inDoubt() {
-		// The key may have been made a moment ago through another node, or revoked while this one was down.
+		// The key may have been made or confirmed a moment ago through another node, or revoked while this one was down.
 		if err := k.refresh(r.Context()); err != nil && inDoubt() {
 			return nil, err
 		}
@@ -207,6 +209,8 @@ func (k *keyring) check(who *identity) error {
 		return errUnknownKey
 	case key.Revoked:
 		return errRevokedKey
+	case key.Suspended: // Agents wait that out, as they do a hold.
+		return connect.Errorf(connect.CodeUnavailable, "the API key %q is suspended until an operator runs intentledger key confirm", key.Name)
 	}
 	return nil
 }

@@ -58,7 +58,7 @@ func (b backupService) ReadCatalog(ctx context.Context, r *v1.ReadCatalogRequest
 		return response, nil
 	}
 	m := directory.NewMap(d)
-	response.Routes = &v1.GetRoutesResponse{Cluster: d.Cluster, Members: m.Present(), Routes: m.Routes}
+	response.Routes = &v1.GetRoutesResponse{Cluster: d.Cluster, Members: m.Present(), Routes: m.Routes, Generation: d.Generation}
 	response.Level, response.RestoredFrom, response.Catalog = d.Level, d.RestoredFrom, &v1.Catalog{}
 	for _, p := range d.Providers {
 		// The map has corrected what format 1 stored, such as a bound of 0, which a restore would refuse.
@@ -94,6 +94,14 @@ func (b backupService) ReadLog(ctx context.Context, r *v1.ReadLogRequest) (*v1.R
 	page.Stamp = reply.Backup.Stamp
 	page.ServedBy, page.WritesPerS = reply.Result.GetServedBy(), reply.Load.GetWritesPerS()
 	return page, nil
+}
+
+func (b backupService) ReportLoss(ctx context.Context, r *v1.ReportLossRequest) (*v1.ReportLossResponse, error) {
+	reply, err := b.ask(ctx, r.Cluster, &wire.Backup{Partition: r.Partition, Kind: &wire.Backup_Loss{Loss: r}})
+	if err != nil {
+		return nil, err
+	}
+	return &v1.ReportLossResponse{Known: reply.Backup.LossKnown}, nil
 }
 
 func (b backupService) ask(ctx context.Context, cluster string, request *wire.Backup) (*wire.Reply, error) {

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"sync"
 
 	"connectrpc.com/connect/v2"
@@ -52,6 +53,7 @@ func (x *exchange) submitEncoded(data []byte) error {
 	if err != nil {
 		return malformed(err)
 	}
+	message.Generation = wire.GenerationOf(data)
 	return x.takeIn(found.outerMessages, &message, func(in *intake) error {
 		return wire.SplitExchange(data, &message, in.addEncoded)
 	})
@@ -65,7 +67,7 @@ func malformed(err error) error {
 
 // takeIn has addAll add a message's operations. It then reads the message's other fields.
 func (x *exchange) takeIn(ops int, message *v1.ExchangeRequest, addAll func(*intake) error) error {
-	if err := x.keys.check(x.who); err != nil {
+	if err := cmp.Or(x.keys.check(x.who), x.checkGeneration(message.Generation)); err != nil {
 		return err
 	}
 	if ops > maxBatchOps {

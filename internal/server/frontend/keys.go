@@ -30,6 +30,9 @@ func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v
 		return nil, connect.Errorf(connect.CodeResourceExhausted,
 			"a namespace may have %d keys and a cluster %d, revoked ones included", maxKeysPerNamespace, maxKeys)
 	}
+	if a.recordsMakers() {
+		key.MadeBy = who.key.Name
+	}
 	secret := apikey.New()
 	hash := apikey.HashOf(secret)
 	if err := a.putKey(ctx, &wire.StoredKey{Key: key, Hash: hash[:]}); err != nil {
@@ -40,32 +43,60 @@ func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v
 }
 
 func (a adminService) RevokeKey(ctx context.Context, r *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error) {
-	if err := checkName("name", r.Name); err != nil {
-		return nil, err
-	}
-	visible, err := a.visibleKeys(ctx)
+	visible, at, err := a.findKey(ctx, r.Name)
 	if err != nil {
 		return nil, err
-	}
-	at := slices.IndexFunc(visible, func(k *wire.StoredKey) bool { return k.Key.Name == r.Name })
-	if at < 0 {
-		return nil, connect.Errorf(connect.CodeNotFound, "no key is named %q", r.Name)
 	}
 	// The directory judges this again in its log, once it knows the first keys.
 	if refusal := directory.CheckRevocation(visible, r.Name); refusal != nil {
 		return nil, connectError(refusal)
 	}
-	if strings.HasPrefix(r.Name, apikey.FirstPrefix) {
+	isFirst := strings.HasPrefix(r.Name, apikey.FirstPrefix)
+	if isFirst {
 		if err := a.putKey(ctx, visible[at].CloneVT()); err != nil {
 			return nil, err
 		}
 	}
-	reply, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_RevokeKey{RevokeKey: r.Name}})
+	keeps := isFirst // A first key exists to make the lasting ones, and then to be revoked.
+	if r.KeepDescendants != nil {
+		keeps = *r.KeepDescendants
+	}
+	actor := requestOf(ctx).who.key.Name
+	reply, err := a.s.command(ctx, &wire.Command{
+		Kind: &wire.Command_RevokeKey{RevokeKey: r.Name}, SuspendsDescendants: !keeps && a.recordsMakers(), Actor: actor,
+	})
 	if err != nil {
 		return nil, err
 	}
-	a.s.log.Info("revoked a key", "name", r.Name, "by", requestOf(ctx).who.key.Name)
-	return &v1.RevokeKeyResponse{Unreached: reply.Unreached}, nil
+	a.s.log.Info("revoked a key", "name", r.Name, "by", actor)
+	return &v1.RevokeKeyResponse{Unreached: reply.Unreached, Descendants: directory.Descendants(reply.Directory.GetKeys(), r.Name, "")}, nil
+}
+
+func (a adminService) ConfirmKey(ctx context.Context, r *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error) {
+	if _, _, err := a.findKey(ctx, r.Name); err != nil {
+		return nil, err
+	}
+	if _, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_ConfirmKey{ConfirmKey: r.Name}}); err != nil {
+		return nil, err
+	}
+	a.s.log.Info("confirmed a key", "name", r.Name, "by", requestOf(ctx).who.key.Name)
+	return &v1.ConfirmKeyResponse{}, nil
+}
+
+func (a adminService) recordsMakers() bool { return a.s.host.Directory().GetLevel() >= wire.MoneyLevel }
+
+// findKey returns the keys that the caller administers, and the named one's place among them.
+func (a adminService) findKey(ctx context.Context, name string) (visible []*wire.StoredKey, at int, err error) {
+	if err := checkName("name", name); err != nil {
+		return nil, 0, err
+	}
+	if visible, err = a.visibleKeys(ctx); err != nil {
+		return nil, 0, err
+	}
+	if at = slices.IndexFunc(visible, func(k *wire.StoredKey) bool { return k.Key.Name == name }); at < 0 {
+		return nil, 0, connect.Errorf(connect.CodeNotFound, "no key is named %q", name)
+	}
+	return visible, at, nil
 }
 
 func (a adminService) ListKeys(ctx context.Context, _ *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {

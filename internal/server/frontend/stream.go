@@ -17,6 +17,11 @@ import (
 type streamService struct{ s *Server }
 
 func (svc streamService) GetRoutes(ctx context.Context, r *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
+	if r.KnownCluster == svc.s.host.Directory().GetCluster() {
+		if err := svc.s.checkGeneration(r.Generation); err != nil {
+			return nil, err
+		}
+	}
 	reply, err := svc.s.command(ctx, &wire.Command{Kind: &wire.Command_Routes{Routes: r}})
 	if err != nil {
 		return nil, err

@@ -48,7 +48,7 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 }
 
 func (n *control) routes(request *v1.GetRoutesRequest) *v1.GetRoutesResponse {
-	response := &v1.GetRoutesResponse{Cluster: n.dir.Cluster, Version: n.dir.Version}
+	response := &v1.GetRoutesResponse{Cluster: n.dir.Cluster, Version: n.dir.Version, Generation: n.dir.Generation}
 	if request.GetKnownCluster() == n.dir.Cluster && request.GetKnownVersion() == n.dir.Version {
 		return response
 	}

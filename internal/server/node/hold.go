@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -12,62 +13,103 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// releaseHold asks every partition whether it is held, and then releases those that are. It
-// releases none unless all have answered: the operator vouches for what they could see.
+// releaseHold asks every partition whether it is held, and then releases those that are.
 func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
+	if i := slices.IndexFunc(request.Stopped, func(name string) bool { return n.dir.Named(name) == nil }); i >= 0 {
+		c.Fail(connect.CodeNotFound, "stopped: the cluster has no member named %.64q", request.Stopped[i])
+		return
+	}
 	var partitions []uint32
 	for _, route := range n.dir.Routes {
 		partitions = append(partitions, route.Partition)
 	}
-	n.askPartitions(c, partitions, func(uint32) *wire.Command { return shard.Inspection() }, func(replies []*wire.Reply) {
-		response := &v1.ReleaseHoldResponse{}
-		for i, reply := range replies {
-			switch reply.Status.Partitions[0].Hold {
-			case v1.HoldState_HOLD_STATE_RESTORING:
-				c.Fail(connect.CodeFailedPrecondition, "partition %d is still being restored; run intentledger restore again", partitions[i])
-				return
-			case v1.HoldState_HOLD_STATE_HELD:
-				hold := &v1.HoldID{Partition: partitions[i], Floor: reply.HoldFloor}
-				if len(request.Holds) > 0 && !slices.ContainsFunc(request.Holds, hold.EqualVT) {
-					c.Fail(connect.CodeAborted, "partition %d was held again meanwhile; reconcile, and release it again", hold.Partition)
-					return
-				}
-				if known := reply.HoldKnownMs; known != nil && (response.YoungestHoldMs == nil || *known < *response.YoungestHoldMs) {
-					response.YoungestHoldMs = known
-				}
-				response.Partitions, response.Holds = append(response.Partitions, hold.Partition), append(response.Holds, hold)
+	n.askPartitions(partitions, func(uint32) *wire.Command { return shard.Inspection() }, func(replies []*wire.Reply) {
+		held, refusal := listHolds(request, partitions, replies)
+		switch {
+		case refusal != nil:
+			c.Finish(&wire.Reply{Result: refusal})
+		case request.AcceptDataLoss:
+			n.release(c, held, request.Stopped)
+		default:
+			c.Finish(&wire.Reply{ReleaseHold: held})
+		}
+	})
+}
+
+// listHolds takes each partition's answer to an inspection.
+func listHolds(request *v1.ReleaseHoldRequest, partitions []uint32, replies []*wire.Reply) (held *v1.ReleaseHoldResponse, refusal *v1.Result) {
+	held = &v1.ReleaseHoldResponse{}
+	for i, reply := range replies {
+		hold := &v1.HoldID{Partition: partitions[i], Floor: reply.HoldFloor}
+		if err := reply.Result.GetError(); err != nil {
+			named := slices.ContainsFunc(request.Holds, func(h *v1.HoldID) bool { return h.Partition == hold.Partition })
+			if named || !request.SkipDown {
+				return nil, wire.Failed(err)
 			}
+			held.Down = append(held.Down, hold.Partition)
+			continue
 		}
-		answer := func([]*wire.Reply) { c.Finish(&wire.Reply{ReleaseHold: response}) }
-		if !request.AcceptDataLoss {
-			answer(nil)
-			return
+		switch reply.Status.Partitions[0].Hold {
+		case v1.HoldState_HOLD_STATE_RESTORING:
+			return nil, wire.Errorf(connect.CodeFailedPrecondition, "partition %d is still being restored; run intentledger restore again", hold.Partition)
+		case v1.HoldState_HOLD_STATE_HELD:
+			if len(request.Holds) > 0 && !slices.ContainsFunc(request.Holds, hold.EqualVT) {
+				return nil, wire.Errorf(connect.CodeAborted, "partition %d was held again meanwhile; reconcile, and release it again", hold.Partition)
+			}
+			if known := reply.HoldKnownMs; known != nil && (held.YoungestHoldMs == nil || *known < *held.YoungestHoldMs) {
+				held.YoungestHoldMs = known
+			}
+			held.Partitions, held.Holds = append(held.Partitions, hold.Partition), append(held.Holds, hold)
 		}
-		if i := slices.IndexFunc(response.Partitions, n.lacksMajority); i >= 0 {
-			c.Fail(connect.CodeUnavailable, "most of partition %d's replicas were on removed nodes, and are not rebuilt yet; "+
-				"wait for that, and add nodes if there are too few", response.Partitions[i])
-			return
-		}
-		n.afterRecovery(c, func() {
-			n.askPartitions(c, response.Partitions, func(partition uint32) *wire.Command {
-				// A late copy must not release a later hold, so it names the one that was seen.
-				seen := replies[partition-1].HoldFloor
-				return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen}}}
-			}, answer)
+	}
+	return held, nil
+}
+
+func (n *control) release(c *Call, held *v1.ReleaseHoldResponse, stopped []string) {
+	if i := slices.IndexFunc(held.Partitions, n.lacksMajority); i >= 0 {
+		c.Fail(connect.CodeUnavailable, "most of partition %d's replicas were on removed nodes, and are not rebuilt yet; "+
+			"wait for that, and add nodes if there are too few", held.Partitions[i])
+		return
+	}
+	command := func(partition uint32) *wire.Command {
+		// A late copy must not release a later hold, so it names the one that was seen.
+		seen := held.Holds[slices.Index(held.Partitions, partition)].Floor
+		return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen}}}
+	}
+	n.spreadRecovery(c, stopped, func() {
+		n.askPartitions(held.Partitions, command, func(replies []*wire.Reply) {
+			if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return r.Result.GetError() != nil }); i >= 0 {
+				c.Finish(&wire.Reply{Result: replies[i].Result})
+				return
+			}
+			c.Finish(&wire.Reply{ReleaseHold: held})
 		})
 	})
 }
 
-// afterRecovery reads the directory, which answers only once it has logged any recovery that it owes. Until then, nodes
-// that return with a later copy would have the released partitions erased.
-func (n *control) afterRecovery(c *Call, then func()) {
+// spreadRecovery calls then once the members have stored the recovery, or else ends c.
+//
+// The directory answers a read only once it has logged any recovery that it owes. Until then, nodes that return with a
+// later copy would have the released partitions erased. And members that have not heard of it may hold a partition
+// that moved to them in the lost history. If they are enough for its majority, they would grant the same slots.
+func (n *control) spreadRecovery(c *Call, stopped []string, then func()) {
 	read := &wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{Hurries: true}}}
 	n.AskGroup(directory.Group, read, shard.Patiently, func(reply *wire.Reply) {
 		if err := reply.Result.GetError(); err != nil {
 			c.Finish(&wire.Reply{Result: wire.Failed(err)})
 			return
 		}
-		then()
+		n.followCopy()
+		majority := len(reply.Directory.Placements[directory.Group].Target)/2 + 1
+		n.storeEverywhere(reply.Directory.Version, func(unreached []string) {
+			unexplained := slices.DeleteFunc(slices.Clone(unreached), func(name string) bool { return slices.Contains(stopped, name) })
+			if len(unreached) < majority || len(unexplained) == 0 {
+				then()
+				return
+			}
+			c.Fail(connect.CodeUnavailable, "nodes that have not heard of the recovery could grant the same slots again. Start them, remove them, "+
+				"or make sure that they are stopped and add --stopped %s", strings.Join(unreached, ","))
+		})
 	})
 }
 
@@ -78,18 +120,10 @@ func (n *control) lacksMajority(partition uint32) bool {
 	return len(removed) > len(p.Target)/2
 }
 
-// askPartitions gives then a reply from each, in order, or else ends c with the first error.
-func (n *control) askPartitions(c *Call, partitions []uint32, command func(uint32) *wire.Command, then func([]*wire.Reply)) {
+// askPartitions gives then a reply from each, in order.
+func (n *control) askPartitions(partitions []uint32, command func(uint32) *wire.Command, then func([]*wire.Reply)) {
 	replies := make([]*wire.Reply, len(partitions))
-	all := shard.NewGather(func() {
-		for _, reply := range replies {
-			if err := reply.Result.GetError(); err != nil {
-				c.Finish(&wire.Reply{Result: wire.Failed(err)})
-				return
-			}
-		}
-		then(replies)
-	})
+	all := shard.NewGather(func() { then(replies) })
 	for i, partition := range partitions {
 		n.AskGroup(partition, command(partition), shard.Patiently, all.Part(func(reply *wire.Reply) { replies[i] = reply }))
 	}
@@ -113,5 +147,12 @@ func warnOfHold(status *v1.StatusResponse) {
 			status.Held = true
 			status.Warnings = append(status.Warnings, fmt.Sprintf("%d of %d partitions %s", count, len(status.Partitions), kind.words))
 		}
+	}
+}
+
+// warnOfKeys names no key, since any caller may ask for the status.
+func (n *control) warnOfKeys(status *v1.StatusResponse) {
+	if slices.ContainsFunc(n.dir.Keys, func(k *wire.StoredKey) bool { return k.Key.GetSuspended() }) {
+		status.Warnings = append(status.Warnings, "some API keys are suspended; see intentledger key list, and confirm or revoke each")
 	}
 }

@@ -2,8 +2,11 @@ package partition
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
+	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
@@ -36,6 +39,10 @@ func (p *Partition) readBackup(q *call.Request) {
 		q.Answer(&wire.Reply{Result: &v1.Result{}, Backup: reply})
 	}
 	request := q.Command.GetBackup()
+	if loss := request.GetLoss(); loss != nil {
+		p.holdForLoss(q, loss, answer)
+		return
+	}
 	if log := request.GetLog(); log != nil {
 		p.replica.ReadLog(log.After, func(page *v1.ReadLogResponse, err error) { answer(&wire.BackupReply{Log: page}, err) })
 		return
@@ -50,6 +57,22 @@ func (p *Partition) readBackup(q *call.Request) {
 	p.replica.ReadStore(
 		func(store *storage.GroupState) { page, err = readStoredTasks(store, request.GetTasks()) },
 		func() { answer(&wire.BackupReply{Tasks: page}, err) })
+}
+
+// holdForLoss answers once the hold is committed. Its cause follows from the backup's position, so a backup that is
+// started again and again holds the partition only once.
+func (p *Partition) holdForLoss(q *call.Request, loss *v1.ReportLossRequest, answer func(*wire.BackupReply, error)) {
+	cause := xxhash.Sum64String(fmt.Sprint("backup ", loss.Copied.GetIndex(), loss.Copied.GetTerm(), loss.Copied.GetChecksum()))
+	known := p.Honours(cause) || p.replica.RecoveredSince(loss.Copied.GetTerm())
+	if known || loss.OnlyAsk {
+		answer(&wire.BackupReply{LossKnown: known}, nil)
+		return
+	}
+	if !slices.Contains(p.replica.OwedHolds(), cause) {
+		p.host.Logger().Warn("a backup has writes that the cluster lacks; a partition is held until intentledger release-hold", "group", p.replica.Group())
+		p.replica.OweHold(cause)
+	}
+	p.replica.Read(q)
 }
 
 func (p *Partition) backupFailure(err error) *v1.Result {

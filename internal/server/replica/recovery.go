@@ -132,6 +132,9 @@ func (r *Replica) GiveUpLaterHistory(cause uint64) {
 	}
 }
 
+// RecoveredSince reports whether the group has skipped terms since one. Only a recovery does, and each brings a hold.
+func (r *Replica) RecoveredSince(term uint64) bool { return r.term >= term+standing.TermsSkipped }
+
 // OweHold notes a cause for a hold, durably with the next write to the log.
 //
 // When an operator restores a disk or vouches for one, the group may have lost writes, and must

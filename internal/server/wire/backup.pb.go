@@ -31,6 +31,7 @@ type Backup struct {
 	//
 	//	*Backup_Tasks
 	//	*Backup_Log
+	//	*Backup_Loss
 	Kind          isBackup_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -98,6 +99,15 @@ func (x *Backup) GetLog() *v1.ReadLogRequest {
 	return nil
 }
 
+func (x *Backup) GetLoss() *v1.ReportLossRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Backup_Loss); ok {
+			return x.Loss
+		}
+	}
+	return nil
+}
+
 type isBackup_Kind interface {
 	isBackup_Kind()
 }
@@ -110,15 +120,22 @@ type Backup_Log struct {
 	Log *v1.ReadLogRequest `protobuf:"bytes,3,opt,name=log,proto3,oneof"`
 }
 
+type Backup_Loss struct {
+	Loss *v1.ReportLossRequest `protobuf:"bytes,80,opt,name=loss,proto3,oneof"`
+}
+
 func (*Backup_Tasks) isBackup_Kind() {}
 
 func (*Backup_Log) isBackup_Kind() {}
+
+func (*Backup_Loss) isBackup_Kind() {}
 
 type BackupReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tasks         *v1.ReadTasksResponse  `protobuf:"bytes,1,opt,name=tasks,proto3" json:"tasks,omitempty"`
 	Log           *v1.ReadLogResponse    `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
-	Stamp         uint64                 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"` // The leader's. It also follows a Restore.
+	Stamp         uint64                 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"`                          // The leader's. It also follows a Restore.
+	LossKnown     bool                   `protobuf:"varint,80,opt,name=loss_known,json=lossKnown,proto3" json:"loss_known,omitempty"` // After a report of a loss.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +189,13 @@ func (x *BackupReply) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *BackupReply) GetLossKnown() bool {
+	if x != nil {
+		return x.LossKnown
+	}
+	return false
 }
 
 // How busy the node is that took a call.
@@ -231,16 +255,19 @@ var File_wire_backup_proto protoreflect.FileDescriptor
 
 const file_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\"\x9e\x01\n" +
+	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\"\xd8\x01\n" +
 	"\x06Backup\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x129\n" +
 	"\x05tasks\x18\x02 \x01(\v2!.intentledger.v1.ReadTasksRequestH\x00R\x05tasks\x123\n" +
-	"\x03log\x18\x03 \x01(\v2\x1f.intentledger.v1.ReadLogRequestH\x00R\x03logB\x06\n" +
-	"\x04kind\"\x91\x01\n" +
+	"\x03log\x18\x03 \x01(\v2\x1f.intentledger.v1.ReadLogRequestH\x00R\x03log\x128\n" +
+	"\x04loss\x18P \x01(\v2\".intentledger.v1.ReportLossRequestH\x00R\x04lossB\x06\n" +
+	"\x04kind\"\xb0\x01\n" +
 	"\vBackupReply\x128\n" +
 	"\x05tasks\x18\x01 \x01(\v2\".intentledger.v1.ReadTasksResponseR\x05tasks\x122\n" +
 	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03log\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\"Q\n" +
+	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x1d\n" +
+	"\n" +
+	"loss_known\x18P \x01(\bR\tlossKnown\"Q\n" +
 	"\bNodeLoad\x12 \n" +
 	"\fwrites_per_s\x18\x01 \x01(\x04R\n" +
 	"writesPerS\x12#\n" +
@@ -265,19 +292,21 @@ var file_wire_backup_proto_goTypes = []any{
 	(*NodeLoad)(nil),             // 2: intentledger.wire.NodeLoad
 	(*v1.ReadTasksRequest)(nil),  // 3: intentledger.v1.ReadTasksRequest
 	(*v1.ReadLogRequest)(nil),    // 4: intentledger.v1.ReadLogRequest
-	(*v1.ReadTasksResponse)(nil), // 5: intentledger.v1.ReadTasksResponse
-	(*v1.ReadLogResponse)(nil),   // 6: intentledger.v1.ReadLogResponse
+	(*v1.ReportLossRequest)(nil), // 5: intentledger.v1.ReportLossRequest
+	(*v1.ReadTasksResponse)(nil), // 6: intentledger.v1.ReadTasksResponse
+	(*v1.ReadLogResponse)(nil),   // 7: intentledger.v1.ReadLogResponse
 }
 var file_wire_backup_proto_depIdxs = []int32{
 	3, // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
 	4, // 1: intentledger.wire.Backup.log:type_name -> intentledger.v1.ReadLogRequest
-	5, // 2: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
-	6, // 3: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 2: intentledger.wire.Backup.loss:type_name -> intentledger.v1.ReportLossRequest
+	6, // 3: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
+	7, // 4: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_backup_proto_init() }
@@ -288,6 +317,7 @@ func file_wire_backup_proto_init() {
 	file_wire_backup_proto_msgTypes[0].OneofWrappers = []any{
 		(*Backup_Tasks)(nil),
 		(*Backup_Log)(nil),
+		(*Backup_Loss)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

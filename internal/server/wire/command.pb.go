@@ -53,6 +53,7 @@ type Command struct {
 	//	*Command_ProviderSpread
 	//	*Command_Relist
 	//	*Command_FirstKey
+	//	*Command_ConfirmKey
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
@@ -60,10 +61,11 @@ type Command struct {
 	//	*Command_Inspect
 	//	*Command_ReleaseHold
 	//	*Command_StoreDirectory
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
-	Actor         string         `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"` // The name of the key that settled by hand, or closed.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind                isCommand_Kind `protobuf_oneof:"kind"`
+	Actor               string         `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`                                                         // The name of the key that settled by hand, or closed.
+	SuspendsDescendants bool           `protobuf:"varint,81,opt,name=suspends_descendants,json=suspendsDescendants,proto3" json:"suspends_descendants,omitempty"` // With revoke_key. The actor's own key is spared.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -317,6 +319,15 @@ func (x *Command) GetFirstKey() *FirstKey {
 	return nil
 }
 
+func (x *Command) GetConfirmKey() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ConfirmKey); ok {
+			return x.ConfirmKey
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetInit() *v1.InitRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Init); ok {
@@ -385,6 +396,13 @@ func (x *Command) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *Command) GetSuspendsDescendants() bool {
+	if x != nil {
+		return x.SuspendsDescendants
+	}
+	return false
 }
 
 type isCommand_Kind interface {
@@ -485,6 +503,10 @@ type Command_FirstKey struct {
 	FirstKey *FirstKey `protobuf:"bytes,51,opt,name=first_key,json=firstKey,proto3,oneof"`
 }
 
+type Command_ConfirmKey struct {
+	ConfirmKey string `protobuf:"bytes,80,opt,name=confirm_key,json=confirmKey,proto3,oneof"`
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -559,6 +581,8 @@ func (*Command_ProviderSpread) isCommand_Kind() {}
 func (*Command_Relist) isCommand_Kind() {}
 
 func (*Command_FirstKey) isCommand_Kind() {}
+
+func (*Command_ConfirmKey) isCommand_Kind() {}
 
 func (*Command_Init) isCommand_Kind() {}
 
@@ -1469,7 +1493,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\x93\x0e\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xe9\x0e\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1499,7 +1523,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"workerSeen\x12F\n" +
 	"\x0fprovider_spread\x18) \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\x0eproviderSpread\x123\n" +
 	"\x06relist\x182 \x01(\v2\x19.intentledger.wire.RelistH\x00R\x06relist\x12:\n" +
-	"\tfirst_key\x183 \x01(\v2\x1b.intentledger.wire.FirstKeyH\x00R\bfirstKey\x122\n" +
+	"\tfirst_key\x183 \x01(\v2\x1b.intentledger.wire.FirstKeyH\x00R\bfirstKey\x12!\n" +
+	"\vconfirm_key\x18P \x01(\tH\x00R\n" +
+	"confirmKey\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
@@ -1508,7 +1534,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12H\n" +
 	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12)\n" +
 	"\x0fstore_directory\x184 \x01(\x04H\x00R\x0estoreDirectory\x12\x14\n" +
-	"\x05actor\x18\x0e \x01(\tR\x05actorB\x06\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\x121\n" +
+	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendantsB\x06\n" +
 	"\x04kind\"\xe3\x06\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
@@ -1730,6 +1757,7 @@ func file_wire_command_proto_init() {
 		(*Command_ProviderSpread)(nil),
 		(*Command_Relist)(nil),
 		(*Command_FirstKey)(nil),
+		(*Command_ConfirmKey)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),

@@ -28,6 +28,7 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.Namespace = m.Namespace
 	r.Actor = m.Actor
+	r.SuspendsDescendants = m.SuspendsDescendants
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
@@ -270,6 +271,15 @@ func (m *Command_FirstKey) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_FirstKey)
 	r.FirstKey = m.FirstKey.CloneVT()
+	return r
+}
+
+func (m *Command_ConfirmKey) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_ConfirmKey)(nil)
+	}
+	r := new(Command_ConfirmKey)
+	r.ConfirmKey = m.ConfirmKey
 	return r
 }
 
@@ -740,6 +750,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.Actor != that.Actor {
+		return false
+	}
+	if this.SuspendsDescendants != that.SuspendsDescendants {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1526,6 +1539,23 @@ func (this *Command_StoreDirectory) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_ConfirmKey) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ConfirmKey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ConfirmKey != that.ConfirmKey {
+		return false
+	}
+	return true
+}
+
 func (this *Reply) EqualVT(that *Reply) bool {
 	if this == that {
 		return true
@@ -2019,6 +2049,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SuspendsDescendants {
+		i--
+		if m.SuspendsDescendants {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Actor) > 0 {
 		i -= len(m.Actor)
@@ -2879,6 +2921,22 @@ func (m *Command_StoreDirectory) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
+func (m *Command_ConfirmKey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ConfirmKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ConfirmKey)
+	copy(dAtA[i:], m.ConfirmKey)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmKey)))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0x82
 	return len(dAtA) - i, nil
 }
 func (m *Reply) MarshalVT() (dAtA []byte, err error) {
@@ -3887,6 +3945,9 @@ func (m *Command) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SuspendsDescendants {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4354,6 +4415,16 @@ func (m *Command_StoreDirectory) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreDirectory))
+	return n
+}
+func (m *Command_ConfirmKey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ConfirmKey)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *Reply) SizeVT() (n int) {
@@ -6165,6 +6236,58 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_StoreDirectory{StoreDirectory: v}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &Command_ConfirmKey{ConfirmKey: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendsDescendants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendsDescendants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9884,6 +10007,62 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_StoreDirectory{StoreDirectory: v}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Kind = &Command_ConfirmKey{ConfirmKey: stringValue}
+			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendsDescendants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuspendsDescendants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,8 @@ func (x *Command) Level() uint32 {
 	switch {
 	case x.Kind == nil, x.GetOp() != nil && x.GetOp().Request == nil, x.GetReview() != nil && x.GetReview().Kind == nil:
 		return UnknownLevel
+	case newInRecovery(x):
+		return MoneyLevel
 	case namesTurn(x.GetOp()):
 		return MoneyLevel
 	}

@@ -68,8 +68,7 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 		err = c.run(ctx, follow)
 	}
 	if connect.CodeOf(err) == connect.CodeDataLoss {
-		return fmt.Errorf("the cluster has lost writes that the backup in %s holds, as it does when disks are put back. "+
-			"Keep that folder, since it may be their only record, and back up to a new one. The cause: %w", f.dir.Name(), err)
+		return c.reportLoss(ctx, err, catalog.Routes.Generation)
 	}
 	if err != nil {
 		return err
@@ -146,6 +145,9 @@ func (c *copier) copyPartition(ctx context.Context, i int, p Partition) error {
 		}
 		if errors.Is(err, errNeedsScan) {
 			return nil // The log ran away during the scan, or a new leader could not prove its past. The next turn scans again.
+		}
+		if connect.CodeOf(err) == connect.CodeDataLoss {
+			return lossIn{i, err}
 		}
 		if err == nil {
 			countOnce()

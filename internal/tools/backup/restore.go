@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/common/apikey"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/tools/apiclient"
@@ -48,18 +46,27 @@ type restorer struct {
 
 // Restore creates a cluster of the given shape, loads the backup into it, and leaves it held. It
 // goes on with a cluster that an interrupted restore of this very backup left. Call Check first.
-func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest) (Restored, error) {
+// It suspends every key but the confirmed ones.
+func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest, confirmed []string) (Restored, error) {
 	r := &restorer{folder: f}
 	catalog, err := f.readCatalog()
+	if err != nil {
+		return r.result, err
+	}
+	suspended, err := suspendKeys(catalog, confirmed, o.Client.Key())
 	if err != nil {
 		return r.result, err
 	}
 	if err := r.create(ctx, o, shape); err != nil {
 		return r.result, err
 	}
+	if suspended > 0 && o.Client.Key() != "" {
+		r.warn("%d of the backup's API keys are suspended, since it cannot show a revocation after its time. "+
+			"Revoke those that you do not trust, and then run intentledger key confirm --all", suspended)
+	}
 	// The key in use is a first key, which the old cluster may have revoked. It must work to the end.
 	ownKey := &v1.Catalog{}
-	if i := slices.IndexFunc(catalog.Keys, r.isOwnKey); i >= 0 && catalog.Keys[i].Key.Revoked {
+	if i := slices.IndexFunc(catalog.Keys, isKey(o.Client.Key())); i >= 0 && catalog.Keys[i].Key.Revoked {
 		ownKey.Keys = append(ownKey.Keys, catalog.Keys[i])
 		catalog.Keys = slices.Delete(catalog.Keys, i, i+1)
 	}
@@ -80,7 +87,7 @@ func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest) 
 		}
 	}
 	if len(ownKey.Keys) > 0 {
-		r.warn("the key %q had been revoked, and now is again; go on with another operator's key from the old cluster", ownKey.Keys[0].Key.Name)
+		r.warn("the key %q had been revoked, and now is again; go on with an operator's key that you have confirmed", ownKey.Keys[0].Key.Name)
 	}
 	return r.result, r.loadCatalog(ctx, ownKey)
 }
@@ -134,11 +141,6 @@ func (r *restorer) warn(format string, args ...any) {
 	if warning := fmt.Sprintf(format, args...); !slices.Contains(r.result.Warnings, warning) {
 		r.result.Warnings = append(r.result.Warnings, warning)
 	}
-}
-
-func (r *restorer) isOwnKey(k *v1.CatalogKey) bool {
-	own := apikey.HashOf(r.Client.Key())
-	return bytes.Equal(k.Hash, own[:])
 }
 
 func (r *restorer) create(ctx context.Context, o Options, shape *v1.InitRequest) error {

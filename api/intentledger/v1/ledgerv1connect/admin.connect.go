@@ -42,6 +42,8 @@ const (
 	AdminCreateKeyProcedure = "/intentledger.v1.Admin/CreateKey"
 	// AdminRevokeKeyProcedure is the procedure name of the Admin's RevokeKey RPC.
 	AdminRevokeKeyProcedure = "/intentledger.v1.Admin/RevokeKey"
+	// AdminConfirmKeyProcedure is the procedure name of the Admin's ConfirmKey RPC.
+	AdminConfirmKeyProcedure = "/intentledger.v1.Admin/ConfirmKey"
 	// AdminListKeysProcedure is the procedure name of the Admin's ListKeys RPC.
 	AdminListKeysProcedure = "/intentledger.v1.Admin/ListKeys"
 )
@@ -103,6 +105,13 @@ var (
 			Procedure:  AdminRevokeKeyProcedure,
 		}
 	})
+	adminConfirmKeySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("ConfirmKey"),
+			Procedure:  AdminConfirmKeyProcedure,
+		}
+	})
 	adminListKeysSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -127,6 +136,8 @@ type AdminClient interface {
 	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
 	RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error)
+	// Lets a suspended key work again.
+	ConfirmKey(context.Context, *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
 }
 
@@ -151,6 +162,8 @@ type AdminHandler interface {
 	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
 	RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error)
+	// Lets a suspended key work again.
+	ConfirmKey(context.Context, *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
 }
 
@@ -166,6 +179,7 @@ func RegisterAdminHandler(server *connect.Server, svc AdminHandler) {
 		connect.Method{Spec: adminRemoveSpec(), Handler: adapter.remove},
 		connect.Method{Spec: adminCreateKeySpec(), Handler: adapter.createKey},
 		connect.Method{Spec: adminRevokeKeySpec(), Handler: adapter.revokeKey},
+		connect.Method{Spec: adminConfirmKeySpec(), Handler: adapter.confirmKey},
 		connect.Method{Spec: adminListKeysSpec(), Handler: adapter.listKeys},
 	)
 }
@@ -203,6 +217,10 @@ func (UnimplementedAdminHandler) CreateKey(context.Context, *v1.CreateKeyRequest
 
 func (UnimplementedAdminHandler) RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.RevokeKey is not implemented")
+}
+
+func (UnimplementedAdminHandler) ConfirmKey(context.Context, *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.ConfirmKey is not implemented")
 }
 
 func (UnimplementedAdminHandler) ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {
@@ -272,6 +290,14 @@ func (c *adminClient) CreateKey(ctx context.Context, req *v1.CreateKeyRequest) (
 func (c *adminClient) RevokeKey(ctx context.Context, req *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error) {
 	var res v1.RevokeKeyResponse
 	if err := c.client.CallUnary(ctx, adminRevokeKeySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminClient) ConfirmKey(ctx context.Context, req *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error) {
+	var res v1.ConfirmKeyResponse
+	if err := c.client.CallUnary(ctx, adminConfirmKeySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -377,6 +403,18 @@ func (h adminHandler) revokeKey(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.RevokeKey(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminHandler) confirmKey(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ConfirmKeyRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ConfirmKey(ctx, &req)
 	if err != nil {
 		return err
 	}

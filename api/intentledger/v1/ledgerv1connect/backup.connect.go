@@ -39,6 +39,8 @@ const (
 	BackupReadTasksProcedure = "/intentledger.v1.Backup/ReadTasks"
 	// BackupReadLogProcedure is the procedure name of the Backup's ReadLog RPC.
 	BackupReadLogProcedure = "/intentledger.v1.Backup/ReadLog"
+	// BackupReportLossProcedure is the procedure name of the Backup's ReportLoss RPC.
+	BackupReportLossProcedure = "/intentledger.v1.Backup/ReportLoss"
 	// BackupRestoreCatalogProcedure is the procedure name of the Backup's RestoreCatalog RPC.
 	BackupRestoreCatalogProcedure = "/intentledger.v1.Backup/RestoreCatalog"
 	// BackupRestoreTasksProcedure is the procedure name of the Backup's RestoreTasks RPC.
@@ -67,6 +69,13 @@ var (
 			Procedure:  BackupReadLogProcedure,
 		}
 	})
+	backupReportLossSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_backup_proto.Services().ByName("Backup").Methods().ByName("ReportLoss"),
+			Procedure:  BackupReportLossProcedure,
+		}
+	})
 	backupRestoreCatalogSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -91,6 +100,8 @@ type BackupClient interface {
 	ReadTasks(context.Context, *v1.ReadTasksRequest) (*v1.ReadTasksResponse, error)
 	// A page of a partition's committed log.
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
+	// Says that the cluster has lost writes which a backup holds. The partition is then held.
+	ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error)
 	// These two are for a cluster that Init made to take a backup. A repeat changes nothing.
 	RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error)
 	RestoreTasks(context.Context, *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error)
@@ -110,6 +121,8 @@ type BackupHandler interface {
 	ReadTasks(context.Context, *v1.ReadTasksRequest) (*v1.ReadTasksResponse, error)
 	// A page of a partition's committed log.
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
+	// Says that the cluster has lost writes which a backup holds. The partition is then held.
+	ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error)
 	// These two are for a cluster that Init made to take a backup. A repeat changes nothing.
 	RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error)
 	RestoreTasks(context.Context, *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error)
@@ -122,6 +135,7 @@ func RegisterBackupHandler(server *connect.Server, svc BackupHandler) {
 		connect.Method{Spec: backupReadCatalogSpec(), Handler: adapter.readCatalog},
 		connect.Method{Spec: backupReadTasksSpec(), Handler: adapter.readTasks},
 		connect.Method{Spec: backupReadLogSpec(), Handler: adapter.readLog},
+		connect.Method{Spec: backupReportLossSpec(), Handler: adapter.reportLoss},
 		connect.Method{Spec: backupRestoreCatalogSpec(), Handler: adapter.restoreCatalog},
 		connect.Method{Spec: backupRestoreTasksSpec(), Handler: adapter.restoreTasks},
 	)
@@ -140,6 +154,10 @@ func (UnimplementedBackupHandler) ReadTasks(context.Context, *v1.ReadTasksReques
 
 func (UnimplementedBackupHandler) ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Backup.ReadLog is not implemented")
+}
+
+func (UnimplementedBackupHandler) ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Backup.ReportLoss is not implemented")
 }
 
 func (UnimplementedBackupHandler) RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error) {
@@ -173,6 +191,14 @@ func (c *backupClient) ReadTasks(ctx context.Context, req *v1.ReadTasksRequest) 
 func (c *backupClient) ReadLog(ctx context.Context, req *v1.ReadLogRequest) (*v1.ReadLogResponse, error) {
 	var res v1.ReadLogResponse
 	if err := c.client.CallUnary(ctx, backupReadLogSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *backupClient) ReportLoss(ctx context.Context, req *v1.ReportLossRequest) (*v1.ReportLossResponse, error) {
+	var res v1.ReportLossResponse
+	if err := c.client.CallUnary(ctx, backupReportLossSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -226,6 +252,18 @@ func (h backupHandler) readLog(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.ReadLog(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h backupHandler) reportLoss(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReportLossRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReportLoss(ctx, &req)
 	if err != nil {
 		return err
 	}

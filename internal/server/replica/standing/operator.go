@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// An operator's word skips at least this many terms.
-	termsSkipped = 1 << 16
+	// TermsSkipped is the least that a recovery adds to the term.
+	TermsSkipped = 1 << 16
 	// An operator's word drops the floor of a peer that has not reported for this long.
 	goneAfter = 10 * AskEvery
 )
@@ -86,7 +86,7 @@ func (s *Standing) SkipTerms() (term uint64) {
 // replica that holds the lost ones may come back.
 func (s *Standing) unusedTerm() uint64 {
 	own, _, _ := s.log.HardState()
-	return max(max(own, s.inquiry.topTerm)+termsSkipped, uint64(max(s.replica.UnixMs(), 0))*1000)
+	return max(max(own, s.inquiry.topTerm)+TermsSkipped, uint64(max(s.replica.UnixMs(), 0))*1000)
 }
 
 // OweHold notes a cause for a hold, durably with the next write to the log.

@@ -35,7 +35,7 @@ func TestAMajorityOfOldDisksUsesNoTermOfTheLostHistoryAgain(t *testing.T) {
 		s.Receive(2, &wire.Report{Nonce: s.Nonce(), WentBack: true})
 		report(s, 3, 10, founders)
 	}
-	if !s.Vouched() || o.disk.term < termsSkipped {
+	if !s.Vouched() || o.disk.term < TermsSkipped {
 		t.Errorf("vouched is %v, in term %d", s.Vouched(), o.disk.term)
 	}
 }

@@ -251,7 +251,7 @@ func TestDisksThatArePutBackTwiceUseNoTermAgain(t *testing.T) {
 		o := newVoter()
 		o.unixMs = unixMs
 		s := o.start(Restored)
-		if o.disk.term <= last+termsSkipped {
+		if o.disk.term <= last+TermsSkipped {
 			t.Errorf("it starts in term %d, and the lost history reached %d", o.disk.term, last)
 		}
 		last = s.Overrule()
@@ -269,7 +269,7 @@ func TestAnOperatorOverrulesOnlyThePeersThatAreGone(t *testing.T) {
 
 	s = o.start(Witnessed)
 	expectPeers(t, "floors", s.FloorPeers(), 2)
-	if !s.Vouched() || o.disk.term != 2+termsSkipped {
+	if !s.Vouched() || o.disk.term != 2+TermsSkipped {
 		t.Errorf("vouched is %v in term %d", s.Vouched(), o.disk.term)
 	}
 }

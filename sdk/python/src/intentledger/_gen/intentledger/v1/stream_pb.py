@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     from .money_pb import ListEntriesRequest, ListEntriesResponse
 
 
-_ExchangeRequestFields: TypeAlias = Literal["ops", "abandon", "allows_quiet"]
+_ExchangeRequestFields: TypeAlias = Literal["ops", "abandon", "allows_quiet", "generation"]
 
 class ExchangeRequest(Message[_ExchangeRequestFields]):
     """
@@ -48,9 +48,16 @@ class ExchangeRequest(Message[_ExchangeRequestFields]):
             ```proto
             bool allows_quiet = 3;
             ```
+        generation:
+            The highest generation that the client has seen in this cluster's routes. A node that is behind it
+            has missed a recovery, so it carries out none of these operations and ends the stream as unavailable.
+
+            ```proto
+            uint64 generation = 80;
+            ```
     """
 
-    __slots__ = ("ops", "abandon", "allows_quiet")
+    __slots__ = ("ops", "abandon", "allows_quiet", "generation")
 
     if TYPE_CHECKING:
 
@@ -60,12 +67,14 @@ class ExchangeRequest(Message[_ExchangeRequestFields]):
             ops: list[Op] | None = None,
             abandon: list[int] | None = None,
             allows_quiet: bool = False,
+            generation: int = 0,
         ) -> None:
             pass
 
         ops: list[Op]
         abandon: list[int]
         allows_quiet: bool
+        generation: int
 
 _ExchangeResponseFields: TypeAlias = Literal["results", "silent", "quiet_ms"]
 
@@ -238,7 +247,7 @@ class Error(Message[_ErrorFields]):
         message: str
         refusal: Refusal | None
 
-_GetRoutesRequestFields: TypeAlias = Literal["known_cluster", "known_version"]
+_GetRoutesRequestFields: TypeAlias = Literal["known_cluster", "known_version", "generation"]
 
 class GetRoutesRequest(Message[_GetRoutesRequestFields]):
     """
@@ -258,9 +267,15 @@ class GetRoutesRequest(Message[_GetRoutesRequestFields]):
             ```proto
             uint64 known_version = 2;
             ```
+        generation:
+            As in ExchangeRequest, if known_cluster is this node's.
+
+            ```proto
+            uint64 generation = 80;
+            ```
     """
 
-    __slots__ = ("known_cluster", "known_version")
+    __slots__ = ("known_cluster", "known_version", "generation")
 
     if TYPE_CHECKING:
 
@@ -269,13 +284,15 @@ class GetRoutesRequest(Message[_GetRoutesRequestFields]):
             *,
             known_cluster: str = "",
             known_version: int = 0,
+            generation: int = 0,
         ) -> None:
             pass
 
         known_cluster: str
         known_version: int
+        generation: int
 
-_GetRoutesResponseFields: TypeAlias = Literal["members", "routes", "cluster", "crowded", "version"]
+_GetRoutesResponseFields: TypeAlias = Literal["members", "routes", "cluster", "crowded", "version", "generation"]
 
 class GetRoutesResponse(Message[_GetRoutesResponseFields]):
     """
@@ -310,9 +327,15 @@ class GetRoutesResponse(Message[_GetRoutesResponseFields]):
             ```proto
             uint64 version = 5;
             ```
+        generation:
+            Rises with each recovery from lost or old disks. It comes even if the routes are left out.
+
+            ```proto
+            uint64 generation = 80;
+            ```
     """
 
-    __slots__ = ("members", "routes", "cluster", "crowded", "version")
+    __slots__ = ("members", "routes", "cluster", "crowded", "version", "generation")
 
     if TYPE_CHECKING:
 
@@ -324,6 +347,7 @@ class GetRoutesResponse(Message[_GetRoutesResponseFields]):
             cluster: str = "",
             crowded: bool = False,
             version: int = 0,
+            generation: int = 0,
         ) -> None:
             pass
 
@@ -332,6 +356,7 @@ class GetRoutesResponse(Message[_GetRoutesResponseFields]):
         cluster: str
         crowded: bool
         version: int
+        generation: int
 
 _MemberFields: TypeAlias = Literal["id", "name", "rack", "addr", "peer_addr", "draining", "lost", "removed"]
 
@@ -466,7 +491,7 @@ class Route(Message[_RouteFields]):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto"u\n\x0fExchangeRequest\x12%\n\x03ops\x18\x01 \x03(\x0b2\x13.intentledger.v1.OpR\x03ops\x12\x18\n\x07abandon\x18\x02 \x03(\x04R\x07abandon\x12!\n\x0callows_quiet\x18\x03 \x01(\x08R\x0ballowsQuiet"x\n\x10ExchangeResponse\x121\n\x07results\x18\x01 \x03(\x0b2\x17.intentledger.v1.ResultR\x07results\x12\x16\n\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n\x08quiet_ms\x18\x03 \x01(\rR\x07quietMs"\x88\x0c\n\x02Op\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x125\n\x05begin\x18\x02 \x01(\x0b2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n\x05renew\x18\x03 \x01(\x0b2\x1d.intentledger.v1.RenewRequestH\x00R\x05renew\x128\n\x06decide\x18\x04 \x01(\x0b2\x1e.intentledger.v1.DecideRequestH\x00R\x06decide\x128\n\x06finish\x18\x05 \x01(\x0b2\x1e.intentledger.v1.FinishRequestH\x00R\x06finish\x12;\n\x07release\x18\x06 \x01(\x0b2\x1f.intentledger.v1.ReleaseRequestH\x00R\x07release\x125\n\x05claim\x18\x07 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestH\x00R\x05claim\x128\n\x06commit\x18\x08 \x01(\x0b2\x1e.intentledger.v1.CommitRequestH\x00R\x06commit\x122\n\x04fail\x18\t \x01(\x0b2\x1c.intentledger.v1.FailRequestH\x00R\x04fail\x12;\n\x07resolve\x18\n \x01(\x0b2\x1f.intentledger.v1.ResolveRequestH\x00R\x07resolve\x12<\n\x08set_task\x18\x0b \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestH\x00R\x07setTask\x12<\n\x08get_task\x18\x0c \x01(\x0b2\x1f.intentledger.v1.GetTaskRequestH\x00R\x07getTask\x12H\n\x0clist_effects\x18\r \x01(\x0b2#.intentledger.v1.ListEffectsRequestH\x00R\x0blistEffects\x12H\n\x0cset_provider\x18\x0e \x01(\x0b2#.intentledger.v1.SetProviderRequestH\x00R\x0bsetProvider\x12E\n\x0bpoll_chores\x18\x0f \x01(\x0b2".intentledger.v1.PollChoresRequestH\x00R\npollChores\x128\n\x06settle\x18\x10 \x01(\x0b2\x1e.intentledger.v1.SettleRequestH\x00R\x06settle\x122\n\x04mark\x18\x13 \x01(\x0b2\x1c.intentledger.v1.MarkRequestH\x00R\x04mark\x12?\n\tclaim_all\x18\x14 \x01(\x0b2 .intentledger.v1.ClaimAllRequestH\x00R\x08claimAll\x128\n\x06report\x18\x15 \x01(\x0b2\x1e.intentledger.v1.ReportRequestH\x00R\x06report\x12H\n\x0cget_standing\x18\x16 \x01(\x0b2#.intentledger.v1.GetStandingRequestH\x00R\x0bgetStanding\x12B\n\ncheck_turn\x18\x17 \x01(\x0b2!.intentledger.v1.CheckTurnRequestH\x00R\tcheckTurn\x12H\n\x0clist_entries\x18( \x01(\x0b2#.intentledger.v1.ListEntriesRequestH\x00R\x0blistEntries\x12?\n\topen_turn\x18F \x01(\x0b2 .intentledger.v1.OpenTurnRequestH\x00R\x08openTurn\x12I\n\rend_turn_call\x18G \x01(\x0b2#.intentledger.v1.EndTurnCallRequestH\x00R\x0bendTurnCall\x12B\n\npause_turn\x18H \x01(\x0b2!.intentledger.v1.PauseTurnRequestH\x00R\tpauseTurnB\t\n\x07request"\xf2\x0c\n\x06Result\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x126\n\x05begin\x18\x02 \x01(\x0b2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n\x05renew\x18\x03 \x01(\x0b2\x1e.intentledger.v1.RenewResponseH\x00R\x05renew\x129\n\x06decide\x18\x04 \x01(\x0b2\x1f.intentledger.v1.DecideResponseH\x00R\x06decide\x129\n\x06finish\x18\x05 \x01(\x0b2\x1f.intentledger.v1.FinishResponseH\x00R\x06finish\x12<\n\x07release\x18\x06 \x01(\x0b2 .intentledger.v1.ReleaseResponseH\x00R\x07release\x126\n\x05claim\x18\x07 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseH\x00R\x05claim\x129\n\x06commit\x18\x08 \x01(\x0b2\x1f.intentledger.v1.CommitResponseH\x00R\x06commit\x123\n\x04fail\x18\t \x01(\x0b2\x1d.intentledger.v1.FailResponseH\x00R\x04fail\x12<\n\x07resolve\x18\n \x01(\x0b2 .intentledger.v1.ResolveResponseH\x00R\x07resolve\x12=\n\x08set_task\x18\x0b \x01(\x0b2 .intentledger.v1.SetTaskResponseH\x00R\x07setTask\x12=\n\x08get_task\x18\x0c \x01(\x0b2 .intentledger.v1.GetTaskResponseH\x00R\x07getTask\x12I\n\x0clist_effects\x18\r \x01(\x0b2$.intentledger.v1.ListEffectsResponseH\x00R\x0blistEffects\x12I\n\x0cset_provider\x18\x0e \x01(\x0b2$.intentledger.v1.SetProviderResponseH\x00R\x0bsetProvider\x12F\n\x0bpoll_chores\x18\x0f \x01(\x0b2#.intentledger.v1.PollChoresResponseH\x00R\npollChores\x129\n\x06settle\x18\x10 \x01(\x0b2\x1f.intentledger.v1.SettleResponseH\x00R\x06settle\x12.\n\x05error\x18\x11 \x01(\x0b2\x16.intentledger.v1.ErrorH\x00R\x05error\x123\n\x04mark\x18\x13 \x01(\x0b2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12@\n\tclaim_all\x18\x14 \x01(\x0b2!.intentledger.v1.ClaimAllResponseH\x00R\x08claimAll\x129\n\x06report\x18\x15 \x01(\x0b2\x1f.intentledger.v1.ReportResponseH\x00R\x06report\x12I\n\x0cget_standing\x18\x16 \x01(\x0b2$.intentledger.v1.GetStandingResponseH\x00R\x0bgetStanding\x12C\n\ncheck_turn\x18\x17 \x01(\x0b2".intentledger.v1.CheckTurnResponseH\x00R\tcheckTurn\x12I\n\x0clist_entries\x18( \x01(\x0b2$.intentledger.v1.ListEntriesResponseH\x00R\x0blistEntries\x12@\n\topen_turn\x18F \x01(\x0b2!.intentledger.v1.OpenTurnResponseH\x00R\x08openTurn\x12J\n\rend_turn_call\x18G \x01(\x0b2$.intentledger.v1.EndTurnCallResponseH\x00R\x0bendTurnCall\x12C\n\npause_turn\x18H \x01(\x0b2".intentledger.v1.PauseTurnResponseH\x00R\tpauseTurn\x12\x1b\n\tserved_by\x18\x12 \x01(\x04R\x08servedByB\n\n\x08response"i\n\x05Error\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal"\\\n\x10GetRoutesRequest\x12#\n\rknown_cluster\x18\x01 \x01(\tR\x0cknownCluster\x12#\n\rknown_version\x18\x02 \x01(\x04R\x0cknownVersion"\xc4\x01\n\x11GetRoutesResponse\x121\n\x07members\x18\x01 \x03(\x0b2\x17.intentledger.v1.MemberR\x07members\x12.\n\x06routes\x18\x02 \x03(\x0b2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n\x07cluster\x18\x03 \x01(\tR\x07cluster\x12\x18\n\x07crowded\x18\x04 \x01(\x08R\x07crowded\x12\x18\n\x07version\x18\x05 \x01(\x04R\x07version"\xbb\x01\n\x06Member\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n\x04addr\x18\x04 \x01(\tR\x04addr\x12\x1b\n\tpeer_addr\x18\x05 \x01(\tR\x08peerAddr\x12\x1a\n\x08draining\x18\x06 \x01(\x08R\x08draining\x12\x12\n\x04lost\x18\x07 \x01(\x08R\x04lost\x12\x18\n\x07removed\x18\x08 \x01(\x08R\x07removed"x\n\x05Route\x12\x1c\n\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n\nfirst_hash\x18\x02 \x01(\x06R\tfirstHash\x12\x1a\n\x08replicas\x18\x03 \x03(\x04R\x08replicas\x12\x16\n\x06leader\x18\x04 \x01(\x04R\x06leader2\xb1\x01\n\x06Stream\x12S\n\x08Exchange\x12 .intentledger.v1.ExchangeRequest\x1a!.intentledger.v1.ExchangeResponse(\x010\x01\x12R\n\tGetRoutes\x12!.intentledger.v1.GetRoutesRequest\x1a".intentledger.v1.GetRoutesResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto"\x95\x01\n\x0fExchangeRequest\x12%\n\x03ops\x18\x01 \x03(\x0b2\x13.intentledger.v1.OpR\x03ops\x12\x18\n\x07abandon\x18\x02 \x03(\x04R\x07abandon\x12!\n\x0callows_quiet\x18\x03 \x01(\x08R\x0ballowsQuiet\x12\x1e\n\ngeneration\x18P \x01(\x04R\ngeneration"x\n\x10ExchangeResponse\x121\n\x07results\x18\x01 \x03(\x0b2\x17.intentledger.v1.ResultR\x07results\x12\x16\n\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n\x08quiet_ms\x18\x03 \x01(\rR\x07quietMs"\x88\x0c\n\x02Op\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x125\n\x05begin\x18\x02 \x01(\x0b2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n\x05renew\x18\x03 \x01(\x0b2\x1d.intentledger.v1.RenewRequestH\x00R\x05renew\x128\n\x06decide\x18\x04 \x01(\x0b2\x1e.intentledger.v1.DecideRequestH\x00R\x06decide\x128\n\x06finish\x18\x05 \x01(\x0b2\x1e.intentledger.v1.FinishRequestH\x00R\x06finish\x12;\n\x07release\x18\x06 \x01(\x0b2\x1f.intentledger.v1.ReleaseRequestH\x00R\x07release\x125\n\x05claim\x18\x07 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestH\x00R\x05claim\x128\n\x06commit\x18\x08 \x01(\x0b2\x1e.intentledger.v1.CommitRequestH\x00R\x06commit\x122\n\x04fail\x18\t \x01(\x0b2\x1c.intentledger.v1.FailRequestH\x00R\x04fail\x12;\n\x07resolve\x18\n \x01(\x0b2\x1f.intentledger.v1.ResolveRequestH\x00R\x07resolve\x12<\n\x08set_task\x18\x0b \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestH\x00R\x07setTask\x12<\n\x08get_task\x18\x0c \x01(\x0b2\x1f.intentledger.v1.GetTaskRequestH\x00R\x07getTask\x12H\n\x0clist_effects\x18\r \x01(\x0b2#.intentledger.v1.ListEffectsRequestH\x00R\x0blistEffects\x12H\n\x0cset_provider\x18\x0e \x01(\x0b2#.intentledger.v1.SetProviderRequestH\x00R\x0bsetProvider\x12E\n\x0bpoll_chores\x18\x0f \x01(\x0b2".intentledger.v1.PollChoresRequestH\x00R\npollChores\x128\n\x06settle\x18\x10 \x01(\x0b2\x1e.intentledger.v1.SettleRequestH\x00R\x06settle\x122\n\x04mark\x18\x13 \x01(\x0b2\x1c.intentledger.v1.MarkRequestH\x00R\x04mark\x12?\n\tclaim_all\x18\x14 \x01(\x0b2 .intentledger.v1.ClaimAllRequestH\x00R\x08claimAll\x128\n\x06report\x18\x15 \x01(\x0b2\x1e.intentledger.v1.ReportRequestH\x00R\x06report\x12H\n\x0cget_standing\x18\x16 \x01(\x0b2#.intentledger.v1.GetStandingRequestH\x00R\x0bgetStanding\x12B\n\ncheck_turn\x18\x17 \x01(\x0b2!.intentledger.v1.CheckTurnRequestH\x00R\tcheckTurn\x12H\n\x0clist_entries\x18( \x01(\x0b2#.intentledger.v1.ListEntriesRequestH\x00R\x0blistEntries\x12?\n\topen_turn\x18F \x01(\x0b2 .intentledger.v1.OpenTurnRequestH\x00R\x08openTurn\x12I\n\rend_turn_call\x18G \x01(\x0b2#.intentledger.v1.EndTurnCallRequestH\x00R\x0bendTurnCall\x12B\n\npause_turn\x18H \x01(\x0b2!.intentledger.v1.PauseTurnRequestH\x00R\tpauseTurnB\t\n\x07request"\xf2\x0c\n\x06Result\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x126\n\x05begin\x18\x02 \x01(\x0b2\x1e.intentledger.v1.BeginResponseH\x00R\x05begin\x126\n\x05renew\x18\x03 \x01(\x0b2\x1e.intentledger.v1.RenewResponseH\x00R\x05renew\x129\n\x06decide\x18\x04 \x01(\x0b2\x1f.intentledger.v1.DecideResponseH\x00R\x06decide\x129\n\x06finish\x18\x05 \x01(\x0b2\x1f.intentledger.v1.FinishResponseH\x00R\x06finish\x12<\n\x07release\x18\x06 \x01(\x0b2 .intentledger.v1.ReleaseResponseH\x00R\x07release\x126\n\x05claim\x18\x07 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseH\x00R\x05claim\x129\n\x06commit\x18\x08 \x01(\x0b2\x1f.intentledger.v1.CommitResponseH\x00R\x06commit\x123\n\x04fail\x18\t \x01(\x0b2\x1d.intentledger.v1.FailResponseH\x00R\x04fail\x12<\n\x07resolve\x18\n \x01(\x0b2 .intentledger.v1.ResolveResponseH\x00R\x07resolve\x12=\n\x08set_task\x18\x0b \x01(\x0b2 .intentledger.v1.SetTaskResponseH\x00R\x07setTask\x12=\n\x08get_task\x18\x0c \x01(\x0b2 .intentledger.v1.GetTaskResponseH\x00R\x07getTask\x12I\n\x0clist_effects\x18\r \x01(\x0b2$.intentledger.v1.ListEffectsResponseH\x00R\x0blistEffects\x12I\n\x0cset_provider\x18\x0e \x01(\x0b2$.intentledger.v1.SetProviderResponseH\x00R\x0bsetProvider\x12F\n\x0bpoll_chores\x18\x0f \x01(\x0b2#.intentledger.v1.PollChoresResponseH\x00R\npollChores\x129\n\x06settle\x18\x10 \x01(\x0b2\x1f.intentledger.v1.SettleResponseH\x00R\x06settle\x12.\n\x05error\x18\x11 \x01(\x0b2\x16.intentledger.v1.ErrorH\x00R\x05error\x123\n\x04mark\x18\x13 \x01(\x0b2\x1d.intentledger.v1.MarkResponseH\x00R\x04mark\x12@\n\tclaim_all\x18\x14 \x01(\x0b2!.intentledger.v1.ClaimAllResponseH\x00R\x08claimAll\x129\n\x06report\x18\x15 \x01(\x0b2\x1f.intentledger.v1.ReportResponseH\x00R\x06report\x12I\n\x0cget_standing\x18\x16 \x01(\x0b2$.intentledger.v1.GetStandingResponseH\x00R\x0bgetStanding\x12C\n\ncheck_turn\x18\x17 \x01(\x0b2".intentledger.v1.CheckTurnResponseH\x00R\tcheckTurn\x12I\n\x0clist_entries\x18( \x01(\x0b2$.intentledger.v1.ListEntriesResponseH\x00R\x0blistEntries\x12@\n\topen_turn\x18F \x01(\x0b2!.intentledger.v1.OpenTurnResponseH\x00R\x08openTurn\x12J\n\rend_turn_call\x18G \x01(\x0b2$.intentledger.v1.EndTurnCallResponseH\x00R\x0bendTurnCall\x12C\n\npause_turn\x18H \x01(\x0b2".intentledger.v1.PauseTurnResponseH\x00R\tpauseTurn\x12\x1b\n\tserved_by\x18\x12 \x01(\x04R\x08servedByB\n\n\x08response"i\n\x05Error\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal"|\n\x10GetRoutesRequest\x12#\n\rknown_cluster\x18\x01 \x01(\tR\x0cknownCluster\x12#\n\rknown_version\x18\x02 \x01(\x04R\x0cknownVersion\x12\x1e\n\ngeneration\x18P \x01(\x04R\ngeneration"\xe4\x01\n\x11GetRoutesResponse\x121\n\x07members\x18\x01 \x03(\x0b2\x17.intentledger.v1.MemberR\x07members\x12.\n\x06routes\x18\x02 \x03(\x0b2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n\x07cluster\x18\x03 \x01(\tR\x07cluster\x12\x18\n\x07crowded\x18\x04 \x01(\x08R\x07crowded\x12\x18\n\x07version\x18\x05 \x01(\x04R\x07version\x12\x1e\n\ngeneration\x18P \x01(\x04R\ngeneration"\xbb\x01\n\x06Member\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n\x04addr\x18\x04 \x01(\tR\x04addr\x12\x1b\n\tpeer_addr\x18\x05 \x01(\tR\x08peerAddr\x12\x1a\n\x08draining\x18\x06 \x01(\x08R\x08draining\x12\x12\n\x04lost\x18\x07 \x01(\x08R\x04lost\x12\x18\n\x07removed\x18\x08 \x01(\x08R\x07removed"x\n\x05Route\x12\x1c\n\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n\nfirst_hash\x18\x02 \x01(\x06R\tfirstHash\x12\x1a\n\x08replicas\x18\x03 \x03(\x04R\x08replicas\x12\x16\n\x06leader\x18\x04 \x01(\x04R\x06leader2\xb1\x01\n\x06Stream\x12S\n\x08Exchange\x12 .intentledger.v1.ExchangeRequest\x1a!.intentledger.v1.ExchangeResponse(\x010\x01\x12R\n\tGetRoutes\x12!.intentledger.v1.GetRoutesRequest\x1a".intentledger.v1.GetRoutesResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         ledger_pb.desc(),
         money_pb.desc(),
