@@ -114,7 +114,7 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 		return m.refuse("FENCED", "a late Release")
 	}
 	m.fence(a)
-	overtaken := slices.ContainsFunc(m.changes, func(ch *change) bool {
+	overtaken := a.refusedAsUndone || slices.ContainsFunc(m.changes, func(ch *change) bool {
 		return ch.by != nil && !ch.isByStep(ch.effect.by.step) && ch.rank > a.step.rank
 	})
 	m.listUndoneBy(a.step)
@@ -167,13 +167,7 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 	for _, c := range m.where(func(c *claim) bool { return c.makesRoom && c.canceller.step == s }) {
 		c.makesRoom = false
 	}
-	for _, c := range m.where(func(c *claim) bool { return c.moot && c.canceller != nil && c.canceller.step == s }) {
-		c.moot = false
-	}
-	for _, c := range m.where(func(c *claim) bool { return c.withdrawnBy == a && c.in(compensated) && c.loose[lost] }) {
-		m.saw("a step did without a charge")
-		delete(c.loose, lost)
-	}
+	m.doWithoutAtFinish(a, r.LeaveUnfounded)
 	for _, c := range m.where(func(c *claim) bool { return c.by.step == s && c.by != a && !c.in(committed) && !a.accounted[c] }) {
 		s.counts[c] = false // The result does not rest on what the last attempt never had.
 	}

@@ -104,6 +104,7 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 		if reply.text == "UNRESOLVED" {
 			return m.refuse("UNRESOLVED", "a call of a turn")
 		}
+		a.refusedAsUndone = a.refusedAsUndone || trial.running(r.Attempt).refusedAsUndone
 		passes = passes && !reply.refused() && !strings.HasSuffix(reply.text, "differs true")
 	}
 	reply := say("passes %v", passes)

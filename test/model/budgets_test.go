@@ -55,7 +55,7 @@ func (m *record) fits(name string, more int64, slot *v1.Intent, base *claim) boo
 	b := m.budget(name)
 	used := b.Reserved + b.Spent + more
 	for _, c := range m.claims {
-		if c.asked.Budget != name || !c.makesRoom || !c.loose[lost] || c == base || overlap(c.intent(), slot) {
+		if c.asked.Budget != name || !c.makesRoom || !m.isLost(c) || c == base || overlap(c.intent(), slot) {
 			continue
 		}
 		share := c.amount

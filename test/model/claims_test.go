@@ -180,6 +180,7 @@ func (m *record) checkOrder(p *plea) answer {
 			return answer{}
 		}
 		if b.holds() && m.isLatersWork(b, s) && (p.how != amend || b.by.step == s || b.by.step.rank > s.rank) {
+			p.by.refusedAsUndone = true
 			return m.refuse("UNDONE", "a claim would change a later step's effect", b)
 		}
 		if b.by.step == s {
@@ -203,6 +204,9 @@ func (m *record) grant(p *plea, bases []*claim) *claim {
 	}
 	if b := p.base; p.how == amend {
 		c.loose[cancelRefused], c.loose[contradicted] = b.loose[cancelRefused], b.loose[contradicted]
+	}
+	if c.before = p.base; p.base == nil {
+		c.before = m.placeFor(c)
 	}
 	m.noteRefunds(c, p)
 	isEarlierAmendment := func(o *claim) bool { return o.how == amend && m.latest(o) == p.base && !p.hasSeenPast(o) }

@@ -39,7 +39,6 @@ func (m *record) unwind() {
 	}
 	for _, c := range m.claims {
 		delete(c.loose, stepDied)
-		c.loose[lost] = c.loose[lost] && !m.closed.Cancel
 	}
 }
 

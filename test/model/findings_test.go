@@ -86,15 +86,13 @@ func (m *record) compensate(c *claim) {
 		c.canceller = nil // Its cancellation was refused.
 	}
 	if !c.in(cancelling) {
-		c.withdrawnBy = nil
+		c.withdrawnBy, c.leftAt = nil, m.clock
 	}
 	c.goneAt = cmp.Or(c.goneAt, m.clock)
 	c.state, c.pending, c.disputed = compensated, false, false
 	delete(c.loose, cancelRefused)
 	delete(c.loose, contradicted)
-	if c.makesRoom || c.withdrawnBy != nil {
-		c.loose[lost] = true
-	}
+	c.wanted = c.wanted || c.makesRoom || c.withdrawnBy != nil
 }
 
 func (m *record) cancelIsRefused(c *claim) {
@@ -119,13 +117,14 @@ func (m *record) personCancels(c *claim) {
 		endedUnasked := c.ended && (!c.loose[cancelRefused] || c.needs != nil)
 		m.compensate(c)
 		clear(c.loose)
-		c.loose[lost] = endedUnasked
+		c.wanted = endedUnasked
 		return
 	case c.in(duplicate):
 		m.compensate(c)
 	case c.holds():
 		return
 	}
+	c.wanted = c.wanted && !m.isLost(c) && !c.loose[stepDied]
 	clear(c.loose)
 }
 
@@ -177,7 +176,7 @@ func (m *record) end(c *claim) {
 		stands.disputed = stands.in(committed, cancelling)
 	case c.in(found, committed):
 		m.noteChange(c, nil, false)
-		c.loose[lost] = c.wasCommitted() && (!c.loose[cancelRefused] || c.needs != nil)
+		c.wanted = c.wasCommitted() && (!c.loose[cancelRefused] || c.needs != nil)
 		m.compensate(c)
 	default:
 		m.compensate(c)

@@ -112,7 +112,6 @@ func (m *record) makeEffect(c *claim) {
 		c.base.makesRoom = false
 		m.takeOver(c.base, c.by)
 	}
-	m.mendLosses(c)
 }
 
 func (m *record) fail(r *v1.FailRequest) answer {
@@ -207,8 +206,8 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 		c.makesRoom = false
 	}
 	if c.in(void, compensated) {
-		m.doWithout(a, c)
 		m.takeOver(c, a)
+		m.doWithout(a, c)
 		return say("ok")
 	}
 	if !c.in(found, committed) {
@@ -219,6 +218,7 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 	}
 	switch {
 	case m.isLatersWork(c, s):
+		a.refusedAsUndone = true
 		return m.refuse("UNDONE", "a cancel of a later step's effect", c)
 	case m.followers(c) != nil:
 		return m.refuse("UNRESOLVED", "a cancel of a base", m.followers(c)...)
@@ -232,23 +232,6 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 		c.withdrawnBy = a
 	}
 	return m.refuse("UNRESOLVED", "a cancellation begins", c)
-}
-
-// doWithout is for a cancel of what has gone. A charge stays unpaid for as long as the step that cancelled it may mean to pay anew.
-func (m *record) doWithout(a *attempt, c *claim) {
-	switch first := c.withdrawnBy; {
-	case first == nil:
-		delete(c.loose, lost)
-		c.moot = false
-	case first.step == a.step && c.cancelledAt > a.step.rank:
-		c.withdrawnBy = a
-	case first.step == a.step && (c.loose[lost] || c.moot):
-		c.withdrawnBy = a
-		m.ownAnew(c, a)
-	case first.step.live == nil:
-		delete(c.loose, lost)
-		c.moot = false
-	}
 }
 
 func (c *claim) endedByItself() bool {
@@ -271,7 +254,7 @@ func (m *record) ownAnew(c *claim, by *attempt) {
 
 func (m *record) beginCancel(c *claim, by *attempt) {
 	c.state, c.stateBefore, c.canceller, c.cancelledAt = cancelling, c.state, by, m.clock
-	c.withdrawnBy = nil
+	c.withdrawnBy, c.leftAt = nil, m.clock
 	delete(c.loose, stepDied)
 	m.noteChange(c, by, false)
 }

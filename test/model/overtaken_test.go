@@ -39,8 +39,8 @@ func (m *record) takenFrom(s *step) (taken []*claim) {
 // unaccompanied reports whether an effect stands, and neither needs another nor is needed.
 func (m *record) unaccompanied(c *claim) bool {
 	needsIt := func(o *claim) bool {
-		open := o.holds() && !o.in(duplicate) || o.loose[lost]
-		troubled := m.unfounded(o) || o.loose[lost]
+		open := o.holds() && !o.in(duplicate) || o.wanted
+		troubled := m.unfounded(o) || o.wanted
 		return open && (slices.Contains(m.basesOf(o), c) || troubled && slices.Contains(m.added(m.needsOf(o), o), c))
 	}
 	return c.in(committed) && c.needs == nil && !slices.ContainsFunc(m.claims, needsIt)

@@ -68,6 +68,8 @@ type attempt struct {
 	keptUnasked map[*claim]bool   // And not repeated since.
 	atOdds      map[*claim]bool
 	seq         map[*claim]uint64
+
+	refusedAsUndone bool // So its caller will drop the request.
 }
 
 // The fields that end in At are readings of the clock, and 0 until then.
@@ -109,7 +111,9 @@ type claim struct {
 	canceller   *attempt
 	makesRoom   bool     // It was cancelled for a replacement that is still to come.
 	withdrawnBy *attempt // The latest of its canceller's attempts to ask for it to go, if it has needs.
-	moot        bool     // It is not listed only because nothing that it needs stands, and that step may yet book.
+	wanted      bool     // It has gone, and nobody has chosen to do without it.
+	leftAt      int      // When it began to go.
+	before      *claim   // In its lineage.
 	cancelledAt int
 	loose       map[v1.LooseEnd]bool
 	notes       []string // Of the people whose findings were recorded.
@@ -136,7 +140,7 @@ func (m *record) predict(request any) answer {
 	m.clock++
 	a := m.judge(request)
 	m.unwind()
-	m.dropMootCharges()
+	m.forgetReplaced()
 	m.dateUnfounded()
 	switch r := request.(type) { // A fork must not fork again for these.
 	case *v1.CheckTurnRequest:

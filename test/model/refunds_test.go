@@ -35,7 +35,7 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 func (m *record) predecessor(p *plea) *claim {
 	b := p.base
 	if b == nil && p.Needs != nil {
-		inPlace := func(o *claim) bool { return (o.loose[lost] || m.isWithdrawn(o)) && overlap(o.intent(), p.Intent) }
+		inPlace := func(o *claim) bool { return o.wanted && overlap(o.intent(), p.Intent) }
 		for _, unpaid := range m.where(inPlace) {
 			if b == nil || unpaid.refunded > b.refunded {
 				b = unpaid
@@ -73,15 +73,6 @@ func (m *record) reprices(c *claim, p *plea) func() bool {
 	return func() bool {
 		return atAnyAmount || atThePrice && (c.amount == atGrant || len(m.goneBases(c)) <= goneAtGrant && c.amount == price())
 	}
-}
-
-// isWithdrawn reports whether an unfinished step has cancelled a charge, and no claim with needs has been committed in its place since.
-func (m *record) isWithdrawn(c *claim) bool {
-	by := c.withdrawnBy
-	took := func(o *claim) bool {
-		return o.n > c.n && o.wasCommitted() && (o.base == c || o.needs != nil && overlap(o.intent(), c.intent()))
-	}
-	return c.in(compensated) && by != nil && by.step.finishedAt < c.cancelledAt && c.cancelledAt > by.step.rank && m.where(took) == nil
 }
 
 // setAmount takes an actual amount, which is also the word on what an amendment gave back.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -64,6 +65,7 @@ func (t *trip) checkState() {
 	for _, c := range m.claims {
 		real := t.leader.Claim(m.token(c))
 		t.require(real.GetState() == c.state, fmt.Sprint("state ", c.state, " is ", real.GetState()), "%v", c)
+		t.require(cmp.Or(real.Lineage, real.Token) == m.token(c.first()), "lineages differ", "%v begins at %v", c, c.first())
 		t.require(real.Amount == c.amount, "amounts differ", "%v: want %d, got %d", c, c.amount, real.Amount)
 		t.require(!stands(c) || real.Pending == c.pending, "pending differs", "%v: want %v", c, c.pending)
 		if c.in(claimed, duplicate) || c.unresolved() {

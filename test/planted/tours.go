@@ -3,7 +3,7 @@ package main
 // tourBugs are in the rules for effects that depend, change and wait.
 var tourBugs = []bug{
 	{"needs: a charge that outlives its base unlisted", []edit{
-		{"ledger/needs.go", "c.flags&^flagOutgrown | flagUnfounded", "c.flags &^ flagOutgrown"},
+		{"ledger/needs.go", "c.ends&^endsOfBasis | endBaseLost", "c.ends &^ endsOfBasis"},
 	}},
 	{"needs: a grant on a base that is still pending", []edit{
 		{"ledger/needs.go", "c.flags.has(flagPending|flagDisputed|", "c.flags.has(flagDisputed|"},

@@ -55,8 +55,7 @@ func (w *world) unsettledClaim() string {
 	for _, t := range w.trips {
 		task := w.model.task(t.task)
 		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
-			refused := slices.Equal(c.LooseEnds, []v1.LooseEnd{v1.LooseEnd_LOOSE_END_CANCEL_REFUSED})
-			if !refused || c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE && !w.orderOf(c).provider.books[c.Token].firm {
+			if len(c.LooseEnds) == 0 || slices.ContainsFunc(c.LooseEnds, func(end v1.LooseEnd) bool { return !w.staysListed(c, end) }) {
 				return sprintf("%v is not settled", c)
 			}
 		}
@@ -70,6 +69,21 @@ func (w *world) unsettledClaim() string {
 		}
 	}
 	return ""
+}
+
+// staysListed reports whether the providers' books show why only a person can mend a loose end of a trip.
+func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
+	order := w.orderOf(c)
+	switch end {
+	case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
+		return c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE || order.provider.books[c.Token].firm
+	case v1.LooseEnd_LOOSE_END_UNFOUNDED: // A trip's payments state no needs, so any earlier booking that has gone lists one.
+		return order.slot.kind == "payment" && isSettled(c.State) && slices.ContainsFunc(order.trip.bookings, func(b *booking) bool {
+			gone := w.model.task(c.Task).Claim(b.token)
+			return b.slot.kind != "payment" && b.cancelled && gone.GetCommitSeq() != 0 && gone.GetFence() < c.Fence
+		})
+	}
+	return false
 }
 
 func (w *world) unansweredCall() string {

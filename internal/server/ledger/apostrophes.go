@@ -131,6 +131,8 @@ func eachIntent(request any, visit func(*v1.Intent)) {
 		needs = r.Rebase.GetNeeds()
 	case *v1.CommitRequest:
 		requires = r.Requires
+	case *v1.BeginRequest:
+		requires = r.Requires
 	case *v1.FinishRequest:
 		requires = r.Requires
 		for _, call := range r.Calls {

@@ -87,7 +87,7 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 func (x *call) grantAttempt(s *step, r *v1.BeginRequest) {
 	x.record(&fact{
 		kind: factBegan, name: s.name, epoch: x.nextEpoch(s),
-		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank,
+		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank, payload: x.beginPayload(r),
 	}, s, nil)
 	x.unlistRetriedStep(s)
 }
@@ -104,10 +104,11 @@ func (x *call) end(s *step, why cause, result []byte) {
 		x.record(&f, nil, c)
 	}
 	if why == causeFinished {
-		x.doWithoutWithdrawn(s)
+		x.doWithoutWhatItCancelled(s)
 	}
-	x.record(&fact{kind: factEnded, attempt: s.began, cause: why, payload: result}, s, nil)
-	x.listDeadStep(s, why)
+	attempt := s.began
+	x.record(&fact{kind: factEnded, attempt: attempt, cause: why, payload: result}, s, nil)
+	x.listStoppedStep(s, attempt, why)
 	if len(x.moved) > 0 {
 		x.followMoves()
 	}
@@ -159,6 +160,9 @@ func (x *call) finish(r *v1.FinishRequest) *v1.Result {
 	case x.mayFinish(s), r.LeaveUnfounded && s.pending == 0 && x.owesNothing(s):
 		if lack := x.shortfallOf(s, r.Requires, x.turnsOf(s).callsAtFinish(r)); len(lack.missing) > 0 {
 			return x.refuseShortfall(lack)
+		}
+		if r.LeaveUnfounded {
+			x.leaveUnpaid(s)
 		}
 		x.end(s, causeFinished, r.Result)
 	case !x.answer:

@@ -53,7 +53,7 @@ func (t rulebook) wasAcceptedByHand(effect *claim) bool {
 		for at, n := part.byHand, 0; at > since && n < findingsRemembered; n++ {
 			var word fact
 			t.readKind(at, factMoved, &word)
-			if word.cause == causeFinding+cause(v1.Outcome_OUTCOME_KEPT) && !word.status.flags.has(flagUnfounded) {
+			if word.cause == causeFinding+cause(v1.Outcome_OUTCOME_KEPT) && !word.status.unfounded() {
 				return true
 			}
 			at = word.other

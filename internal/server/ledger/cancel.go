@@ -23,7 +23,7 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 	if o := t.outdated(s, seen); o != nil {
 		return o
 	}
-	if losesNeed || c.flags.has(flagUnfounded) {
+	if losesNeed || c.unfounded() {
 		return nil // It is anybody's to mend.
 	}
 	return t.mayChange(s, c, true)

@@ -76,7 +76,7 @@ type claimVerdict struct {
 
 // unfounded reports whether the effect in the claim's slot is unfounded, or would be by then.
 func (v *claimVerdict) unfounded(c *claim) bool {
-	return c.flags.has(flagUnfounded) || v.losesNeed || v.mends
+	return c.unfounded() || v.losesNeed || v.mends
 }
 
 // judgeClaim changes nothing. The order of its tests is part of the protocol.
@@ -304,11 +304,11 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 		x.relate(c.at, relationOf[v.follows.How], v.base.at)
 	}
 	x.holdAmount(c, r, v.base)
-	inherited, blamed := x.recordNeeds(c, r.Needs, v.needs)
+	inherited, misfit, blamed := x.recordNeeds(c, r.Needs, v.needs)
 	flags |= c.flags | inherited | x.flagsAskedBy(r, v.needs) | unreadIfAsked(r, c)
-	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 {
+	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 || misfit != 0 {
 		f := x.move(c, claimed, causeNoted)
-		f.status.flags, f.status.workerLagMs, f.status.blamed = flags, lag, blamed
+		f.status.flags, f.status.ends, f.status.workerLagMs, f.status.blamed = flags, misfit, lag, blamed
 		x.record(&f, nil, c)
 	}
 }

@@ -117,7 +117,7 @@ func TestAClaimOrAGroupCannotNeedTooMuch(t *testing.T) {
 		return claim
 	}
 	for _, request := range []any{
-		needing("wide", 0, 32, 32),
+		needing("wide", 0, 1001, 1001),
 		needing("many", 0, 1020, 20),
 		&v1.ClaimAllRequest{Claims: []*v1.ClaimRequest{needing("first", 0, 520, 20), needing("second", 0, 500, 20)}},
 	} {
@@ -125,8 +125,10 @@ func TestAClaimOrAGroupCannotNeedTooMuch(t *testing.T) {
 			t.Errorf("%T is answered %v", request, code)
 		}
 	}
-	if needs := r.must(needing("most", 0, 1000, 20)).GetClaim().Needs; len(needs) != ledger.MaxNeeds {
-		t.Errorf("a grant shows %d needs", len(needs))
+	for _, width := range []int64{20, 1000} {
+		if needs := r.must(needing(fmt.Sprint("most", width), 0, 1000, width)).GetClaim().Needs; len(needs) != ledger.MaxNeeds {
+			t.Errorf("a grant shows %d needs", len(needs))
+		}
 	}
 }
 

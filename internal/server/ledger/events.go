@@ -99,7 +99,7 @@ func (t presenter) event(at offset) *v1.Event {
 		e.Settings, e.Text = t.showSettings(&f)
 	case factBegan:
 		e.Kind, e.Step, e.Epoch, e.LeaseMs, e.Rank = v1.EventKind_EVENT_KIND_BEGAN, f.name, f.epoch, f.leaseMs, f.number
-		e.Text = fmt.Sprintf("began, with a lease of %d ms", f.leaseMs)
+		e.Text, e.Payload = fmt.Sprintf("began, with a lease of %d ms", f.leaseMs), nil
 	case factEnded:
 		e.Kind, e.Cause, e.Text = v1.EventKind_EVENT_KIND_ENDED, v1.Cause(f.cause), causeWords[f.cause]
 		if f.cause == causeFenced {
@@ -153,7 +153,7 @@ var causeWords = map[cause]string{
 	causeRebased:       "kept it on a new base",
 	causeSucceeded:     "its successor takes its place",
 	causeFenced:        "was fenced by ",
-	causeNeedsGrew:     "an effect was added to those that it needs",
+	causeNeedsGrew:     "an effect was added to those that it needs, or one has another amount",
 }
 
 func (t presenter) showMove(f *fact, e *v1.Event) {
@@ -185,7 +185,7 @@ func (t presenter) showMove(f *fact, e *v1.Event) {
 	}
 	e.Text = fmt.Sprintf("%s: %s is %v", why, c.tokenText(), c.state)
 	for _, shown := range flagWords {
-		if c.flags.has(shown.flag) {
+		if (c.flags | c.storedEnds()).has(shown.flag) {
 			e.Text += ", and " + shown.words
 		}
 	}
@@ -196,7 +196,7 @@ var flagWords = []struct {
 	words string
 }{
 	{flagWatched, "watched"}, {flagPending, "pending"}, {flagEnded, "ended at its provider"},
-	{flagUndoFailed, "its cancellation has failed"}, {flagUnfounded, "unfounded"}, {flagDisputed, "disputed"},
+	{flagUndoFailed, "its cancellation has failed"}, {bitUnfounded, "unfounded"}, {flagDisputed, "disputed"},
 	{flagWrittenOff, "written off"}, {flagUnproven, "its cancellation is unproven"}, {flagContradicted, "contradicted"},
 }
 

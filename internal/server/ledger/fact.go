@@ -222,7 +222,7 @@ func (f *fact) codeMove(c *codec) {
 	c.Byte((*uint8)(&f.cause))
 	s.state.code(c)
 	// Format 1 stored a byte, which for its flags is the same as a uint.
-	stored := s.flags
+	stored := s.flags | s.storedEnds()
 	if s.waitedMs+s.workerLagMs > 0 {
 		stored |= flagTimes
 	}
@@ -234,6 +234,7 @@ func (f *fact) codeMove(c *codec) {
 	}
 	history.Number(c, &stored)
 	s.flags = stored &^ (flagTimes | flagBlamed | flagByHand)
+	s.takeStoredEnds()
 	c.Int(&s.amount)
 	c.Ref(&s.receipt, f.at)
 	c.Uint(&s.commitSeq)

@@ -253,7 +253,7 @@ func (t folder) foldMoved(f *fact, c *claim, o Observer) {
 		t.effects = append(t.effects, f.at)
 		t.lastEffect++
 	}
-	relisted := c.open() != was.open() || c.looseEnds() != was.looseEnds()
+	relisted := c.open() != was.open() || !c.listedLike(&was)
 	if o != nil && (c.state != was.state || relisted || (c.flags ^ was.flags).has(flagWatched|flagFuture|flagPending)) {
 		o.ClaimMoved(t.Task, t.brief(c))
 	}

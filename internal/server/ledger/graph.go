@@ -15,8 +15,8 @@ type graph struct {
 	// losses are the bases that have gone, and whose dependents have not all been told.
 	losses []loss
 	vacancies
-	wanting       [wantsOfTroubled + 1]slotIndex // See wants.go.
-	unownedOfKind map[string][]offset            // See unowned.go.
+	wanting       [wantsOfStopped + 1]slotIndex // See wants.go.
+	unownedOfKind map[string][]offset           // See unowned.go.
 
 	beganAtLevelOne *bool // Nil until it is asked. See oldneeds.go.
 }
@@ -34,6 +34,7 @@ type node struct {
 	successor offset // The latest claim to follow it.
 	vacated   bool   // See vacancies.
 	noted
+	lineal // See lineage.go.
 
 	queued bool // It is among the graph's changed.
 }
@@ -122,6 +123,7 @@ func (t folder) foldRelated(f *fact) {
 		g.dropNeeds(f.claim, func(offset) bool { return true })
 	case relReplaces, relSwaps, relAmends:
 		n.follows, n.how, g.edit(f.other).successor = f.other, f.relation, f.claim
+		g.join(f.claim)
 		t.creditAmendment(t.claimAt(f.other))
 		t.reviseShare(f.other)
 	case relVacated:
@@ -158,6 +160,7 @@ func (t folder) foldMoveInGraph(c *claim, why cause) {
 	switch {
 	case c.wantsIndex() == wantsOfNone: // An unpaid claim keeps its bases, so that it hears when they go.
 		g.dropNeeds(c.at, func(offset) bool { return true })
+		g.forgetBasis(c.at)
 	case why == causeBaseLost:
 		g.dropNeeds(c.at, g.isLost)
 		if n.priced {
@@ -222,7 +225,7 @@ func (g *graph) code(c *codec) {
 func (n *node) code(c *codec) {
 	codeOffsets(c, &n.needs)
 	history.Number(c, &n.follows)
-	c.Byte((*uint8)(&n.how))
+	n.codeHowAndLineal(c)
 	c.Int(&n.credit)
 	history.Number(c, &n.successor)
 	c.Bool(&n.vacated)
@@ -248,5 +251,5 @@ func (g *graph) weight() int {
 	if g == nil {
 		return 0
 	}
-	return 200 * len(g.nodes)
+	return 250 * len(g.nodes)
 }

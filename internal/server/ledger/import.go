@@ -140,7 +140,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	if base != nil {
 		x.relate(c.at, relationOf[r.Follows.How], base.at)
 	}
-	inherited, blamed := x.recordNeeds(c, r.Needs, bases)
+	inherited, misfit, blamed := x.recordNeeds(c, r.Needs, bases)
 	if s.name == DefaultImportStep {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
@@ -151,7 +151,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	}
 	f := x.moveBy(s, c, to, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
 	f.attempt, f.manual, f.actor, f.note = 0, true, x.actor, r.Note
-	f.status.flags, f.status.blamed, f.status.amount = c.flags|inherited|x.flagsOfImport(r), blamed, r.Amount
+	f.status.flags, f.status.ends, f.status.blamed, f.status.amount = c.flags|inherited|x.flagsOfImport(r), misfit, blamed, r.Amount
 	x.learn(&f, r.Receipt, nil)
 	x.record(&f, nil, c)
 	x.end(s, causeImported, nil)

@@ -9,11 +9,12 @@ import (
 // refund would take a charge for no room off the list, and a new charge would undo the refund.
 
 // recordNeeds follows a claim's grant, and the fact that says what it follows. bases are what its needs
-// name. It returns the flags that the claim starts with, and the attempt to blame if it is unfounded.
-func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherited flags, blamed offset) {
+// name. It returns the flags and loose ends that the claim starts with, and the attempt to blame if it is unfounded.
+func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherited flags, misfit ends, blamed offset) {
+	x.joinLineage(c)
 	n := x.graph.at(c.at)
 	if len(needs) == 0 && n.follows == 0 {
-		return 0, 0
+		return 0, 0, 0
 	}
 	var base *claim
 	if n.follows != 0 {
@@ -48,10 +49,10 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherite
 		x.note(0, c.at, &wire.Note{Refunded: refunded})
 	}
 	if amends && len(needs) == 0 {
-		inherited |= base.flags & (flagUnfounded | flagOutgrown)
+		misfit = x.inheritBasis(c, base)
 		if base.blamed != 0 && x.stepNameOf(base.blamed) != c.stepName { // The step that amends has dealt with it, and may finish.
 			blamed = base.blamed
 		}
 	}
-	return inherited, blamed
+	return inherited, misfit, blamed
 }

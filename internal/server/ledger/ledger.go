@@ -8,7 +8,7 @@
 //   - Requests: operations.go lists them, prepare*.go checks them, and reply.go and show.go word the answers.
 //   - An effect's path: attempt.go, decision.go, claim.go, outcome.go, resolve.go, settle.go and budget.go.
 //   - Changes to effects: order.go, view.go, repeat.go, turn.go, succession.go and needs.go. What they leave
-//     for a person is in loose.go, and a task's end in closing.go.
+//     for a person is in listing.go and loose.go, and a task's end in closing.go.
 //   - State: task.go, state.go and fold.go. No rule scans a task, so the fold also keeps the indexes of
 //     active.go, slot.go, changes.go, graph.go and shares.go.
 //   - Storage: a task is stored as its history of facts (fact.go), whose bytes package history keeps. A big

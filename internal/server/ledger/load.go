@@ -145,6 +145,7 @@ func (t archivist) loadNodes() (vacated []offset) {
 		n.code(c)
 		g.trackWants(at, +1)
 		g.trackUnowned(at, +1)
+		g.loadLineage(at)
 		if n.vacated {
 			vacated = append(vacated, at)
 		}

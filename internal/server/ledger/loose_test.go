@@ -193,3 +193,55 @@ func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectionListsAllItsDependentsAndGoingBackUnlistsThem(t *testing.T) {
+	t.Parallel()
+	const charges = 200
+	for _, tuning := range []*ledger.Tuning{nil, eager} {
+		s := newScriptAtLevel(t, tuning)
+		s.play("begin book a")
+		s.play("claim book/1 H hotel amount=300")
+		s.play("commit book/1 H receipt=h")
+		for i := range charges {
+			s.play("claim book/1 P%d charge subject=%[1]d needs=H amount=1", i)
+			s.play("commit book/1 P%d", i)
+		}
+		for _, step := range []struct{ amount, listed int }{{450, charges}, {300, 0}} {
+			s.play("finding H EXISTS manual corrects=h amount=%d", step.amount)
+			upkeeps := 0
+			for ; s.Stalled() && upkeeps < charges; upkeeps++ {
+				s.reopen()
+				s.play("upkeep")
+			}
+			if open := s.getTask().Open; len(open) != step.listed || upkeeps < 2 || s.Stalled() {
+				t.Errorf("at %d, %d charges are listed after %d upkeeps", step.amount, len(open), upkeeps)
+			}
+		}
+	}
+}
+
+func TestAChargeForFortyRoomsNoticesEachOfThem(t *testing.T) {
+	t.Parallel()
+	s := newScriptAtLevel(t, eager)
+	s.play("begin book a")
+	for i := range 40 {
+		s.play("claim book/1 H%d hotel span=%[1]d:%d amount=100", i, i+1)
+		s.play("commit book/1 H%d", i)
+	}
+	if needs := strings.Count(s.play("claim book/1 P charge needs=@hotel amount=4000"), "needs="); needs != 40 {
+		t.Fatalf("the grant has %d needs", needs)
+	}
+	for _, step := range [][2]string{
+		{"commit book/1 P;claim book/1 A hotel span=50:51;commit book/1 A;claim book/1 B hotel span=51:52;commit book/1 B", "[P COMMITTED unfounded]"},
+		{"cancel book/1 A;finding A CANCELLED", "[P COMMITTED unfounded]"},
+		{"finding P KEPT manual", "nothing"},
+		{"cancel book/1 B;finding B CANCELLED", "[P COMMITTED unfounded]"},
+	} {
+		for line := range strings.SplitSeq(step[0], ";") {
+			s.play("%s", line)
+		}
+		if got := s.play("listed"); got != "listed: "+step[1] {
+			t.Errorf("after %s: %s", step[0], got)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -9,17 +10,19 @@ import (
 // looseEndNames come gravest first.
 var looseEndNames = []struct {
 	flag flags
+	ends ends
 	name v1.LooseEnd
 }{
-	{flagUnproven, v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN},
-	{flagContradicted, v1.LooseEnd_LOOSE_END_CONTRADICTED},
-	{flagDisputed, v1.LooseEnd_LOOSE_END_DISPUTED},
-	{flagAmountUnknown, v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN},
-	{flagCancelRefused, v1.LooseEnd_LOOSE_END_CANCEL_REFUSED},
-	{flagUnfounded, v1.LooseEnd_LOOSE_END_UNFOUNDED},
-	{flagUnpaid, v1.LooseEnd_LOOSE_END_UNPAID},
-	{flagLost, v1.LooseEnd_LOOSE_END_LOST},
-	{flagStepDied, v1.LooseEnd_LOOSE_END_STEP_DIED},
+	{flag: flagUnproven, name: v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN},
+	{flag: flagContradicted, name: v1.LooseEnd_LOOSE_END_CONTRADICTED},
+	{flag: flagDisputed, name: v1.LooseEnd_LOOSE_END_DISPUTED},
+	{flag: flagAmountUnknown, name: v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN},
+	{flag: flagCancelRefused, name: v1.LooseEnd_LOOSE_END_CANCEL_REFUSED},
+	{ends: endsOfBasis, name: v1.LooseEnd_LOOSE_END_UNFOUNDED},
+	{ends: endUnpaid, name: v1.LooseEnd_LOOSE_END_UNPAID},
+	{ends: endLost, name: v1.LooseEnd_LOOSE_END_LOST},
+	{ends: endStopped, name: v1.LooseEnd_LOOSE_END_STEP_DIED},
+	{ends: endOverdue, name: v1.LooseEnd_LOOSE_END_OVERDUE},
 }
 
 // showLooseEnds is the part of showBare for what is unknown or loose.
@@ -28,17 +31,29 @@ func (t presenter) showLooseEnds(shown *v1.Claim, c *claim) {
 	shown.AmountUnknown, shown.RequestUnknown = c.flags.has(flagAmountUnknown), c.flags.has(flagRequestUnknown)
 	shown.WrittenOff = c.flags.has(flagWrittenOff)
 	shown.SearchOnly = shown.SearchOnly || shown.AmountUnknown && c.checkable()
-	ends := c.looseEnds()
-	if ends.has(flagUnproven) {
-		ends &^= flagDisputed // No part was reported as ended. The flag only keeps claims from building on it.
+	shown.Lineage = t.showLineage(c)
+	said, computed := c.looseEnds(), c.listedEnds()
+	if said.has(flagUnproven) {
+		said &^= flagDisputed // No part was reported as ended. The flag only keeps claims from building on it.
 	}
 	if c.state == duplicate && !shown.WrittenOff {
-		ends |= flagCancelRefused
+		said |= flagCancelRefused
 	}
-	for i := 0; ends != 0 && i < len(looseEndNames); i++ {
-		if ends.has(looseEndNames[i].flag) {
-			shown.LooseEnds = append(shown.LooseEnds, looseEndNames[i].name)
+	if said == 0 && computed == 0 {
+		return
+	}
+	for _, end := range looseEndNames {
+		if said.has(end.flag) || computed.has(end.ends) {
+			shown.LooseEnds = append(shown.LooseEnds, end.name)
 		}
+	}
+}
+
+// showForPerson adds what holds only of a claim as it is now.
+func (t presenter) showForPerson(shown *v1.Claim, c *claim) {
+	shown.Version = t.versionOf(c)
+	if c.listedEnds().has(endStopped) {
+		shown.StoppedStep = t.stoppedStepOf(c)
 	}
 }
 
@@ -57,12 +72,16 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	p, stands := c.Provider, state(c.State).holds()
 	switch end {
 	case v1.LooseEnd_LOOSE_END_STEP_DIED:
+		step := cmp.Or(c.StoppedStep, c.Step)
+		why = "The step " + step + " died or gave up after it had acted, and has not been retried."
+		remedy = "Retry the step " + step + ", or reopen it if it is undone. "
 		if !stands {
-			return "The step that cancelled it died, and has not been retried.",
-				"Retry that step, which the task's history names. If nothing more is to be done, settle this as KEPT, or close the task."
+			return why + " This effect has been cancelled.", remedy + "If nothing more is to be done, settle this as KEPT, or close the task."
 		}
-		return "Its step died or gave up after it had acted, and has not been retried.",
-			"Retry the step " + c.Step + ", or reopen it if it is undone. If the effect is right as it is, settle it as KEPT, or close the task."
+		return why, remedy + "If the effect is right as it is, settle it as KEPT, or close the task."
+	case v1.LooseEnd_LOOSE_END_OVERDUE:
+		return "Its task has passed its deadline, and lacks an effect that the deadline requires.",
+			"Have a step make that effect, or close the task and cancel. If this effect is to stay all the same, settle it as KEPT."
 	case v1.LooseEnd_LOOSE_END_LOST:
 		remedy = "Have a step book another in its place, or cancel it to do without. To accept the loss, settle it as CANCELLED."
 		if c.Ended {
@@ -73,6 +92,10 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 		return "It has failed or been cancelled, and nothing has taken its place, but some of the effects that it was for still stand.",
 			"Have a step make it again, or cancel those effects. To accept the loss, settle it as CANCELLED."
 	case v1.LooseEnd_LOOSE_END_UNFOUNDED:
+		if !c.Unfounded {
+			return "It is a charge that states no needs, and a booking that stood when it was made has been cancelled or changed.",
+				"Have a step replace it, cancel it or change its amount. If it is still right, settle it as KEPT. State the needs of charges, so that only their own bookings list them."
+		}
 		return "The effects that it needs are no longer those that it was made for: one has been added, cancelled or changed, or has ended.",
 			"Have a step replace it, cancel it, amend it with its needs named, or keep it on a new base. Or put it right at " + p +
 				", and settle it as CANCELLED or KEPT."

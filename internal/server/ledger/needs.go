@@ -59,8 +59,8 @@ func (t rulebook) findNeedsAfter(dry *dryRun, needs []*v1.Need, leaving *claim) 
 		var named []*claim
 		if need.Intent != nil {
 			wanted := slotOf(need.Intent)
-			named = t.holders(&wanted)
-			tooMany := len(named) >= MaxRefusalClaims || len(bases)+len(named) > MaxNeeds
+			named = t.firstHolders(&wanted, MaxNeeds-len(bases)+1)
+			tooMany := len(bases)+len(named) > MaxNeeds
 			named = slices.DeleteFunc(named, func(c *claim) bool { return isLeaving(c) || c.flags.has(flagWrittenOff) })
 			if len(named) == 0 || tooMany {
 				return nil, &unmetNeed{intent: need.Intent, tooMany: tooMany}
@@ -84,8 +84,8 @@ func (t rulebook) findNeedsAfter(dry *dryRun, needs []*v1.Need, leaving *claim) 
 func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 	switch c := u.inTheWay; {
 	case u.tooMany:
-		return x.errorf(connect.CodeInvalidArgument, "needs: too many effects match the intent %q, which may name %d, of %d in all; name them by token",
-			u.intent.Kind, MaxRefusalClaims-1, MaxNeeds)
+		return x.errorf(connect.CodeInvalidArgument, "needs: with those that match the intent %q they name over %d effects; split the claim, and give each part a subject or a span to need",
+			u.intent.Kind, MaxNeeds)
 	case u.inGroup:
 		return x.refuse(v1.Reason_REASON_UNMET, nil, "it needs an effect of the kind %q that its own group claims; claim it once that is committed", u.intent.Kind)
 	case u.intent != nil:
@@ -130,55 +130,14 @@ func (t rulebook) confirmedNeeds(c *claim) []*claim {
 }
 
 // gone reports whether an effect has been cancelled, replaced, ended or changed.
-func (c *claim) gone() bool {
-	switch c.state {
+func (s *status) gone() bool {
+	switch s.state {
 	case amended:
-		return c.flags.has(flagChanged)
+		return s.flags.has(flagChanged)
 	case compensated, duplicate:
-		return c.commitSeq != 0
+		return s.commitSeq != 0
 	}
 	return false
-}
-
-// A movedClaim is one that followMoves has yet to look at, and its state before the move.
-type movedClaim struct {
-	*claim
-	was state
-}
-
-// followMoves does what the moves of this command mean for other claims.
-func (x *call) followMoves() {
-	for x.graph != nil || x.active.loose != nil {
-		for len(x.moved) > 0 {
-			c, was := x.moved[0].claim, x.moved[0].was
-			x.moved = x.moved[1:]
-			x.loseIfGone(c)
-			x.cancelIfUnfounded(c)
-			if c.state == committed && was != committed {
-				x.listMootCharges(c)
-				x.mendLosses(c)
-			}
-			if c.state == committed && was != committed && was != cancelling {
-				x.tellOldDependents(c)
-			}
-			x.dropMootCharge(c)
-			x.reconsiderDependents(c)
-			if base := x.graph.at(c.at).follows; base != 0 {
-				x.cancelIfUnfounded(x.claimAt(base)) // It could not be cancelled while c was open.
-			}
-		}
-		switch added := x.nextUntold(); {
-		case x.told == dependentsPerCommand:
-			return
-		case x.graph != nil && len(x.graph.losses) > 0:
-			x.tellDependent(x.graph.losses[0])
-		case added != nil:
-			x.tellOfAddition(added)
-		default:
-			return
-		}
-		x.told++
-	}
 }
 
 // loseIfGone records the loss of an effect, and of those that it had amended without a change.
@@ -201,6 +160,7 @@ func (x *call) tellDependent(l loss) {
 	dependents := x.graph.at(l.base).dependents
 	c := x.claimAt(dependents[len(dependents)-1])
 	x.wantAmendedBases(c)
+	x.followLostBases(c)
 	f := x.move(c, c.state, causeBaseLost)
 	// This one fact deals with all of its lost bases, so a step that ended a later one must not be let off.
 	for _, other := range x.graph.losses {
@@ -209,7 +169,7 @@ func (x *call) tellDependent(l loss) {
 		}
 	}
 	f.attempt = l.by
-	f.status.flags = c.flags&^flagOutgrown | flagUnfounded
+	f.status.ends = c.ends&^endsOfBasis | endBaseLost
 	if !c.flags.has(flagKept) {
 		f.status.blamed = cmp.Or(l.by, c.blamed)
 	}
@@ -235,14 +195,14 @@ func (x *call) wantAmendedBases(c *claim) {
 
 // noteUnfounded follows each moved fact, so that a Finish can tell whether its view shows the claim as unfounded.
 func (x *call) noteUnfounded(c *claim, was *status, why cause) {
-	if c.flags.has(flagUnfounded) && (!was.flags.has(flagUnfounded) || why == causeBaseLost) {
+	if c.unfounded() && (!was.unfounded() || why == causeBaseLost) {
 		x.note(0, c.at, &wire.Note{Unfounded: true})
 	}
 }
 
 func (x *call) cancelIfUnfounded(c *claim) {
 	x.cancelIfPassed(c)
-	asked := c.flags&(flagUnfounded|flagOutgrown|flagCancelOnLoss) == flagUnfounded|flagCancelOnLoss
+	asked := c.ends.has(endBaseLost) && c.flags.has(flagCancelOnLoss)
 	closeWill := x.closure != nil && x.closure.cancel
 	if !asked || closeWill || c.state != committed && c.state != found || x.openSuccessor(c) != nil {
 		return
@@ -253,7 +213,7 @@ func (x *call) cancelIfUnfounded(c *claim) {
 	}
 	f := x.move(c, cancelling, causeCancel)
 	f.attempt, f.status.cancelledBy = c.blamed, c.blamed
-	f.status.flags |= flagUnpaid // Unless a step asks for it to go, or nothing that it needs stands by then.
+	f.status.want = wantedForNeeds
 	x.record(&f, nil, c)
 }
 
@@ -285,16 +245,21 @@ func (t rulebook) unfoundedBy(s *step) []*claim {
 func (x *call) rebase(s *step, c *claim, needs []*v1.Need, bases []*claim) {
 	x.setBases(c, bases)
 	x.noteWants(c, needs)
-	if c.flags.has(flagUnfounded) {
+	if c.ends.has(endsOfBasis) {
 		f := x.move(c, c.state, causeRebased)
-		f.attempt, f.status.flags, f.status.blamed = s.began, c.flags&^flagUnfounded, 0
+		f.attempt, f.status.ends, f.status.blamed = s.began, c.ends&^endsOfBasis, 0
 		x.record(&f, nil, c)
 	}
 }
 
+// setBases says that a claim fits these effects as they are now.
 func (x *call) setBases(c *claim, bases []*claim) {
 	bases = slices.DeleteFunc(bases, func(base *claim) bool { return base.at == c.at })
-	if !slices.EqualFunc(x.graph.at(c.at).needs, bases, func(at offset, base *claim) bool { return at == base.at }) {
+	same := slices.EqualFunc(x.graph.at(c.at).needs, bases, func(at offset, base *claim) bool { return at == base.at })
+	if !same || c.ends.has(endsOfBasis) {
+		x.noteBasis(c, basis{since: x.history.End()})
+	}
+	if !same {
 		x.relate(c.at, relNoNeeds, 0)
 		for _, base := range bases {
 			x.relate(c.at, relNeeds, base.at)

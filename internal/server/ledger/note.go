@@ -7,18 +7,26 @@ import (
 
 // note records a noted fact about an attempt and a claim, either of which may be 0. The attempt need not be live.
 func (x *call) note(attempt, claim offset, n *wire.Note) {
+	x.record(&fact{kind: factNoted, attempt: attempt, claim: claim, payload: encodeNote(n)}, nil, nil)
+}
+
+func encodeNote(n *wire.Note) []byte {
 	payload, err := n.MarshalVT()
 	if err != nil {
 		panic(err)
 	}
-	x.record(&fact{kind: factNoted, attempt: attempt, claim: claim, payload: payload}, nil, nil)
+	return payload
+}
+
+func decodeNote(f *fact, n *wire.Note) {
+	if err := n.UnmarshalVT(f.payload); err != nil {
+		panic(history.Corrupt("the note at %d is malformed: %v", f.at, err))
+	}
 }
 
 func (t folder) foldNoted(f *fact) {
 	var n wire.Note
-	if err := n.UnmarshalVT(f.payload); err != nil {
-		panic(history.Corrupt("the note at %d is malformed: %v", f.at, err))
-	}
+	decodeNote(f, &n)
 	if n.Change != wire.Change_CHANGE_UNSPECIFIED {
 		t.foldChange(f, n.Change)
 	}
@@ -35,4 +43,5 @@ func (t folder) foldNoted(f *fact) {
 		t.endVacancy(f.claim)
 	}
 	t.foldNodeNote(f, &n)
+	t.foldLineageNote(f, &n)
 }

@@ -36,6 +36,9 @@ func (o *objection) waitable() bool { return o != nil && o.kind == effectLeaving
 // object refuses a request of a step.
 func (x *call) object(s *step, o *objection) *v1.Result {
 	x.waitable = o.waitable()
+	if o.kind == laterEffect {
+		x.noteRefusedAsUndone(s)
+	}
 	if !x.answer {
 		return nil
 	}

@@ -17,7 +17,7 @@ func (x *call) tellOldDependents(added *claim) {
 		for _, base := range x.holders(new(scope.atAnyTime())) {
 			for _, at := range x.dependentsOfChain(base) {
 				if c := x.claimAt(at); at != added.at && x.mayHaveWanted(c, &scope) && !x.hasBase(at, added) {
-					x.markOutgrown(c)
+					x.setEnds(c, c.ends|endOutgrown)
 				}
 			}
 		}
@@ -41,14 +41,22 @@ func (t rulebook) dependentsOfChain(effect *claim) (dependents []offset) {
 	return dependents
 }
 
+// hasUnknownWants reports whether a claim is from level 1, and has not stated its needs since.
+func (t rulebook) hasUnknownWants(c *claim) bool {
+	if len(t.graph.at(c.at).wants) > 0 {
+		return false
+	}
+	original := t.claimAt(t.graph.original(c.at))
+	return !original.spelled && !original.flags.has(flagImported)
+}
+
 // mayHaveWanted reports whether a founded claim from level 1 may have needed all that overlaps a slot. It did not
 // if it left out an effect that was there already.
 func (t rulebook) mayHaveWanted(c *claim, scope *slot) bool {
-	original := t.claimAt(t.graph.original(c.at))
-	if original.spelled || original.flags.has(flagImported) || c.wantsIndex() != wantsOfFounded || len(t.graph.at(c.at).wants) > 0 {
+	if !t.hasUnknownWants(c) || c.wantsIndex() != wantsOfFounded {
 		return false
 	}
 	return !slices.ContainsFunc(t.holders(scope), func(other *claim) bool {
-		return other.at < original.at && other.commitSeq != 0 && !t.hasBase(c.at, other)
+		return other.at < t.graph.original(c.at) && other.commitSeq != 0 && !t.hasBase(c.at, other)
 	})
 }

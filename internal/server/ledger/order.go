@@ -99,7 +99,7 @@ func (t rulebook) mayClaim(v *claimVerdict) *objection {
 	s, base := v.step, v.base
 	if base != nil {
 		alreadyCancelled := !base.state.holds() && t.cancellerOf(base) == s.name
-		if alreadyCancelled || base.flags.has(flagUnfounded) || v.mends || v.losesNeed && v.dry.changesNeedOf(t, base) {
+		if alreadyCancelled || base.unfounded() || v.mends || v.losesNeed && v.dry.changesNeedOf(t, base) {
 			return nil
 		}
 		if o := t.mayChange(s, base, v.leaving() != nil); o != nil && base.state.holds() {

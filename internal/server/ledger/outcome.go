@@ -27,7 +27,7 @@ func (x *call) completeMove(c *claim, next *status) {
 		next.state = found // Its provider's word came before its attempt's.
 	case next.state == stray && x.graph.amendedBy(c.at) != 0:
 		next.state = duplicate // A cancel would undo the whole effect, not the change.
-	case c.state == cancelling && next.state == committed && c.flags.has(flagSwapped):
+	case c.state == cancelling && next.state == committed && x.hasMadeWay(c):
 		next.state = duplicate // Its successor holds the slot.
 	case c.state == cancelling && next.state != cancelling:
 		next.blamed = 0
@@ -35,12 +35,12 @@ func (x *call) completeMove(c *claim, next *status) {
 		next.flags |= flagEndListed
 	}
 	if !next.state.holds() || next.state == duplicate {
-		next.flags &^= flagPending | flagUnfounded | flagDisputed
-		next.blamed = 0
+		next.flags &^= flagPending | flagDisputed
+		next.ends, next.blamed = next.ends&^endsOfBasis, 0
 	}
 	x.completeLooseEnds(c, next)
-	if x.graph != nil || x.active.loose != nil {
-		x.moved = append(x.moved, movedClaim{c, c.state})
+	if x.graph != nil || x.active.loose != nil || c.commitSeq != 0 {
+		x.moved = append(x.moved, movedClaim{c, c.status})
 	}
 }
 

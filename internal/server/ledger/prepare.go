@@ -102,6 +102,7 @@ func (c *checker) settle(r *v1.SettleRequest) {
 }
 
 func (c *checker) begin(r *v1.BeginRequest) {
+	c.requires(r.GetRequires())
 	c.name("task", r.GetTask())
 	c.name("step", r.GetStep())
 	c.name("attempt_id", r.GetAttemptId())

@@ -333,7 +333,7 @@ func (w *witness) checkState() {
 	task := w.getTask()
 	for _, c := range task.Open {
 		w.require((c.Why != "" && c.Remedy != "") == (in(c, "DUPLICATE") || len(c.LooseEnds) > 0), "%v is explained wrongly", c)
-		c.Why, c.Remedy, c.Version = "", "", 0
+		c.Why, c.Remedy, c.Version, c.StoppedStep = "", "", 0, ""
 	}
 	w.requireClaims("open", task.Open, func(c *v1.Claim) bool { return holdsSlot(c) && !in(c, "COMMITTED") || len(c.LooseEnds) > 0 })
 	var budgets []*v1.Budget

@@ -42,7 +42,7 @@ func (t *Task) ClaimWithVersion(token string) *v1.Claim {
 		return nil
 	}
 	shown := t.presenter().show(c)
-	shown.Version = t.presenter().versionOf(c)
+	t.presenter().showForPerson(shown, c)
 	return shown
 }
 
@@ -60,7 +60,7 @@ func (t *Task) ActiveClaim(token string) *v1.Claim {
 	defer t.leave()
 	c := t.findClaimByText(token)
 	shown := t.presenter().showBare(c)
-	shown.Version = t.presenter().versionOf(c)
+	t.presenter().showForPerson(shown, c)
 	return shown
 }
 
@@ -74,7 +74,7 @@ func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
 	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)
 	r.Open = t.showWithin(open, MaxListedPayloadBytes, t.env.tuning().OpenClaimReads)
 	for i, c := range r.Open {
-		c.Version = t.versionOf(open[i])
+		t.showForPerson(c, open[i])
 		c.Why, c.Remedy = ExplainLooseEnds(c)
 	}
 	return &v1.Result{Response: &v1.Result_GetTask{GetTask: r}}

@@ -28,7 +28,7 @@ func (t rulebook) refundedBefore(c, base *claim) int64 {
 // refundRule says, at an amendment's grant, whether what it takes off is a refund. It is none if it only follows
 // its needs, which cost less now. The actual amount may come much later.
 func (t rulebook) refundRule(c, base *claim, namesNeeds bool) flags {
-	n, unfounded := t.graph.at(base.at), base.flags.has(flagUnfounded)
+	n, unfounded := t.graph.at(base.at), base.unfounded()
 	mendsOwnChange := base.blamed != 0 && t.stepNameOf(base.blamed) == c.stepName
 	switch {
 	case len(n.needs)+len(n.wants) == 0, unfounded && namesNeeds, unfounded && mendsOwnChange && t.priceAfter(c, base) < base.amount:
@@ -184,30 +184,10 @@ func (t rulebook) isPricedAgain(c *claim, claimedFor int64, r *v1.ClaimRequest) 
 // mostRefundedIn picks among the effects whose place a claim for a slot would take. It is nil if none had a refund.
 func (t rulebook) mostRefundedIn(s *slot) (most *claim) {
 	var refunded int64
-	for _, gone := range append(t.lostIn(s), t.withdrawnWithRefundsIn(s)...) {
+	for _, gone := range t.wantedIn(s) {
 		if n := t.graph.at(gone.at); n.refunded > refunded {
 			most, refunded = gone, n.refunded
 		}
 	}
 	return most
-}
-
-// withdrawnWithRefundsIn returns the charges that unfinished steps have cancelled, and whose refunds no other has taken over.
-// They need not be unpaid, since all their bookings may have gone too.
-func (t rulebook) withdrawnWithRefundsIn(s *slot) (charges []*claim) {
-	if t.changeLog == nil {
-		return nil
-	}
-	for _, changes := range t.changesAround(s, 0) {
-		for _, ch := range changes {
-			if ch.attempt == 0 || ch.amends || t.graph.at(ch.claim).refunded == 0 {
-				continue
-			}
-			c := t.changedEffect(ch)
-			if c != nil && c.state == compensated && c.flags.has(flagWithdrawn|flagMoot) && c.overlaps(s) && t.cancellerMayPayAnew(c) {
-				charges = append(charges, c)
-			}
-		}
-	}
-	return charges
 }

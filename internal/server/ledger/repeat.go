@@ -83,7 +83,7 @@ func (t rulebook) sameCall(c *claim, r *v1.ClaimRequest) bool {
 
 // differs reports whether an effect, as it stands, is not what a claim asks for.
 func (t rulebook) differs(c *claim, r *v1.ClaimRequest) bool {
-	return c.state == committed && c.flags.has(flagUnfounded) || !t.sameCall(c, r)
+	return c.state == committed && c.unfounded() || !t.sameCall(c, r)
 }
 
 // awaitsRepeat reports whether an earlier attempt of the step made a claim, and the live one has not
@@ -238,7 +238,7 @@ func (t rulebook) matchingPart(effect *claim, r *v1.ClaimRequest, v *claimVerdic
 // outOfDate reports whether an effect was made for other needs than those that a claim has.
 func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
 	hasNeeds := len(t.graph.at(effect.at).needs) > 0
-	if effect.flags.has(flagUnfounded) || v.mends || v.losesNeed && (hasNeeds || effect.flags.has(flagImported)) {
+	if effect.unfounded() || v.mends || v.losesNeed && (hasNeeds || effect.flags.has(flagImported)) {
 		return true
 	}
 	if len(r.Needs)+len(v.dry.cancelled) == 0 || !hasNeeds {

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // A step finishes only once what it requires stands, each of its failed calls is made good (rule 4), and no
@@ -25,16 +26,48 @@ type shortfall struct {
 
 func (t rulebook) shortfallOf(s *step, requires []*v1.Intent, calls []*v1.CallOutcome) shortfall {
 	lack := shortfall{rulebook: t, step: s}
-	for _, intent := range requires {
-		if !lack.covered(slotOf(intent)) {
-			lack.add(intent)
-		}
-	}
+	lack.addUncovered(requires)
+	lack.addUncovered(t.requiredBy(s.began))
 	lack.addFailures(calls)
 	for _, c := range t.halfReplaced(s) {
 		lack.add(t.showBare(c).Intent)
 	}
 	return lack
+}
+
+// missing returns the first of some intents that sound effects do not cover.
+func (t rulebook) missing(requires []*v1.Intent) []*v1.Intent {
+	lack := shortfall{rulebook: t}
+	lack.addUncovered(requires)
+	return lack.missing
+}
+
+// beginPayload is what a began fact keeps of its request. It is empty if the attempt requires nothing.
+func (t rulebook) beginPayload(r *v1.BeginRequest) []byte {
+	if len(r.Requires) == 0 || t.env.Level < wire.MoneyLevel {
+		return nil
+	}
+	return encodeNote(&wire.Note{Requires: r.Requires})
+}
+
+// requiredBy returns the requires of an attempt's Begin.
+func (t rulebook) requiredBy(attempt offset) []*v1.Intent {
+	var began fact
+	t.readKind(attempt, factBegan, &began)
+	if len(began.payload) == 0 {
+		return nil
+	}
+	var note wire.Note
+	decodeNote(&began, &note)
+	return note.Requires
+}
+
+func (lack *shortfall) addUncovered(requires []*v1.Intent) {
+	for _, intent := range requires {
+		if !lack.covered(slotOf(intent)) {
+			lack.add(intent)
+		}
+	}
 }
 
 func (lack *shortfall) add(intent *v1.Intent) {

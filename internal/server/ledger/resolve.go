@@ -55,7 +55,7 @@ func (t rulebook) resolveWaits(r *v1.ResolveRequest) bool {
 		if o := t.objectionToCancel(s, c, r.Seen, false); o != nil {
 			return o.waitable()
 		}
-		if t.givesUp(s, c) || c.flags.has(flagLost|flagUnpaid) {
+		if t.givesUp(s, c) || c.want != notWanted && c.want != waived {
 			return false
 		}
 	}
@@ -89,8 +89,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 			return x.object(s, o)
 		}
 		x.cancelGone(s, c)
-		x.withdrawIfGoing(s, x.claimAt(c.at), r)
-		x.askToDoWithout(s, x.claimAt(c.at))
+		x.askToDoWithout(s, x.claimAt(c.at), r)
 		c = x.claimAt(c.at)
 	}
 	if x.becomesRival(s, c, r) {
@@ -140,7 +139,7 @@ func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim)
 		f := x.moveBy(s, c, to, causeAdopt)
 		if to == cancelling {
 			f.cause, f.status.cancelledBy = causeCancel, s.began
-			f.status.flags |= x.withdrawal(c, r)
+			f.status.want = x.wantOnCancel(c, r)
 		}
 		x.record(&f, nil, c)
 	}
@@ -164,7 +163,7 @@ func (x *call) resolveByHand(c *claim, finding *v1.Finding) bool {
 		x.makeWayFor(c, c.amount)
 		f = x.findingFact(c, committed, finding)
 		f.status.commitSeq = x.lastEffect + 1
-		f.status.flags &^= flagStepDied
+		f.status.ends &^= endStopped
 	case v1.Outcome_OUTCOME_CANCELLED:
 		f = x.findingFact(c, compensated, finding)
 		x.setFee(&f, c, finding.GetAmount())

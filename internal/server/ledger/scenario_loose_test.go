@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -13,6 +14,9 @@ import (
 //
 //	listed                 the open claims, with their loose ends. Each of those must have a reason and a remedy.
 //	about ID               what is unknown, refunded or written off of a claim
+//	lineage ID             the first claim of its lineage
+//	stopped ID             why a claim is listed, and the remedy
+//	begin ... [requires=KIND/SPAN,...]
 //	look ID                remembers the version of an open claim, for a finding that is as-seen
 //	totals [kind=]         by budget and by kind, of all effects or of those that overlap a kind
 //	refunded COMMAND       what a dry run shows
@@ -21,6 +25,8 @@ import (
 //	import ... [subject= request= needs= on-loss replaces=ID amends=ID no-amount no-request observed pending]
 func (s *script) addLooseFields(w words, request any) any {
 	switch r := request.(type) {
+	case *v1.BeginRequest:
+		r.Requires = requires(w)
 	case *v1.ClaimRequest:
 		r.AmountIsZero, r.StandsAlone = w.has("zero"), w.has("alone")
 	case *v1.ResolveRequest:
@@ -54,6 +60,11 @@ func (s *script) looseLine(w words) string {
 	switch w[0] {
 	case "listed":
 		return s.describeListed()
+	case "lineage":
+		return w[1] + " is of the lineage of " + s.ids[cmp.Or(s.Claim(s.token(w[1])).Lineage, s.token(w[1]))]
+	case "stopped":
+		why, remedy := ledger.ExplainLooseEnds(s.ActiveClaim(s.token(w[1])))
+		return why + " " + remedy
 	case "look":
 		c := s.ActiveClaim(s.token(w[1]))
 		s.views["version of "+w[1]] = fmt.Sprint(c.Version)

@@ -69,7 +69,7 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		}
 		return
 	}
-	loss := x.lossOf(c, afterAll && !finding.Manual)
+	want := x.wantOnLeaving(c, afterAll && !finding.Manual)
 	f := x.findingFact(c, to, finding)
 	f.status.flags = flags
 	switch {
@@ -91,8 +91,8 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		f.note = "its workers have no cancel function"
 	}
 	x.recordWord(&f, c)
-	if afterAll {
-		x.setFlags(c, c.flags|loss)
+	if afterAll && want != notWanted {
+		x.setWant(c, want)
 	}
 }
 
@@ -127,6 +127,7 @@ func (x *call) correct(c *claim, finding *v1.Finding) (refusal *v1.Result, refus
 		f := x.findingFact(c, c.state, finding)
 		x.hear(&f, c, word{receipt: finding.Receipt, amount: finding.Amount, from: fromCorrection, winsTies: true})
 		x.record(&f, nil, c)
+		x.followMoves()
 	}
 	return nil, false
 }

@@ -12,7 +12,7 @@ type shares struct {
 // trackShare is part of trackVacancy.
 func (t folder) trackShare(c *claim, sign int) {
 	g := t.graph
-	if c.budget == "" || !c.looseEnds().has(flagLost|flagUnpaid) {
+	if c.budget == "" || !c.listedEnds().has(endLost|endUnpaid) {
 		return
 	}
 	if g.shareOf == nil {

@@ -61,14 +61,14 @@ const (
 	flagConfirmed                       // or has reported that it is final,
 	flagEnded                           // or that it has ended,
 	flagUndoFailed                      // or that its cancellation has failed.
-	flagUnfounded                       // An effect that it needs has gone,
-	flagCancelOnLoss                    // and it is then to be cancelled.
+	_                                   // Each blank is a bit of stored_ends.go.
+	flagCancelOnLoss                    // It is to be cancelled once an effect that it needs has gone.
 	flagDisputed                        // A part of its chain of amendments was reported as ended.
-	flagSwapped                         // Its successor was committed before it was cancelled.
-	flagChanged                         // It is AMENDED, to another amount or intent.
-	flagGrouped                         // It was granted with others.
-	flagBlamed                          // Only in a fact: its status has blamed.
-	flagEndListed                       // The list of effects has its compensation.
+	_
+	flagChanged   // It is AMENDED, to another amount or intent.
+	flagGrouped   // It was granted with others.
+	flagBlamed    // Only in a fact: its status has blamed.
+	flagEndListed // The list of effects has its compensation.
 	// These are stored from level 2 on. See word.go.
 	flagAmountFinal     // Its amount is from a final answer,
 	flagAmountPending   // or from a pending one,
@@ -100,6 +100,8 @@ type terms struct {
 // A status is the part of a claim that changes.
 type status struct {
 	state       state
+	want        want
+	ends        ends
 	flags       flags
 	amount      int64
 	receipt     offset // The fact that carries it.
@@ -152,7 +154,7 @@ func (c *claim) tokenText() string {
 func (c *claim) active() bool { return c.listed() || c.flags.has(flagWatched|flagPending|flagUntold) }
 
 // listed claims are those that GetTask shows.
-func (c *claim) listed() bool { return c.open() || c.looseEnds() != 0 }
+func (c *claim) listed() bool { return c.open() || c.hasLooseEnd() }
 
 func (c *claim) madeBy(a *v1.Attempt) bool { return c.epoch == a.Epoch && c.stepName == a.Step }
 

@@ -77,6 +77,12 @@ func (t *taskState) openSuccessor(c *claim) *claim {
 	return nil
 }
 
+// hasMadeWay reports whether an effect's successor has been committed.
+func (t *taskState) hasMadeWay(c *claim) bool {
+	next := t.successorOf(c)
+	return next != nil && next.commitSeq != 0 && t.graph.at(next.at).how != relAmends
+}
+
 // unchangedHeir follows the amendments that changed neither the amount nor the intent.
 func (t *taskState) unchangedHeir(c *claim) *claim {
 	for c.state == amended && !c.flags.has(flagChanged) {
@@ -261,7 +267,7 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 	switch {
 	case n.how != relAmends:
 		f.status.state, f.status.cancelledBy = cancelling, f.attempt
-		f.status.flags |= flagSwapped
+		f.status.flags |= x.swappedForOldLeaders()
 	case amount != base.amount || c.heldSlot() != base.heldSlot():
 		f.status.flags |= flagChanged
 	}

@@ -53,7 +53,7 @@ func (t rulebook) amountSaidBy(c *claim) flags {
 // whyUnclear is empty unless too little is known of an effect for a claim of a slot to follow it in that way.
 func (t rulebook) whyUnclear(base *claim, how relation, s slot) string {
 	// Such a claim may well be a repeat of the call that made the effect.
-	mayRepeat := how != relAmends && base.state.holds() && base.heldSlot() == s && !base.flags.has(flagUnfounded)
+	mayRepeat := how != relAmends && base.state.holds() && base.heldSlot() == s && !base.unfounded()
 	switch {
 	case base.flags.has(flagAmountUnknown) && (how == relAmends || mayRepeat):
 		return "its amount is unknown, until a person settles it as EXISTS with one"

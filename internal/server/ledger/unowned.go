@@ -127,7 +127,7 @@ func (t rulebook) repeatedImport(r *v1.ClaimRequest, v *claimVerdict) *claim {
 // was claimed after the import, it cannot have been made for that one, and is unfounded.
 func (x *call) lendNeeds(c *claim, r *v1.ClaimRequest) {
 	n := x.graph.at(c.at)
-	bare := c.flags.has(flagImported) && len(n.needs)+len(n.wants) == 0 && !c.flags.has(flagUnfounded)
+	bare := c.flags.has(flagImported) && len(n.needs)+len(n.wants) == 0 && !c.unfounded()
 	if !bare || c.state != committed || len(r.Needs) == 0 {
 		return
 	}
@@ -137,7 +137,7 @@ func (x *call) lendNeeds(c *claim, r *v1.ClaimRequest) {
 	claimedSince := func(base *claim) bool { return base.at > c.at && !base.flags.has(flagImported) }
 	switch {
 	case unmet != nil || slices.ContainsFunc(bases, claimedSince):
-		x.setFlags(c, c.flags|flagUnfounded)
+		x.setEnds(c, c.ends|endBaseLost)
 	case r.CancelOnLoss:
 		x.setFlags(c, c.flags|flagCancelOnLoss)
 	}

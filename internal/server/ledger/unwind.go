@@ -123,7 +123,7 @@ func (x *call) cancelIfPassed(c *claim) {
 		return
 	}
 	orphan := x.committedAmendment(c) && x.baseOf(c).state != amended && !c.flags.has(flagCancelDropped)
-	if (c.flags.has(flagUnfounded) || orphan) && x.openSuccessor(c) == nil && !x.staysForNow(c) {
+	if (c.unfounded() || orphan) && x.openSuccessor(c) == nil && !x.staysForNow(c) {
 		f := x.move(c, cancelling, causeClosed)
 		x.record(&f, nil, c)
 	}

@@ -185,11 +185,11 @@ func (t rulebook) resultOutdated(s *step, seen string) *objection {
 
 func (t rulebook) unfoundedUnseen(c *claim, s *step, v view) bool {
 	switch {
-	case c.state != committed || !c.flags.has(flagUnfounded) || v.has(t.graph.at(c.at).unfoundedAt):
+	case c.state != committed || !c.unfounded() || v.has(t.graph.at(c.at).unfoundedAt):
 		return false
 	case c.blamed != 0:
 		return !v.knowsWorkOf(c.blamed, s, t.stepNameOf(c.blamed) == s.name) && !t.inheritedSeenLoss(c, s, v)
-	case !c.flags.has(flagOutgrown):
+	case c.ends.has(endBaseLost):
 		return t.lostUnseenBase(c, s, v)
 	}
 	for effect := range t.namedByNeeds(c) {

@@ -15,18 +15,19 @@ import (
 // wants, beside the bases that they matched at its grant. An effect that is committed later and matches
 // one leaves the claim unfounded, as a second room does a charge for all lodging.
 
-// A wantsIndex names one of the graph's two indexes of claims by their wants.
+// A wantsIndex names one of the graph's indexes of claims by their wants.
 type wantsIndex uint8
 
 const (
 	wantsOfNone     wantsIndex = iota // The claim has gone, and its wants are forgotten.
 	wantsOfFounded                    // An added effect unfounds these.
-	wantsOfTroubled                   // These are unfounded, unpaid or moot, and an effect that comes or goes may end that.
+	wantsOfTroubled                   // These are unfounded, or gone and wanted. An effect that comes or goes may change their listing.
+	wantsOfStopped                    // These are no claims, but what stopped steps require. From level 5 on.
 )
 
 func (c *claim) wantsIndex() wantsIndex {
 	switch {
-	case c.flags.has(flagUnfounded | flagUnpaid | flagMoot):
+	case c.unfounded() || c.state == compensated && c.want >= wantedForNeeds:
 		return wantsOfTroubled
 	case c.state.holds() && c.state != duplicate:
 		return wantsOfFounded
@@ -115,12 +116,7 @@ func (t folder) foldNodeNote(f *fact, note *wire.Note) {
 	at := f.claim
 	c := t.claimAt(at)
 	if note.Wants != nil {
-		var wants []slot
-		for _, intent := range note.Wants.Intents {
-			wants = append(wants, slotOf(intent))
-			t.noteClass(&wants[len(wants)-1])
-		}
-		t.graph.setWants(at, wants, c.wantsIndex())
+		t.foldWants(at, note.Wants.Intents, c.wantsIndex())
 	}
 	if note.Refunded != 0 || note.Unrefunded {
 		n := t.graph.edit(at)
@@ -142,6 +138,15 @@ func (t folder) foldNodeNote(f *fact, note *wire.Note) {
 	if note.Unfounded {
 		t.graph.edit(at).unfoundedAt = f.at
 	}
+}
+
+func (t folder) foldWants(at offset, intents []*v1.Intent, index wantsIndex) {
+	var wants []slot
+	for _, intent := range intents {
+		wants = append(wants, slotOf(intent))
+		t.noteClass(&wants[len(wants)-1])
+	}
+	t.graph.setWants(at, wants, index)
 }
 
 func (g *graph) setWants(at offset, wants []slot, index wantsIndex) {
@@ -192,7 +197,12 @@ func (t rulebook) wanting(effect *claim, index wantsIndex) iter.Seq[offset] {
 }
 
 // namedByNeeds yields the other claims that a claim's needs name now, uncommitted ones too. One may come twice.
+// Each want yields enough of them to include some that the claim was not made for.
 func (t rulebook) namedByNeeds(c *claim) iter.Seq[*claim] {
+	return t.firstNamedByNeeds(c, len(t.graph.at(c.at).needs)+MaxRefusalClaims)
+}
+
+func (t rulebook) firstNamedByNeeds(c *claim, perWant int) iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
 		yieldAll := func(named []*claim) bool {
 			return !slices.ContainsFunc(named, func(other *claim) bool {
@@ -203,7 +213,7 @@ func (t rulebook) namedByNeeds(c *claim) iter.Seq[*claim] {
 			return
 		}
 		for _, wanted := range t.graph.at(c.at).wants {
-			if !yieldAll(t.holders(&wanted)) {
+			if !yieldAll(t.firstHolders(&wanted, perWant)) {
 				return
 			}
 		}
@@ -214,76 +224,6 @@ func (t rulebook) namedByNeeds(c *claim) iter.Seq[*claim] {
 func (t rulebook) hasBase(dependent offset, effect *claim) bool {
 	for at := effect.at; at != 0; at = t.graph.amendedBy(at) {
 		if _, there := slices.BinarySearch(t.graph.at(dependent).needs, at); there {
-			return true
-		}
-	}
-	return false
-}
-
-// addsToNeeds reports whether a claim that is being committed may leave another unfounded. An amendment
-// that takes over its base's slot adds nothing: if it changes the amount, the base has gone.
-func (t rulebook) addsToNeeds(c *claim) bool {
-	if t.graph == nil {
-		return false
-	}
-	if at := t.graph.amendedBy(c.at); at != 0 {
-		if base := t.claimAt(at); base.state == amended && base.heldSlot() == c.heldSlot() {
-			return false
-		}
-	}
-	return len(take(t.wanting(c, wantsOfFounded), 1)) > 0
-}
-
-// nextUntold returns an added effect that may have dependents left to mark, or nil.
-func (t *taskState) nextUntold() *claim {
-	if t.active.loose == nil {
-		return nil
-	}
-	return t.active.loose.untold.next(0, oldestFirst)
-}
-
-// tellOfAddition marks one claim that an added effect leaves unfounded, or else notes that none is left.
-func (x *call) tellOfAddition(added *claim) {
-	var outgrown *claim
-	for at := range x.wanting(added, wantsOfFounded) {
-		if !added.gone() && !x.hasBase(at, added) && !x.hasBase(at, x.heir(added)) {
-			outgrown = x.claimAt(at)
-			break
-		}
-	}
-	if outgrown == nil {
-		x.setFlags(added, added.flags&^flagUntold)
-		return
-	}
-	x.markOutgrown(outgrown)
-}
-
-func (x *call) markOutgrown(c *claim) {
-	f := x.move(c, c.state, causeNeedsGrew)
-	f.status.flags |= flagUnfounded | flagOutgrown
-	x.record(&f, nil, c)
-}
-
-// reconsiderDependents looks again at the troubled claims whose wants match a claim that has gone.
-// Any beyond the first stay listed.
-func (x *call) reconsiderDependents(gone *claim) {
-	if gone.state.holds() {
-		return
-	}
-	for _, at := range take(x.wanting(gone, wantsOfTroubled), dependentsPerCommand) {
-		c := x.claimAt(at)
-		if c.flags.has(flagOutgrown) && !x.isOutgrown(c) {
-			x.setFlags(c, c.flags&^flagUnfounded)
-		}
-		x.dropMootCharge(c)
-		x.cancelIfPassed(c)
-	}
-}
-
-// isOutgrown reports whether a claim's needs name an effect that it was not made for.
-func (t rulebook) isOutgrown(c *claim) bool {
-	for effect := range t.namedByNeeds(c) {
-		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) {
 			return true
 		}
 	}
@@ -307,17 +247,15 @@ func (x *call) noteWantedSlots(c *claim, wants []slot) {
 	}
 	note := &wire.Note{Wants: &wire.Wants{}}
 	for _, wanted := range wants {
-		intent := &v1.Intent{Kind: wanted.kind, Subject: wanted.subject}
-		if wanted.spanned {
-			intent.Span = &v1.Span{From: wanted.from, To: wanted.to}
-		}
-		note.Wants.Intents = append(note.Wants.Intents, intent)
+		note.Wants.Intents = append(note.Wants.Intents, wanted.intent())
 	}
 	x.note(0, c.at, note)
 }
 
-// needWhatMatchesNow is for an unfounded claim that a person accepts as it is. It is listed again when any of these goes.
-func (x *call) needWhatMatchesNow(c *claim) {
-	bases := slices.DeleteFunc(take(x.namedByNeeds(c), MaxNeeds), func(base *claim) bool { return base.state != committed })
-	x.setBases(c, oldestOf(bases, noLimit))
+func (s slot) intent() *v1.Intent {
+	intent := &v1.Intent{Kind: s.kind, Subject: s.subject}
+	if s.spanned {
+		intent.Span = &v1.Span{From: s.from, To: s.to}
+	}
+	return intent
 }

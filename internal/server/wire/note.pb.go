@@ -93,8 +93,17 @@ type Note struct {
 	Unfounded      bool                   `protobuf:"varint,20,opt,name=unfounded,proto3" json:"unfounded,omitempty"`                               // The claim has just become unfounded, or lost another base.
 	Unrefunded     bool                   `protobuf:"varint,21,opt,name=unrefunded,proto3" json:"unrefunded,omitempty"`                             // The claim's refunded is 0 after all. From level 3 on.
 	Price          *int64                 `protobuf:"varint,22,opt,name=price,proto3,oneof" json:"price,omitempty"`                                 // What the amendment's total would be if it followed its needs as they were at its grant. From level 4 on.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The rest are from level 5 on. Claims are named by the offsets of their grants.
+	Continues       uint64       `protobuf:"varint,50,opt,name=continues,proto3" json:"continues,omitempty"`                                      // The claim takes the place of this effect, which has gone, without naming it.
+	Basis           *Basis       `protobuf:"bytes,51,opt,name=basis,proto3" json:"basis,omitempty"`                                               // In place of the one that the claim had.
+	AmountWas       *int64       `protobuf:"varint,52,opt,name=amount_was,json=amountWas,proto3,oneof" json:"amount_was,omitempty"`               // The claim's amount has just been corrected from this.
+	StoppedStep     string       `protobuf:"bytes,53,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"`                // The claim is listed on this step's account.
+	RefusedAsUndone bool         `protobuf:"varint,54,opt,name=refused_as_undone,json=refusedAsUndone,proto3" json:"refused_as_undone,omitempty"` // The attempt was.
+	Stop            *Stop        `protobuf:"bytes,55,opt,name=stop,proto3" json:"stop,omitempty"`                                                 // In place of the one that a step had. With these two, the fact's claim is that step's order.
+	Requires        []*v1.Intent `protobuf:"bytes,56,rep,name=requires,proto3" json:"requires,omitempty"`                                         // Only as the payload of a began fact.
+	Due             *Due         `protobuf:"bytes,57,opt,name=due,proto3" json:"due,omitempty"`                                                   // In place of the task's deadline.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Note) Reset() {
@@ -218,6 +227,277 @@ func (x *Note) GetPrice() int64 {
 	return 0
 }
 
+func (x *Note) GetContinues() uint64 {
+	if x != nil {
+		return x.Continues
+	}
+	return 0
+}
+
+func (x *Note) GetBasis() *Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+func (x *Note) GetAmountWas() int64 {
+	if x != nil && x.AmountWas != nil {
+		return *x.AmountWas
+	}
+	return 0
+}
+
+func (x *Note) GetStoppedStep() string {
+	if x != nil {
+		return x.StoppedStep
+	}
+	return ""
+}
+
+func (x *Note) GetRefusedAsUndone() bool {
+	if x != nil {
+		return x.RefusedAsUndone
+	}
+	return false
+}
+
+func (x *Note) GetStop() *Stop {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+func (x *Note) GetRequires() []*v1.Intent {
+	if x != nil {
+		return x.Requires
+	}
+	return nil
+}
+
+func (x *Note) GetDue() *Due {
+	if x != nil {
+		return x.Due
+	}
+	return nil
+}
+
+// What a charge is compared with, besides the bases that stand.
+type Basis struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`              // Where in the history it last fitted its bookings. 0: at its grant.
+	Lineages      []uint64               `protobuf:"varint,2,rep,packed,name=lineages,proto3" json:"lineages,omitempty"` // Of the bases that it named by token, and that have gone.
+	Presumed      []uint64               `protobuf:"varint,3,rep,packed,name=presumed,proto3" json:"presumed,omitempty"` // If it states no needs: the bookings that stood then, and have changed.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Basis) Reset() {
+	*x = Basis{}
+	mi := &file_wire_note_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Basis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Basis) ProtoMessage() {}
+
+func (x *Basis) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_note_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Basis.ProtoReflect.Descriptor instead.
+func (*Basis) Descriptor() ([]byte, []int) {
+	return file_wire_note_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Basis) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Basis) GetLineages() []uint64 {
+	if x != nil {
+		return x.Lineages
+	}
+	return nil
+}
+
+func (x *Basis) GetPresumed() []uint64 {
+	if x != nil {
+		return x.Presumed
+	}
+	return nil
+}
+
+// What is left to do about a step that has stopped short of its Finish.
+type Stop struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Requires          []*v1.Intent           `protobuf:"bytes,1,rep,name=requires,proto3" json:"requires,omitempty"`                                             // It is listed only until these are met.
+	Died              bool                   `protobuf:"varint,2,opt,name=died,proto3" json:"died,omitempty"`                                                    // Otherwise only the calls whose outcome it never heard are listed.
+	ClaimsLeft        uint64                 `protobuf:"varint,3,opt,name=claims_left,json=claimsLeft,proto3" json:"claims_left,omitempty"`                      // So many of its oldest claims have yet to be looked at,
+	CancellationsLeft uint64                 `protobuf:"varint,4,opt,name=cancellations_left,json=cancellationsLeft,proto3" json:"cancellations_left,omitempty"` // and of its oldest cancellations.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Stop) Reset() {
+	*x = Stop{}
+	mi := &file_wire_note_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stop) ProtoMessage() {}
+
+func (x *Stop) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_note_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
+func (*Stop) Descriptor() ([]byte, []int) {
+	return file_wire_note_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Stop) GetRequires() []*v1.Intent {
+	if x != nil {
+		return x.Requires
+	}
+	return nil
+}
+
+func (x *Stop) GetDied() bool {
+	if x != nil {
+		return x.Died
+	}
+	return false
+}
+
+func (x *Stop) GetClaimsLeft() uint64 {
+	if x != nil {
+		return x.ClaimsLeft
+	}
+	return 0
+}
+
+func (x *Stop) GetCancellationsLeft() uint64 {
+	if x != nil {
+		return x.CancellationsLeft
+	}
+	return 0
+}
+
+// A task's deadline, and how far the ledger has come with it.
+type Due struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deadline      *v1.Deadline           `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"` // With its at_ms.
+	Passed        bool                   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Missed        bool                   `protobuf:"varint,3,opt,name=missed,proto3" json:"missed,omitempty"`                              // It has passed, and what it requires is missing.
+	EffectsLeft   uint64                 `protobuf:"varint,4,opt,name=effects_left,json=effectsLeft,proto3" json:"effects_left,omitempty"` // If so, so many of the oldest entries in the list of effects have yet to be looked at.
+	Spared        bool                   `protobuf:"varint,5,opt,name=spared,proto3" json:"spared,omitempty"`                              // It will not cancel the task.
+	SetAtMs       int64                  `protobuf:"varint,6,opt,name=set_at_ms,json=setAtMs,proto3" json:"set_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Due) Reset() {
+	*x = Due{}
+	mi := &file_wire_note_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Due) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Due) ProtoMessage() {}
+
+func (x *Due) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_note_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Due.ProtoReflect.Descriptor instead.
+func (*Due) Descriptor() ([]byte, []int) {
+	return file_wire_note_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Due) GetDeadline() *v1.Deadline {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *Due) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
+func (x *Due) GetMissed() bool {
+	if x != nil {
+		return x.Missed
+	}
+	return false
+}
+
+func (x *Due) GetEffectsLeft() uint64 {
+	if x != nil {
+		return x.EffectsLeft
+	}
+	return 0
+}
+
+func (x *Due) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
+}
+
+func (x *Due) GetSetAtMs() int64 {
+	if x != nil {
+		return x.SetAtMs
+	}
+	return 0
+}
+
 type Wants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Intents       []*v1.Intent           `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
@@ -227,7 +507,7 @@ type Wants struct {
 
 func (x *Wants) Reset() {
 	*x = Wants{}
-	mi := &file_wire_note_proto_msgTypes[1]
+	mi := &file_wire_note_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +519,7 @@ func (x *Wants) String() string {
 func (*Wants) ProtoMessage() {}
 
 func (x *Wants) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_note_proto_msgTypes[1]
+	mi := &file_wire_note_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +532,7 @@ func (x *Wants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wants.ProtoReflect.Descriptor instead.
 func (*Wants) Descriptor() ([]byte, []int) {
-	return file_wire_note_proto_rawDescGZIP(), []int{1}
+	return file_wire_note_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Wants) GetIntents() []*v1.Intent {
@@ -266,7 +546,7 @@ var File_wire_note_proto protoreflect.FileDescriptor
 
 const file_wire_note_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xbb\x03\n" +
+	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\x97\x06\n" +
 	"\x04Note\x121\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x19.intentledger.wire.ChangeR\x06change\x12\x1a\n" +
 	"\breopened\x18\x02 \x01(\bR\breopened\x12\x19\n" +
@@ -285,8 +565,35 @@ const file_wire_note_proto_rawDesc = "" +
 	"\n" +
 	"unrefunded\x18\x15 \x01(\bR\n" +
 	"unrefunded\x12\x19\n" +
-	"\x05price\x18\x16 \x01(\x03H\x00R\x05price\x88\x01\x01B\b\n" +
-	"\x06_price\":\n" +
+	"\x05price\x18\x16 \x01(\x03H\x00R\x05price\x88\x01\x01\x12\x1c\n" +
+	"\tcontinues\x182 \x01(\x04R\tcontinues\x12.\n" +
+	"\x05basis\x183 \x01(\v2\x18.intentledger.wire.BasisR\x05basis\x12\"\n" +
+	"\n" +
+	"amount_was\x184 \x01(\x03H\x01R\tamountWas\x88\x01\x01\x12!\n" +
+	"\fstopped_step\x185 \x01(\tR\vstoppedStep\x12*\n" +
+	"\x11refused_as_undone\x186 \x01(\bR\x0frefusedAsUndone\x12+\n" +
+	"\x04stop\x187 \x01(\v2\x17.intentledger.wire.StopR\x04stop\x123\n" +
+	"\brequires\x188 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x12(\n" +
+	"\x03due\x189 \x01(\v2\x16.intentledger.wire.DueR\x03dueB\b\n" +
+	"\x06_priceB\r\n" +
+	"\v_amount_was\"U\n" +
+	"\x05Basis\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
+	"\blineages\x18\x02 \x03(\x04R\blineages\x12\x1a\n" +
+	"\bpresumed\x18\x03 \x03(\x04R\bpresumed\"\x9f\x01\n" +
+	"\x04Stop\x123\n" +
+	"\brequires\x18\x01 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x12\x12\n" +
+	"\x04died\x18\x02 \x01(\bR\x04died\x12\x1f\n" +
+	"\vclaims_left\x18\x03 \x01(\x04R\n" +
+	"claimsLeft\x12-\n" +
+	"\x12cancellations_left\x18\x04 \x01(\x04R\x11cancellationsLeft\"\xc3\x01\n" +
+	"\x03Due\x125\n" +
+	"\bdeadline\x18\x01 \x01(\v2\x19.intentledger.v1.DeadlineR\bdeadline\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
+	"\x06missed\x18\x03 \x01(\bR\x06missed\x12!\n" +
+	"\feffects_left\x18\x04 \x01(\x04R\veffectsLeft\x12\x16\n" +
+	"\x06spared\x18\x05 \x01(\bR\x06spared\x12\x1a\n" +
+	"\tset_at_ms\x18\x06 \x01(\x03R\asetAtMs\":\n" +
 	"\x05Wants\x121\n" +
 	"\aintents\x18\x01 \x03(\v2\x17.intentledger.v1.IntentR\aintents*b\n" +
 	"\x06Change\x12\x16\n" +
@@ -308,22 +615,32 @@ func file_wire_note_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_note_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_note_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_wire_note_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wire_note_proto_goTypes = []any{
-	(Change)(0),       // 0: intentledger.wire.Change
-	(*Note)(nil),      // 1: intentledger.wire.Note
-	(*Wants)(nil),     // 2: intentledger.wire.Wants
-	(*v1.Intent)(nil), // 3: intentledger.v1.Intent
+	(Change)(0),         // 0: intentledger.wire.Change
+	(*Note)(nil),        // 1: intentledger.wire.Note
+	(*Basis)(nil),       // 2: intentledger.wire.Basis
+	(*Stop)(nil),        // 3: intentledger.wire.Stop
+	(*Due)(nil),         // 4: intentledger.wire.Due
+	(*Wants)(nil),       // 5: intentledger.wire.Wants
+	(*v1.Intent)(nil),   // 6: intentledger.v1.Intent
+	(*v1.Deadline)(nil), // 7: intentledger.v1.Deadline
 }
 var file_wire_note_proto_depIdxs = []int32{
 	0, // 0: intentledger.wire.Note.change:type_name -> intentledger.wire.Change
-	2, // 1: intentledger.wire.Note.wants:type_name -> intentledger.wire.Wants
-	3, // 2: intentledger.wire.Wants.intents:type_name -> intentledger.v1.Intent
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 1: intentledger.wire.Note.wants:type_name -> intentledger.wire.Wants
+	2, // 2: intentledger.wire.Note.basis:type_name -> intentledger.wire.Basis
+	3, // 3: intentledger.wire.Note.stop:type_name -> intentledger.wire.Stop
+	6, // 4: intentledger.wire.Note.requires:type_name -> intentledger.v1.Intent
+	4, // 5: intentledger.wire.Note.due:type_name -> intentledger.wire.Due
+	6, // 6: intentledger.wire.Stop.requires:type_name -> intentledger.v1.Intent
+	7, // 7: intentledger.wire.Due.deadline:type_name -> intentledger.v1.Deadline
+	6, // 8: intentledger.wire.Wants.intents:type_name -> intentledger.v1.Intent
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_note_proto_init() }
@@ -338,7 +655,7 @@ func file_wire_note_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_note_proto_rawDesc), len(file_wire_note_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,3 +34,35 @@ func TestAReleasedStepIsListedHoweverLongAgoItWasOvertaken(t *testing.T) {
 		}
 	}
 }
+
+func TestSettlingADeadStepsEffectsListsTheRest(t *testing.T) {
+	t.Parallel()
+	const rooms, cars = 150, 100
+	for _, tuning := range []*ledger.Tuning{nil, eager} {
+		s := newScriptAtLevel(t, tuning)
+		s.play("begin book a")
+		for i := range rooms {
+			s.play("claim book/1 H%d hotel subject=%[1]d", i)
+			s.play("commit book/1 H%d", i)
+		}
+		for i := range cars {
+			s.play("claim book/1 C%d car subject=%[1]d", i)
+			s.play("commit book/1 C%d", i)
+			s.play("cancel book/1 C%d", i)
+			s.play("finding C%d CANCELLED", i)
+		}
+		s.play("expire book/1")
+		settled := map[string]bool{}
+		for open := s.getTask().Open; len(open) > 0; open = s.getTask().Open {
+			if len(open) > 128 || settled[open[0].Token] {
+				t.Fatalf("%d are listed at once, and the first had been settled: %v", len(open), settled[open[0].Token])
+			}
+			settled[open[0].Token] = true
+			s.play("finding %s KEPT manual", s.ids[open[0].Token])
+			s.reopen()
+		}
+		if len(settled) != rooms+cars {
+			t.Errorf("%d of %d were listed", len(settled), rooms+cars)
+		}
+	}
+}

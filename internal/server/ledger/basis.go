@@ -1,0 +1,280 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
+)
+
+// A charge fitted its bookings at one point in the history: its grant, or when a step or a person last kept it.
+// misfitOf compares them as they were then with what they are now. A charge of 300 is granted at 5, and its room is
+// corrected from 300 to 450 at 9. The charge is unfounded until the room costs 300 again, or somebody keeps it.
+
+// A basis is what that comparison needs besides a claim's bases and wants. See wire.Basis.
+type basis struct {
+	since              offset
+	lineages, presumed []offset
+}
+
+func (b *basis) code(c *codec) {
+	history.Number(c, &b.since)
+	codeOffsets(c, &b.lineages)
+	codeOffsets(c, &b.presumed)
+}
+
+func converted[To, From ~uint64](numbers []From) (list []To) {
+	for _, n := range numbers {
+		list = append(list, To(n))
+	}
+	return list
+}
+
+func basisIn(b *wire.Basis) basis {
+	return basis{offset(b.Since), converted[offset](b.Lineages), converted[offset](b.Presumed)}
+}
+
+// basisOf returns a copy.
+func (g *graph) basisOf(claim offset) basis {
+	b := g.at(claim).trouble().basis
+	return basis{cmp.Or(b.since, claim), slices.Clone(b.lineages), slices.Clone(b.presumed)}
+}
+
+func (x *call) noteBasis(c *claim, b basis) {
+	if x.env.Level >= wire.MoneyLevel {
+		x.note(0, c.at, &wire.Note{Basis: &wire.Basis{Since: uint64(b.since), Lineages: converted[uint64](b.lineages), Presumed: converted[uint64](b.presumed)}})
+	}
+}
+
+func (g *graph) setBasis(claim offset, b basis) {
+	g.trackBasis(claim, -1)
+	g.editTroubles(claim).basis = b
+	g.trackBasis(claim, +1)
+}
+
+// forgetBasis is for a claim that has gone, and is not wanted.
+func (g *graph) forgetBasis(claim offset) {
+	if g.at(claim).trouble().basis.since != 0 {
+		g.setBasis(claim, basis{})
+	}
+}
+
+// trackBasis adds a claim to the followers of the lineages that its basis names, or takes it out.
+func (g *graph) trackBasis(claim offset, sign int) {
+	for _, first := range g.at(claim).trouble().basis.lineages {
+		if g.nodes[first] == nil { // A claim that was rebased may need a later one, which is loaded after it.
+			g.edit(first)
+		}
+		if n := g.nodes[first]; sign > 0 {
+			n.followers = withOffset(n.followers, claim)
+		} else {
+			n.followers = withoutOffset(n.followers, claim)
+		}
+	}
+}
+
+// followersOf returns the first claims that needed an effect of some claim's lineage by its token, and have lost it.
+func (g *graph) followersOf(member offset) []offset {
+	all := g.at(g.lineageOf(member)).followers
+	return slices.Clone(all[:min(len(all), dependentsPerCommand)])
+}
+
+// misfitOf says whether a claim that holds its slot still fits its bookings.
+func (t rulebook) misfitOf(c *claim) ends {
+	n, b := t.graph.at(c.at), t.graph.basisOf(c.at)
+	repriced := func(base offset) bool { return t.repricedSince(base, b.since) }
+	changed := func(booking offset) bool { return t.unchangedHeir(t.claimAt(booking)).gone() || repriced(booking) }
+	switch {
+	case c.ends.has(endBaseLost): // What has gone never comes back, so it is no longer among the claim's bases.
+		return endBaseLost
+	case slices.ContainsFunc(n.needs, repriced), t.isOutgrown(c), c.ends.has(endOutgrown) && t.hasUnknownWants(c):
+		return endOutgrown
+	case slices.ContainsFunc(b.presumed, changed):
+		return endPresumed
+	}
+	return 0
+}
+
+// repricedSince reports whether corrections have left an effect at another amount than it had at a point in the history.
+func (t rulebook) repricedSince(effect, since offset) bool {
+	for at := effect; at != 0; at = t.graph.amendmentOf(at) {
+		for _, correction := range t.graph.at(at).trouble().corrections {
+			if correction.move > since {
+				return t.unchangedHeir(t.claimAt(effect)).amount != correction.before
+			}
+		}
+	}
+	return false
+}
+
+// isOutgrown reports whether a claim's wants name an effect that it was not made for.
+func (t rulebook) isOutgrown(c *claim) bool {
+	for effect := range t.namedByNeeds(c) {
+		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) {
+			return true
+		}
+	}
+	return false
+}
+
+// inheritBasis is for an amendment that states no needs. It fits as well as its base did, and returns how well that is.
+func (x *call) inheritBasis(c, base *claim) ends {
+	misfit := base.ends & (endBaseLost | endOutgrown)
+	if misfit != 0 {
+		x.noteBasis(c, x.graph.basisOf(base.at))
+	}
+	return misfit
+}
+
+// followLostBases is for a claim that is about to lose bases. It goes on needing the lineages of those that it named by token.
+func (x *call) followLostBases(c *claim) {
+	n, b := x.graph.at(c.at), x.graph.basisOf(c.at)
+	had := len(b.lineages)
+	for _, at := range n.needs {
+		if !x.graph.isLost(at) {
+			continue
+		}
+		if base := x.claimAt(at); !slices.ContainsFunc(n.wants, func(wanted slot) bool { return base.overlaps(&wanted) }) {
+			b.lineages = withOffset(b.lineages, x.graph.lineageOf(at))
+		}
+	}
+	if len(b.lineages) > had {
+		x.noteBasis(c, b)
+	}
+}
+
+// inPlaceOfLostBases returns what stands in the lineages that a claim's basis names.
+func (t rulebook) inPlaceOfLostBases(c *claim) (effects []*claim) {
+	for _, first := range t.graph.at(c.at).trouble().basis.lineages {
+		last := t.lastMade(t.graph.latestOf(first))
+		if last != nil && (last.state == committed || last.state == cancelling) && !last.flags.has(flagWrittenOff) && last.at != c.at {
+			effects = append(effects, last)
+		}
+	}
+	return effects
+}
+
+// needWhatMatchesNow is for an unfounded claim that a person accepts as it is. It is listed again when any of these changes.
+func (x *call) needWhatMatchesNow(c *claim) {
+	bases := append(take(x.firstNamedByNeeds(c, MaxNeeds), MaxNeeds), x.inPlaceOfLostBases(c)...)
+	x.setBases(c, oldestOf(slices.DeleteFunc(bases, func(base *claim) bool { return base.state != committed }), MaxNeeds))
+}
+
+// addsToNeeds reports whether a claim that is being committed may leave another unfounded. An amendment
+// that takes over its base's slot adds nothing: if it changes the amount, the base has gone.
+func (t rulebook) addsToNeeds(c *claim) bool {
+	if t.graph == nil {
+		return false
+	}
+	if at := t.graph.amendedBy(c.at); at != 0 {
+		if base := t.claimAt(at); base.state == amended && base.heldSlot() == c.heldSlot() {
+			return false
+		}
+	}
+	return len(take(t.wanting(c, wantsOfFounded), 1)) > 0
+}
+
+// corrected reports whether a move changes the amount of an effect that stands.
+func (t rulebook) corrected(was, next *status) bool {
+	return was.state == committed && next.state == committed && was.amount != next.amount && t.env.Level >= wire.MoneyLevel
+}
+
+// correctsNeeds reports whether a move changes the amount of an effect that other claims need.
+func (t rulebook) correctsNeeds(c *claim, next *status) bool {
+	return t.corrected(&c.status, next) && len(t.dependentsOfChain(c)) > 0
+}
+
+// noteCorrection follows a move.
+func (x *call) noteCorrection(c *claim, was *status) {
+	if x.corrected(was, &c.status) && (len(x.dependentsOfChain(c)) > 0 || len(x.silentChargesFor(c)) > 0) {
+		x.note(0, c.at, &wire.Note{AmountWas: new(was.amount)})
+	}
+}
+
+// nextUntold returns an added or corrected effect that may have dependents left to compare, or nil.
+func (t *taskState) nextUntold() *claim {
+	if t.active.loose == nil {
+		return nil
+	}
+	return t.active.loose.untold.next(0, oldestFirst)
+}
+
+// tellOfChange lists one claim that an added effect leaves unfounded, or some whose fit a correction has changed. Or else
+// it notes that none is left.
+func (x *call) tellOfChange(effect *claim) {
+	x.told++
+	for at := range x.wanting(effect, wantsOfFounded) {
+		if !effect.gone() && !x.hasBase(at, effect) && !x.hasBase(at, x.heir(effect)) {
+			c := x.claimAt(at)
+			x.setEnds(c, c.ends&^endsOfBasis|endOutgrown)
+			return
+		}
+	}
+	if x.relistForCorrection(effect) {
+		x.setFlags(effect, effect.flags&^flagUntold)
+	}
+}
+
+// relistForCorrection reports whether it has come to the last of an effect's dependents.
+func (x *call) relistForCorrection(effect *claim) bool {
+	if len(x.graph.at(effect.at).trouble().corrections) == 0 {
+		return true
+	}
+	for base := effect.at; base != 0; base = x.graph.amendedBy(base) {
+		for _, at := range slices.Clone(x.graph.at(base).dependents) {
+			listed := x.activeAt(at) // One that is listed is in memory, so those that are done cost no read.
+			if (listed != nil && listed.unfounded()) == x.repricedSince(base, x.graph.basisOf(at).since) {
+				continue
+			}
+			if x.told > dependentsPerCommand {
+				return false
+			}
+			end := x.history.End()
+			x.relist(at)
+			x.told += count(x.history.End() != end)
+		}
+	}
+	return true
+}
+
+// tellSilentCharges follows a move. A charge that states no needs is presumed to be for the bookings that stood at its basis.
+func (x *call) tellSilentCharges(booking *claim, was *status) {
+	wentNow := booking.gone() && !was.gone()
+	if !wentNow && !x.corrected(was, &booking.status) || x.env.Level < wire.MoneyLevel || x.closure != nil && x.closure.cancel {
+		return
+	}
+	for _, c := range x.silentChargesFor(booking) {
+		b := x.graph.basisOf(c.at)
+		if len(b.presumed) < MaxRefusalClaims && !slices.Contains(b.presumed, booking.at) {
+			b.presumed = withOffset(b.presumed, booking.at)
+			x.noteBasis(x.claimAt(c.at), b)
+		}
+		x.relist(c.at)
+	}
+}
+
+// silentChargesFor returns the first charges that state no needs, and were made or kept after a booking. If some are for
+// the booking's subject, or for none, those of other subjects are left out.
+func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
+	if t.isPayment(booking) || booking.provider == shadowProvider {
+		return nil
+	}
+	unrelated := func(c *claim) bool {
+		return t.hasNeeds(c) || c.state.late() || !t.isPayment(c) || t.graph.basisOf(c.at).since < t.graph.original(booking.at)
+	}
+	for _, kind := range t.chargeKinds() {
+		scope := slot{kind: kind, subject: booking.heldSlot().subject}.atAnyTime()
+		near := t.firstHolders(&scope, MaxNeeds)
+		if len(near) == 0 && scope.subject != "" {
+			scope.subject = ""
+			near = t.firstHolders(&scope, MaxNeeds)
+		}
+		charges = append(charges, slices.DeleteFunc(near, unrelated)...)
+	}
+	return charges
+}
+
+func (t rulebook) chargeKinds() []string { return []string{"payment"} }
+
+func (t rulebook) isPayment(c *claim) bool { return t.hasNeeds(c) || c.heldSlot().kind == "payment" }

@@ -1,0 +1,274 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// An effect that has gone is still wanted unless somebody chose to do without it. It is wanted until another takes
+// its place, or a step or a person makes that choice. Meanwhile a room is listed as lost. A charge is listed as
+// unpaid whenever there is something to pay for, and passes its refunds to the next charge.
+
+// A want says whether a CANCELLING or COMPENSATED claim is still wanted.
+type want uint8
+
+const (
+	notWanted      want = iota
+	wantedItself        // As a room is.
+	wantedForNeeds      // As a charge is.
+	// The same, but the attempt in cancelledBy has asked for it to go. It may mean to pay anew, so only its Finish decides.
+	waived
+)
+
+// hasNeeds reports whether a claim that holds its slot was made for other effects.
+func (t rulebook) hasNeeds(c *claim) bool {
+	n := t.graph.at(c.at)
+	return len(n.needs)+len(n.wants) > 0 || c.unfounded()
+}
+
+// A step that stands alone has no Finish to wait for. An older client says that only in its claims.
+func standsAlone(c *claim, r *v1.ResolveRequest) bool {
+	return r.StandsAlone || c.flags.has(flagStandsAlone)
+}
+
+// wantOnCancel is for an effect that a step begins to cancel.
+func (t rulebook) wantOnCancel(c *claim, r *v1.ResolveRequest) want {
+	if (t.hasNeeds(c) || c.flags.has(flagCancelOnLoss)) && !standsAlone(c, r) && c.provider != shadowProvider {
+		return waived
+	}
+	return notWanted
+}
+
+// wantOnLeaving is for a claim that is about to become COMPENSATED. unasked says that its provider ends it.
+func (t rulebook) wantOnLeaving(c *claim, unasked bool) want {
+	onlyDropped := c.flags&(flagCancelDropped|flagKept) == flagCancelDropped // No provider refused, and its step went on with it.
+	// A step that tried to cancel a charge may have meant to pay anew.
+	askedToGo := c.flags.has(flagCancelRefused) && !onlyDropped && !t.hasNeeds(c) || c.flags.has(flagWrittenOff)
+	ended := c.state == committed && unasked && !askedToGo
+	switch {
+	case c.state == cancelling && c.want != notWanted:
+		return c.want
+	case !ended && (c.state != cancelling || !t.graph.at(c.at).vacated):
+		return notWanted
+	case t.hasNeeds(c):
+		return wantedForNeeds
+	}
+	return wantedItself
+}
+
+// lossOf says whether a COMPENSATED claim with a want is still wanted, and how it is listed.
+func (t rulebook) lossOf(c *claim, w want) (want, ends) {
+	switch {
+	case w == notWanted, t.closure != nil && t.closure.cancel, t.placeIsTaken(c):
+		return notWanted, 0
+	case w == wantedItself:
+		return w, endLost
+	}
+	switch unpaid, paidOtherwise := t.unpaidBy(c); {
+	case len(unpaid) > 0 || t.needsAreBeingReplaced(c):
+		return w, endUnpaid
+	case paidOtherwise:
+		return notWanted, 0
+	}
+	return w, 0
+}
+
+// placeIsTaken reports whether a later effect of a claim's lineage has been committed, or one stands in its slot.
+func (t rulebook) placeIsTaken(c *claim) bool {
+	inItsSlot := func(other *claim) bool { return other.state == committed && other.at != c.at }
+	last := t.lastMade(t.graph.latestOf(c.at))
+	return last != nil && last.at > c.at || slices.ContainsFunc(t.holders(new(c.heldSlot())), inItsSlot)
+}
+
+// unpaidBy returns the first effects that a charge's needs name, by intent or through their lineages. It leaves out a
+// later room of such a lineage that has a charge of its own, and reports whether there is one.
+func (t rulebook) unpaidBy(c *claim) (unpaid []*claim, paidOtherwise bool) {
+	unpaid = slices.DeleteFunc(take(t.namedByNeeds(c), MaxNeeds), func(named *claim) bool { return named.commitSeq == 0 })
+	for _, effect := range t.inPlaceOfLostBases(c) {
+		if t.hasOwnCharge(effect, c) {
+			paidOtherwise = true
+		} else {
+			unpaid = append(unpaid, effect)
+		}
+	}
+	return unpaid, paidOtherwise
+}
+
+// hasOwnCharge reports whether an effect is needed by a new lineage of an old charge's kind.
+func (t rulebook) hasOwnCharge(effect, old *claim) bool {
+	return slices.ContainsFunc(t.dependentsOfChain(effect), func(at offset) bool {
+		charge := t.claimAt(at)
+		isNew := t.graph.lineageOf(at) > t.graph.original(effect.at)
+		return isNew && charge.state == committed && charge.heldSlot().kind == old.heldSlot().kind
+	})
+}
+
+// needsAreBeingReplaced reports whether a claim's needs match an effect that was cancelled for a
+// replacement which is still to come.
+func (t rulebook) needsAreBeingReplaced(c *claim) bool {
+	return slices.ContainsFunc(t.graph.at(c.at).wants, func(wanted slot) bool {
+		return slices.ContainsFunc(t.lostIn(&wanted), func(gone *claim) bool { return gone.at != c.at && !gone.flags.has(flagEnded) })
+	})
+}
+
+// lostIn returns the first lost or unpaid effects whose slots overlap s.
+func (t rulebook) lostIn(s *slot) (lost []*claim) {
+	index := t.active.loose
+	if index == nil {
+		return nil
+	}
+	for first := range t.searches(s) {
+		for at := range index.lostSlots.reaching(first, s.from, s.to) {
+			if len(lost) == dependentsPerCommand {
+				break
+			}
+			if c := index.lost.get(at); c.overlaps(s) {
+				lost = append(lost, c)
+			}
+		}
+	}
+	return lost
+}
+
+// wantedIn is lostIn, and the unlisted charges of the slot that are wanted and have refunds to pass on.
+func (t rulebook) wantedIn(s *slot) []*claim {
+	wanted := t.lostIn(s)
+	if t.changeLog == nil {
+		return wanted
+	}
+	for _, changes := range t.changesAround(s, 0) {
+		for _, ch := range changes {
+			if ch.amends || t.graph.at(ch.claim).refunded == 0 {
+				continue
+			}
+			if c := t.changedEffect(ch); c != nil && c.state == compensated && c.want != notWanted && c.overlaps(s) {
+				wanted = append(wanted, c)
+			}
+		}
+	}
+	return wanted
+}
+
+// placesTakenBy returns the claims that may no longer be wanted, now that an effect is committed.
+func (t rulebook) placesTakenBy(c *claim) (gone []offset) {
+	held, n := c.heldSlot(), t.graph.at(c.at)
+	inItsSlot := t.lostIn
+	if t.hasNeeds(c) && n.how != relAmends {
+		inItsSlot = t.wantedIn
+	}
+	for _, old := range inItsSlot(&held) {
+		gone = append(gone, old.at)
+	}
+	for before := range t.members(n.previous) {
+		if before.want != notWanted {
+			gone = append(gone, before.at)
+		}
+		if before.commitSeq != 0 {
+			break
+		}
+	}
+	for _, base := range n.needs {
+		if len(gone) < 2*dependentsPerCommand {
+			gone = append(gone, t.graph.followersOf(base)...)
+		}
+	}
+	return gone
+}
+
+// setWant records whether a CANCELLING or COMPENSATED claim is wanted, with the listing that follows from that.
+func (x *call) setWant(c *claim, w want) {
+	var loss ends
+	if c.state == compensated {
+		w, loss = x.lossOf(c, w)
+	}
+	if listed := c.ends&^(endLost|endUnpaid) | loss; w != c.want || listed != c.ends {
+		f := x.move(c, c.state, causeNoted)
+		f.status.want, f.status.ends = w, listed
+		x.record(&f, nil, c)
+	}
+}
+
+// askToDoWithout is a step's cancel of an effect that has gone already, or is going.
+func (x *call) askToDoWithout(s *step, c *claim, r *v1.ResolveRequest) {
+	switch {
+	case c.want == notWanted:
+	case c.want == wantedItself, c.want == wantedForNeeds && standsAlone(c, r):
+		x.setWant(c, notWanted)
+	case c.cancelledBy == 0: // It is still being cancelled, and the step takes it over when it asks again.
+	case x.cancellerOf(c) == s.name:
+		x.waive(s, c)
+	case c.want != waived, c.state == compensated && !x.stepOf(c.cancelledBy).live():
+		x.setWant(c, notWanted)
+	}
+}
+
+// waive makes the live attempt of a charge's canceller the one whose Finish does without it.
+func (x *call) waive(s *step, c *claim) {
+	if c.want == waived && (c.cancelledBy == s.began || c.state == cancelling) {
+		return
+	}
+	f := x.moveBy(s, c, c.state, causeNoted)
+	f.status.want, f.status.cancelledBy = waived, s.began
+	x.record(&f, nil, c)
+	if ch := x.lastChangeOf(c); ch == nil || ch.order != s.order() { // The step was reopened, and its Finish must still find the change.
+		x.note(s.began, c.at, &wire.Note{Change: wire.Change_CHANGE_BY_STEP})
+	}
+}
+
+// chargesLeftBy returns the wanted charges that a step has cancelled, or whose bookings it has.
+func (t rulebook) chargesLeftBy(s *step) (charges []*claim) {
+	if t.changeLog == nil || t.graph == nil {
+		return nil
+	}
+	for i, ch := range t.changeLog.byStep[s.order()] {
+		if i >= dependentsPerCommand { // Of the rest only those that are listed, so that a Finish reads little.
+			if c := t.activeAt(ch.claim); c != nil {
+				charges = append(charges, c)
+			}
+			continue
+		}
+		for _, at := range append(t.troubledDependents(t.claimAt(ch.claim)), ch.claim) {
+			charges = append(charges, t.claimAt(at))
+		}
+	}
+	unwanted := func(c *claim) bool { return c.state != compensated || c.want < wantedForNeeds }
+	return oldestOf(slices.DeleteFunc(charges, unwanted), noLimit)
+}
+
+// doWithoutWhatItCancelled comes just before the fact that finishes a step. The task does without a charge if nothing
+// is left to pay for, or if this attempt has waived it and booked nothing for it since its cancellation.
+func (x *call) doWithoutWhatItCancelled(s *step) {
+	for _, c := range x.chargesLeftBy(s) {
+		if c.cancelledBy != 0 {
+			if canceller := x.stepOf(c.cancelledBy); canceller.name != s.name && !canceller.done() {
+				continue
+			}
+		}
+		if !c.ends.has(endUnpaid) || c.want == waived && c.cancelledBy == s.began && !x.bookedSinceCancellation(c) {
+			x.setWant(x.claimAt(c.at), notWanted)
+		}
+	}
+}
+
+func (t rulebook) bookedSinceCancellation(c *claim) bool {
+	ch := t.lastChangeOf(c)
+	if ch == nil {
+		return false
+	}
+	for ch.previous != nil && ch.previous.claim == c.at && ch.previous.order != ch.order { // A reopened step has asked again.
+		ch = ch.previous
+	}
+	unpaid, _ := t.unpaidBy(c)
+	return slices.ContainsFunc(unpaid, func(effect *claim) bool { return t.graph.original(effect.at) > ch.at })
+}
+
+// leaveUnpaid is for a Finish that leaves the payment to another step, and so waives no charge.
+func (x *call) leaveUnpaid(s *step) {
+	for _, c := range x.chargesLeftBy(s) {
+		if c.want == waived && c.cancelledBy == s.began {
+			x.setWant(x.claimAt(c.at), wantedForNeeds)
+		}
+	}
+}
