@@ -1,11 +1,14 @@
 # P40: the kits' crash differs for ranks and threads
 
-Status: open.
+Status: fixed, with a limit.
 
-It is what the fix of [E35](E35-kits-crash-is-no-real-kill.md) leaves, as its author (a model) saw. A crashed step with a rank is not listed as STEP_DIED. And a blocking agent's other threads go on until they call the SDK.
+A crashed step with a rank was not listed as STEP_DIED. And when a blocking agent's call halted on another thread, the agent's own thread went on, and ran its `finally` during the retry.
 
-An operator's fence forgets a step's ranks, which would hide a retry with a lower one, so the kits still release such an attempt. Waiting for its lease could take minutes.
+**Fix.** A fence can keep the step's rank, as an expiry does, so a kit fences every attempt. In Python a profile hook halts the agent's thread at its next call from the test's own code.
+It never halts inside a library, which may hold a lock that the retry needs.
 
-A profile hook could halt a thread. It was not built, since it may stop one that holds a lock which the retry needs, such as that of all thread pools. A kit that runs the agent in a child process would end both.
+**Rejected.** A child process. Agents are closures over the test's fake providers, and a fork beside the client's threads is unsafe.
 
-Test: `test/known/run.py P40`.
+**Limit.** A further thread of the run goes on until it calls the SDK.
+
+Tests: `test_a_crashed_step_with_a_rank_is_listed` and `test_a_run_that_halts_on_a_thread_halts_the_agents_own` in `sdk/python/tests/test_testing.py`.

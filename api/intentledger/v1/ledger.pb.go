@@ -1047,13 +1047,14 @@ type Claim struct {
 	// How much earlier the claiming worker's clock put the grant, if by over a second.
 	WorkerLagMs uint64 `protobuf:"varint,16,opt,name=worker_lag_ms,json=workerLagMs,proto3" json:"worker_lag_ms,omitempty"`
 	// No check may repeat its call: it was once seen stamped in the future, or was open at a restore.
-	SearchOnly bool     `protobuf:"varint,17,opt,name=search_only,json=searchOnly,proto3" json:"search_only,omitempty"`
-	Pending    bool     `protobuf:"varint,18,opt,name=pending,proto3" json:"pending,omitempty"`     // The provider has accepted the call, and its result is still to come.
-	Unfounded  bool     `protobuf:"varint,19,opt,name=unfounded,proto3" json:"unfounded,omitempty"` // An effect that it needs has gone.
-	Ended      bool     `protobuf:"varint,20,opt,name=ended,proto3" json:"ended,omitempty"`         // Its provider has said that it failed, lapsed or was cancelled there.
-	Disputed   bool     `protobuf:"varint,21,opt,name=disputed,proto3" json:"disputed,omitempty"`   // That was said of a part of this amended effect. A person must look.
-	Grouped    bool     `protobuf:"varint,22,opt,name=grouped,proto3" json:"grouped,omitempty"`     // It was granted by ClaimAll.
-	Follows    *Follows `protobuf:"bytes,23,opt,name=follows,proto3" json:"follows,omitempty"`
+	SearchOnly  bool     `protobuf:"varint,17,opt,name=search_only,json=searchOnly,proto3" json:"search_only,omitempty"`
+	TokenUnread bool     `protobuf:"varint,85,opt,name=token_unread,json=tokenUnread,proto3" json:"token_unread,omitempty"` // It is in doubt, and its call may have gone out without the token. See FailRequest.
+	Pending     bool     `protobuf:"varint,18,opt,name=pending,proto3" json:"pending,omitempty"`                            // The provider has accepted the call, and its result is still to come.
+	Unfounded   bool     `protobuf:"varint,19,opt,name=unfounded,proto3" json:"unfounded,omitempty"`                        // An effect that it needs has gone.
+	Ended       bool     `protobuf:"varint,20,opt,name=ended,proto3" json:"ended,omitempty"`                                // Its provider has said that it failed, lapsed or was cancelled there.
+	Disputed    bool     `protobuf:"varint,21,opt,name=disputed,proto3" json:"disputed,omitempty"`                          // That was said of a part of this amended effect. A person must look.
+	Grouped     bool     `protobuf:"varint,22,opt,name=grouped,proto3" json:"grouped,omitempty"`                            // It was granted by ClaimAll.
+	Follows     *Follows `protobuf:"bytes,23,opt,name=follows,proto3" json:"follows,omitempty"`
 	// For an amendment: the effects that it changes, the original first. Left out with the payloads.
 	Amended []*Amended `protobuf:"bytes,24,rep,name=amended,proto3" json:"amended,omitempty"`
 	TraceId string     `protobuf:"bytes,25,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"` // Of the request that was granted, if it had one.
@@ -1227,6 +1228,13 @@ func (x *Claim) GetWorkerLagMs() uint64 {
 func (x *Claim) GetSearchOnly() bool {
 	if x != nil {
 		return x.SearchOnly
+	}
+	return false
+}
+
+func (x *Claim) GetTokenUnread() bool {
+	if x != nil {
+		return x.TokenUnread
 	}
 	return false
 }
@@ -4156,10 +4164,12 @@ func (x *CommitResponse) GetFinished() bool {
 
 // The provider call did not succeed.
 type FailRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Declined      bool                   `protobuf:"varint,3,opt,name=declined,proto3" json:"declined,omitempty"` // No send under this token acted or can. Otherwise: in doubt.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attempt  *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Token    string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Declined bool                   `protobuf:"varint,3,opt,name=declined,proto3" json:"declined,omitempty"` // No send under this token acted or can. Otherwise: in doubt.
+	// The call may have gone out without its token, so ABSENT does not void the claim. It is ignored below cluster level 5.
+	TokenUnread   bool `protobuf:"varint,85,opt,name=token_unread,json=tokenUnread,proto3" json:"token_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4211,6 +4221,13 @@ func (x *FailRequest) GetToken() string {
 func (x *FailRequest) GetDeclined() bool {
 	if x != nil {
 		return x.Declined
+	}
+	return false
+}
+
+func (x *FailRequest) GetTokenUnread() bool {
+	if x != nil {
+		return x.TokenUnread
 	}
 	return false
 }
@@ -6287,7 +6304,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xf6\t\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x99\n" +
+	"\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -6308,7 +6326,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\rclaimed_at_ms\x18\x0f \x01(\x03R\vclaimedAtMs\x12\"\n" +
 	"\rworker_lag_ms\x18\x10 \x01(\x04R\vworkerLagMs\x12\x1f\n" +
 	"\vsearch_only\x18\x11 \x01(\bR\n" +
-	"searchOnly\x12\x18\n" +
+	"searchOnly\x12!\n" +
+	"\ftoken_unread\x18U \x01(\bR\vtokenUnread\x12\x18\n" +
 	"\apending\x18\x12 \x01(\bR\apending\x12\x1c\n" +
 	"\tunfounded\x18\x13 \x01(\bR\tunfounded\x12\x14\n" +
 	"\x05ended\x18\x14 \x01(\bR\x05ended\x12\x1a\n" +
@@ -6552,11 +6571,12 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\a_amount\"Z\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
-	"\bfinished\x18\x02 \x01(\bR\bfinished\"s\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\"\x96\x01\n" +
 	"\vFailRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
-	"\bdeclined\x18\x03 \x01(\bR\bdeclined\"T\n" +
+	"\bdeclined\x18\x03 \x01(\bR\bdeclined\x12!\n" +
+	"\ftoken_unread\x18U \x01(\bR\vtokenUnread\"T\n" +
 	"\fFailResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
 	"\x06advice\x18\x02 \x01(\tR\x06advice\"\xfa\x02\n" +

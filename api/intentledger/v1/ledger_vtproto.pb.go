@@ -97,6 +97,7 @@ func (m *Claim) CloneVT() *Claim {
 	r.ClaimedAtMs = m.ClaimedAtMs
 	r.WorkerLagMs = m.WorkerLagMs
 	r.SearchOnly = m.SearchOnly
+	r.TokenUnread = m.TokenUnread
 	r.Pending = m.Pending
 	r.Unfounded = m.Unfounded
 	r.Ended = m.Ended
@@ -1140,6 +1141,7 @@ func (m *FailRequest) CloneVT() *FailRequest {
 	r.Attempt = m.Attempt.CloneVT()
 	r.Token = m.Token
 	r.Declined = m.Declined
+	r.TokenUnread = m.TokenUnread
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2089,6 +2091,9 @@ func (this *Claim) EqualVT(that *Claim) bool {
 		return false
 	}
 	if this.StoppedStep != that.StoppedStep {
+		return false
+	}
+	if this.TokenUnread != that.TokenUnread {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3571,6 +3576,9 @@ func (this *FailRequest) EqualVT(that *FailRequest) bool {
 	if this.Declined != that.Declined {
 		return false
 	}
+	if this.TokenUnread != that.TokenUnread {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4832,6 +4840,18 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenUnread {
+		i--
+		if m.TokenUnread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.StoppedStep) > 0 {
 		i -= len(m.StoppedStep)
@@ -7946,6 +7966,18 @@ func (m *FailRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenUnread {
+		i--
+		if m.TokenUnread {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Declined {
 		i--
 		if m.Declined {
@@ -10110,6 +10142,9 @@ func (m *Claim) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TokenUnread {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11178,6 +11213,9 @@ func (m *FailRequest) SizeVT() (n int) {
 	}
 	if m.Declined {
 		n += 2
+	}
+	if m.TokenUnread {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13393,6 +13431,26 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoppedStep = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUnread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenUnread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20353,6 +20411,26 @@ func (m *FailRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Declined = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUnread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenUnread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26854,6 +26932,26 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoppedStep = stringValue
 			iNdEx = postIndex
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUnread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenUnread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33969,6 +34067,26 @@ func (m *FailRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Declined = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenUnread", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenUnread = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2103,7 +2103,8 @@ func (x *ImportResponse) GetVerdict() string {
 type FenceAttemptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Note          string                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"` // Needed.
+	Note          string                 `protobuf:"bytes,2,opt,name=note,proto3" json:"note,omitempty"`                              // Needed.
+	KeepsRank     bool                   `protobuf:"varint,85,opt,name=keeps_rank,json=keepsRank,proto3" json:"keeps_rank,omitempty"` // As when a lease runs out, a retry with a lower rank stays fenced. For testing kits.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2150,6 +2151,13 @@ func (x *FenceAttemptRequest) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *FenceAttemptRequest) GetKeepsRank() bool {
+	if x != nil {
+		return x.KeepsRank
+	}
+	return false
 }
 
 type FenceAttemptResponse struct {
@@ -2346,10 +2354,12 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
 	"\bimported\x18\x02 \x01(\bR\bimported\x12\x18\n" +
-	"\averdict\x18\x03 \x01(\tR\averdict\"]\n" +
+	"\averdict\x18\x03 \x01(\tR\averdict\"|\n" +
 	"\x13FenceAttemptRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
-	"\x04note\x18\x02 \x01(\tR\x04note\"\x16\n" +
+	"\x04note\x18\x02 \x01(\tR\x04note\x12\x1d\n" +
+	"\n" +
+	"keeps_rank\x18U \x01(\bR\tkeepsRank\"\x16\n" +
 	"\x14FenceAttemptResponse*\x8b\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +

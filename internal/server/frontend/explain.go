@@ -57,6 +57,10 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		return v1.Wait_WAIT_HELD,
 			"The ledger is held after a restore, so no cancellation goes out.",
 			"Reconcile with the providers and run intentledger release-hold, or " + byHand + "."
+	case c.TokenUnread && last == v1.Outcome_OUTCOME_ABSENT:
+		return v1.Wait_WAIT_SEARCH_ONLY,
+			"Its tool timed out without reading its token, so a search at " + p + " may miss a call that was made.",
+			"Look the request up at " + p + ", and settle it as EXISTS or BARRED. Then have the tool send its token."
 	case c.AmountUnknown && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
 		return v1.Wait_WAIT_SEARCH_ONLY,
 			"Its tool never said what it would charge, so its call is never repeated, and no search at " + p + " has found it.",

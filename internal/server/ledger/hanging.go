@@ -39,7 +39,7 @@ func (x *call) fenceAttempt(r *v1.FenceAttemptRequest) *v1.Result {
 	case !s.issued(a.Epoch):
 		return x.fenced(s, a.Step, a.Epoch)
 	}
-	if s.epoch == a.Epoch && s.rank != 0 && x.closure == nil {
+	if s.epoch == a.Epoch && s.rank != 0 && x.closure == nil && !r.KeepsRank {
 		x.note(0, 0, &wire.Note{RanksForgotten: s.name})
 	}
 	return x.done()

@@ -4,6 +4,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
 	"intentledger/internal/server/ledger/answers"
+	"intentledger/internal/server/wire"
 )
 
 // move returns the fact that takes a claim to a state, for the caller to complete and record.
@@ -172,6 +173,8 @@ func (x *call) fail(r *v1.FailRequest) *v1.Result {
 		}
 		if r.Declined || c.flags.has(flagUnread) { // A check would make the call that the tool never did.
 			to = void
+		} else if r.TokenUnread && x.env.Level >= wire.MoneyLevel {
+			flags |= flagUnread
 		}
 		f := x.moveBy(s, c, to, causeFail)
 		f.status.flags |= flags

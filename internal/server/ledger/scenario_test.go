@@ -30,7 +30,7 @@ import (
 //	mark STEP/EPOCH ID read|unread
 //	import ID KIND [step= span= token= receipt= budget= amount=]
 //	hold FLOOR;  release-hold;  no-cancel PROVIDER;  clock MS;  pad KIB
-//	commit STEP/EPOCH ID [receipt= amount= pending finish result=];  fail STEP/EPOCH ID [declined]
+//	commit STEP/EPOCH ID [receipt= amount= pending finish result=];  fail STEP/EPOCH ID [declined unread]
 //	adopt STEP/EPOCH ID [provisional seq= wait rebase needs=];  cancel STEP/EPOCH ID [seq= wait]
 //	finding ID OUTCOME [receipt= amount= pending manual note= past-bound last-recheck future waited= no-cancel may-be-cancelled corrects=]
 //	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
@@ -185,7 +185,7 @@ func (s *script) plainRequest(w words) any {
 			Attempt: w.attempt(), Token: s.token(w[2]), Receipt: receipt, Amount: w.amount(), Pending: w.has("pending"), Finish: w.has("finish"), Result: result,
 		}
 	case "fail":
-		return &v1.FailRequest{Attempt: w.attempt(), Token: s.token(w[2]), Declined: w.has("declined")}
+		return &v1.FailRequest{Attempt: w.attempt(), Token: s.token(w[2]), Declined: w.has("declined"), TokenUnread: w.has("unread")}
 	case "adopt", "cancel":
 		r := &v1.ResolveRequest{
 			Attempt: w.attempt(), Token: s.token(w[2]), Provisional: w.has("provisional"), Seq: w.uint("seq"), WaitMs: w.waitMs(),

@@ -139,7 +139,7 @@ func (c *claim) settled(s *wire.Settlement, pending bool) (state, flags) {
 	case v1.Outcome_OUTCOME_EXISTS:
 		switch {
 		case is == inDoubt:
-			return found, c.withPending(pending)
+			return found, c.withPending(pending) &^ flagUnread
 		case is == void && !c.flags.has(flagEnded):
 			return stray, unwatched
 		case (is == found || is == committed) && !pending:
@@ -152,7 +152,7 @@ func (c *claim) settled(s *wire.Settlement, pending bool) (state, flags) {
 		}
 	case v1.Outcome_OUTCOME_ABSENT:
 		switch {
-		case is == inDoubt && s.PastBound && !s.LastRecheck && !manual && !c.flags.has(flagPending):
+		case is == inDoubt && s.PastBound && !s.LastRecheck && !manual && !c.flags.has(flagPending|flagUnread):
 			return void, c.flags | flagWatched
 		case is == void && s.LastRecheck && !manual:
 			return void, unwatched

@@ -51,6 +51,7 @@ func (t presenter) showBare(c *claim) *v1.Claim {
 	s.CommitSeq, s.CommitEpoch, s.ClaimedAtMs = c.commitSeq, c.commitEpoch, t.bornMs+c.claimedMs
 	s.WorkerLagMs, s.SearchOnly, s.TraceId = c.workerLagMs, c.flags.has(flagFuture), c.trace.String()
 	s.Pending, s.Unfounded, s.Ended = c.flags.has(flagPending), c.unfounded(), c.flags.has(flagEnded)
+	s.TokenUnread = c.state == inDoubt && c.flags.has(flagUnread)
 	s.Disputed, s.Grouped = c.flags.has(flagDisputed), c.flags.has(flagGrouped)
 	t.showLooseEnds(s, c)
 	switch {

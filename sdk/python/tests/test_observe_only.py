@@ -161,7 +161,7 @@ def test_a_declined_call_leaves_nothing_behind(ledger, task, bank):
             with observer.begin(task, "pay") as attempt:
                 with pytest.raises(il.NotPerformed):
                     attempt.perform(il.Intent("payment"), decline, provider=bank.provider, request="card 1")
-                attempt.perform(il.Intent("payment"), lambda _: "paid", provider=bank.provider, request="card 2")
+                attempt.perform(il.Intent("payment"), lambda g: g.token, provider=bank.provider, request="card 2")
         eventually(lambda: sum(observer.observed.values()) == 2)
     assert (observer.observed, ledger.get_task(task).open) == ({"granted": 1, "repeat": 1}, [])
 
@@ -193,3 +193,10 @@ def test_its_change_of_a_budget_lands_or_fails(ledger, task):
         with pytest.raises(il.Conflict):
             observer.set_task(theirs, budgets={"travel": 400}, version=version)
         assert [observer.get_task(name).budgets["travel"].limit for name in (task, theirs)] == [400, 200]
+
+
+def test_a_call_that_omits_its_token_is_counted(task, hotel):
+    with il.Ledger(observe_only=True) as observer, observer.begin(task, "hotel") as attempt:
+        attempt.perform(ROOM, lambda _: "a room", provider=hotel.provider)
+        attempt.perform(il.Intent("seat"), hotel.book, provider=hotel.provider)
+        eventually(lambda: observer.observed == {"granted": 2, "no_token": 1})

@@ -230,7 +230,7 @@ def test_a_code_beside_a_decimal_is_still_compared_as_text(ledger, task, hotel):
 def test_an_observer_judges_tools_and_decimals_as_protection_does(task, hotel):
     @il.protect(provider=hotel.provider, intent=ROOM)
     def hold(grant, name):
-        return "held"
+        return grant.token
 
     book, book_suite = tool_for(hotel, "single"), tool_for(hotel, "suite")
     with il.Ledger(observe_only=True) as observer:

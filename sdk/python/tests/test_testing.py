@@ -1,6 +1,7 @@
 """The kit with which authors test their own names."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import re
@@ -237,6 +238,40 @@ def test_a_run_that_halts_on_a_thread_halts_its_event_loop(local, hotels, task, 
 
     assert getattr(local, fault)(agent, False, True) is False
     assert ran.is_set() == (fault == "freeze_and_retry")
+
+
+def test_a_crashed_step_with_a_rank_is_listed(local, hotels, task):
+    book = il.protect(provider=hotels.provider, intent=LODGING)(lambda grant: hotels.act(grant.token, "a room"))
+
+    def agent(ledger, is_retry):
+        return is_retry or ledger.run(task, "hotel", lambda _: book(), rank=1)
+
+    local.crash_and_retry(agent, False, True, at="after_commit")
+    assert [claim.loose_ends for claim in local.ledger.get_task(task).open] == [["step_died"]]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_run_that_halts_on_a_thread_halts_the_agents_own(local, hotels, task, fault):
+    retrying, saved = threading.Event(), threading.Event()
+
+    def work(attempt):
+        options = {"provider": hotels.provider, "request": "a room"}
+        threading.Thread(target=perform_quietly, args=[attempt, options], daemon=True).start()
+        retrying.wait()
+        saved.set()
+
+    def perform_quietly(attempt, options):
+        with contextlib.suppress(BaseException):
+            attempt.perform(LODGING, lambda grant: hotels.act(grant.token, "a room"), **options)
+
+    def agent(ledger, is_retry):
+        if is_retry:
+            retrying.set()
+            return saved.wait(0.5)
+        return ledger.run(task, "hotel", work)
+
+    assert getattr(local, fault)(agent, False, True) is False
+    assert saved.is_set() == (fault == "freeze_and_retry")
 
 
 def test_a_batch_is_one_call(local, hotels, task):

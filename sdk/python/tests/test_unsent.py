@@ -15,6 +15,7 @@ import pytest
 from conftest import eventually
 
 import intentledger as il
+from intentledger._core.cluster import Cluster
 
 PAYMENT = il.Intent("payment")
 
@@ -285,3 +286,50 @@ def test_a_batch_that_a_node_could_not_read_is_invalid(task, bank):
         pytest.raises(il.Invalid, match="far"),
     ):
         attempt.perform_all(payouts, pytest.fail, provider=bank.provider)
+
+
+@pytest.mark.parametrize("error", [TimeoutError, ValueError])
+def test_a_search_by_token_frees_no_call_that_timed_out_without_one(ledger, task, error):
+    searches = []
+    check = il.checks.lookup(lambda claim: searches.append(claim.token))
+    ledger.set_provider(shop := il.Provider(task, check=check, late_call_bound=0.05))
+    ledger.serve(shop)
+
+    @il.protect(provider=shop, intent=il.Intent("payment"))
+    def charge(grant):
+        raise RuntimeError("the charge failed") from error()
+
+    with pytest.raises(il.Parked if error is TimeoutError else il.NotPerformed):
+        ledger.run(task, "pay", lambda _: charge(), patience=3 if error is TimeoutError else 90)
+    eventually(lambda: searches)
+    assert [claim.state for claim in ledger.get_task(task).open] == ["in_doubt"] * (error is TimeoutError)
+
+
+def test_a_read_that_the_ledger_accepted_before_a_fence_hands_out_its_token(ledger, task, bank, monkeypatch):
+    do, attempt, read = Cluster.do, ledger.begin(task, "pay", lease=1), []
+
+    async def answer_after_the_fence(cluster, request, response, **options):
+        answer = await do(cluster, request, response, **options)
+        if type(request).__name__ == "MarkRequest":
+            await asyncio.to_thread(ledger.begin, task, "pay", takeover=True)
+            await asyncio.to_thread(eventually, lambda: attempt._state.ended)
+        return answer
+
+    monkeypatch.setattr(Cluster, "do", answer_after_the_fence)
+    with pytest.raises(il.Fenced):
+        attempt.perform(il.Intent("payment"), lambda grant: read.append(grant.token), provider=bank.provider)
+    assert read
+
+
+def test_a_resent_commit_that_finished_a_step_since_undone_says_so(ledger, task, hotel, monkeypatch):
+    do = Cluster.do
+
+    async def send_twice(cluster, request, response, **options):
+        if type(request).__name__ == "CommitRequest":
+            await do(cluster, request, response, **options)
+            await asyncio.to_thread(ledger.run, task, "undo", lambda attempt: attempt.cancel(request.token).state)
+        return await do(cluster, request, response, **options)
+
+    monkeypatch.setattr(Cluster, "do", send_twice)
+    with pytest.raises(il.Undone):
+        ledger.begin(task, "book").perform(il.Intent("lodging"), hotel.book, provider=hotel.provider, finish=True)

@@ -129,6 +129,7 @@ class Grant:
         if self._pid != os.getpid():
             raise Ended("read grant.token before the fork, and give the child its value")
         if "was" not in self._first:
+            self._first["asked"] = "yes"
             self._record_read()  # Until the ledger knows of the read, it would void the claim of a call that went out.
         if self._decide("read") != "read":
             raise Ended("the claim was given up before its token was read, so no call may be made under it")
@@ -139,6 +140,9 @@ class Grant:
     def _seal(self) -> bool:
         """Says whether it is certain that no call was made. If so, none can be from now on."""
         return self._needs_token and self._decide("sealed") == "sealed"
+
+    def _is_being_read(self) -> bool:
+        return "asked" in self._first and "was" not in self._first
 
     def _open(self) -> None:
         """Once the claim is committed, a read needs nobody's leave."""

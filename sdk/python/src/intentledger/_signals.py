@@ -9,6 +9,7 @@ _NAMES = {
     *("ModelRetry", "ApprovalRequired", "CallDeferred"),  # Pydantic AI
 }
 _registered: set[type[BaseException]] = set()
+_LOST_REPLY = "Timeout", "ConnectionError", "TransportError", "ProtocolError", "Disconnected"
 
 
 def pass_through(*kinds: type[BaseException]) -> None:
@@ -28,3 +29,14 @@ def is_signal(error: BaseException) -> bool:
     if isinstance(error, ExceptionGroup) and any(map(is_signal, error.exceptions)):
         return True
     return any(kind in _registered or kind.__name__ in _NAMES for kind in type(error).__mro__)
+
+
+def is_lost_reply(error: BaseException | None) -> bool:
+    """Whether it, or what caused it, is a timeout or a broken connection. HTTP libraries have classes of their own."""
+    seen = set()
+    while error is not None and id(error) not in seen:
+        if any(word in kind.__name__ for kind in type(error).__mro__ for word in _LOST_REPLY):
+            return True
+        seen.add(id(error))
+        error = error.__cause__ or error.__context__
+    return False

@@ -87,6 +87,7 @@ class AttemptState:
         self.calls = CallRecord(step.allow_undone)
         self.observed = False
         """It is in observe-only mode."""
+        self.on_token_unread: Callable[[], None] = lambda: None
         self.pid = os.getpid()
 
         self.ended: Exception | None = None
@@ -176,10 +177,10 @@ class AttemptState:
             self.end(e)
             raise
 
-    async def fail(self, scope: Scope, token: str, *, declined: bool) -> Claim:
+    async def fail(self, scope: Scope, token: str, *, declined: bool, token_unread: bool = False) -> Claim:
         # A check can make up for any other report, but it would make the call that a lost decline had ruled out.
         linger = max(GRACE, self.step.lease) if declined else GRACE
-        request = pb.FailRequest(attempt=self.ref, token=token, declined=declined)
+        request = pb.FailRequest(attempt=self.ref, token=token, declined=declined, token_unread=token_unread)
         return Claim((await self.report(scope, request, pb.FailResponse, linger)).claim)
 
     def disown(self, token: str) -> bool:

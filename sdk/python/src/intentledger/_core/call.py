@@ -9,7 +9,7 @@ from .._grant import Grant
 from .._input import payload
 from .._signals import is_signal
 from .._values import Pending
-from ..errors import Ended, Invalid
+from ..errors import Ended, Fenced, Invalid
 from .inbox import soon
 
 
@@ -121,7 +121,8 @@ class Call:
             self._end(None)
             return
         # Were the claim left open while the tool waits, it would fall in doubt, and a check would make the call.
-        if self.grant._seal():
+        # But if the ledger accepted a read before its fence, a check will do that anyway. So its answer decides.
+        if not (isinstance(cause, Fenced) and self.grant._is_being_read()) and self.grant._seal():
             self._end(None)
         elif isinstance(cause, Abandoned):
             # An exception that was thrown into the caller's thread can cut off its report.

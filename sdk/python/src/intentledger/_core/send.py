@@ -8,7 +8,7 @@ from functools import partial
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._grant import Grant
 from .._model import Claim, Performed
-from .._signals import is_signal
+from .._signals import is_lost_reply, is_signal
 from ..errors import (
     Conflict,
     Declined,
@@ -20,6 +20,7 @@ from ..errors import (
     Refused,
     TaskClosed,
     Unavailable,
+    Undone,
     Unresolved,
 )
 from .attempt import AttemptState
@@ -112,7 +113,11 @@ async def _offer(scope: Scope, offer: Offer, call: Call) -> list[Outcome] | None
 async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, scope: Scope, *, finish: bool) -> Claim:
     """Tells the ledger how the call ended, and returns the claim as it is then."""
     if not isinstance(outcome, Receipt):
-        return await a.fail(scope, grant._token, declined=call.unsent or isinstance(outcome, Declined))
+        declined = call.unsent or isinstance(outcome, Declined)
+        went_without_token = not declined and not grant._exposed and is_lost_reply(outcome)
+        return await a.fail(scope, grant._token, declined=declined, token_unread=went_without_token)
+    if a.observed and not grant._exposed:
+        a.on_token_unread()
     try:
         claim = await _commit(a, scope, grant._token, outcome, finish=finish)
     except (Unresolved, Conflict) as refusal:
@@ -153,7 +158,12 @@ async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *
         a.finishing -= finish
     if answer.finished:
         a.finished(receipt.data)
-    return Claim(answer.claim)
+    claim = Claim(answer.claim)
+    if answer.finished and claim.state in ("cancelling", "compensated"):  # This is the answer to a resent Commit.
+        undone = Undone(f"{a.step.task}/{a.step.name} finished, and {token} has been undone since", [claim])
+        undone.task, undone.step, undone.finish, undone.result = a.step.task, a.step.name, a.ref.epoch, claim.receipt
+        raise undone
+    return claim
 
 
 async def _conclude(a: AttemptState, wait: Wait, call: Call, claim: Claim, outcome: Outcome) -> Claim:

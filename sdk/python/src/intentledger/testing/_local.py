@@ -7,7 +7,6 @@ from typing import Any, Self, get_args
 from .._base import cluster_job
 from .._blocking import Ledger
 from .._core.cluster import Cluster
-from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import review_pb
 from .._provider import Provider
 from ..errors import Fenced, TaskClosed
@@ -77,19 +76,11 @@ class LocalLedger:
         return run
 
     def _end_leases(self, halt: Halt) -> None:
-        """A fence does what the end of a lease would, and spares the test that wait.
-
-        But it would forget a rank, so such an attempt is released, which does not list its step as dead.
-        """
-        for attempt, is_ranked in list(halt.attempts):
+        """A fence does what the end of a lease would, and spares the test that wait."""
+        for attempt in list(halt.attempts):
+            fence = review_pb.FenceAttemptRequest(attempt=attempt, note="the test has halted its run", keeps_rank=True)
             with suppress(Fenced, TaskClosed):
-                if is_ranked:
-                    self.ledger._engine.run(
-                        cluster_job(Cluster.do, pb.ReleaseRequest(attempt=attempt), pb.ReleaseResponse)
-                    )
-                else:
-                    fence = review_pb.FenceAttemptRequest(attempt=attempt, note="the test has halted its run")
-                    self.ledger._engine.run(cluster_job(Cluster.do, fence, review_pb.FenceAttemptResponse))
+                self.ledger._engine.run(cluster_job(Cluster.do, fence, review_pb.FenceAttemptResponse))
 
     def close(self) -> None:
         """Stops the node, and deletes its data."""

@@ -5,10 +5,13 @@ import contextvars
 import copy
 import inspect
 import sys
+import sysconfig
 import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from dataclasses import replace
+from pathlib import Path
+from types import FrameType
 from typing import Any, Literal, TypeVar
 
 from protobuf import Message
@@ -31,6 +34,7 @@ Agent = Callable[[Any, Any], Any]
 Point = Literal["before_call", "after_call", "after_commit"]
 
 _LONGEST_POLL_MS = 50
+_LIBRARIES = "<", str(Path(__file__).parents[1]), *map(sysconfig.get_path, ("stdlib", "purelib", "platlib"))
 
 
 class Crashed(BaseException):
@@ -43,8 +47,8 @@ class Halt:
     def __init__(self, point: Point, call: int) -> None:
         self.point, self.call = point, call
         self.passes = 0
-        self.attempts: list[tuple[pb.Attempt, bool]] = []
-        """All that the run has begun, and whether each has a rank."""
+        self.attempts: list[pb.Attempt] = []
+        """All that the run has begun."""
         self.polls: set[Future[None]] = set()
         """Those for chores that the node has yet to answer."""
         self.thread = 0
@@ -52,7 +56,7 @@ class Halt:
         self.reached: Future[None] = Future()
         self._lock = threading.Lock()
         self._resumed = threading.Event()
-        self.crashed = False
+        self.crashed = self._unwinding = False
 
     @property
     def silent(self) -> bool:
@@ -71,9 +75,24 @@ class Halt:
                     grant._read()  # The worst case: nothing that the SDK does can hold this call back any more.
                 self._halt_event_loop()
                 self.reached.set_result(None)
+        self._wait()
+
+    def watch(self, frame: FrameType, event: str, _: object) -> None:
+        """The profile hook of the agent's thread, which halts that too if the call was on another.
+
+        It halts only where the test's own code makes a call. A library may hold a lock that the retry needs.
+        """
+        if not self.silent or self._unwinding or event not in ("call", "c_call"):
+            return
+        caller = frame.f_back if event == "call" else frame
+        if caller is not None and not caller.f_code.co_filename.startswith(_LIBRARIES):
+            self._wait()
+
+    def _wait(self) -> None:
         if self.reached.done():
             self._resumed.wait()
         if self.crashed:
+            self._unwinding = True
             raise Crashed
 
     def _halt_event_loop(self) -> None:
@@ -102,7 +121,7 @@ class _GatedCluster:
             return await self._poll(request, response)
         answer = await self._cluster.do(request, response, elsewhere=elsewhere)
         if isinstance(request, pb.BeginRequest) and isinstance(answer, pb.BeginResponse) and answer.attempt is not None:
-            self._halt.attempts.append((answer.attempt, request.rank != 0))
+            self._halt.attempts.append(answer.attempt)
         await self._awake()
         return answer
 
@@ -206,6 +225,7 @@ def start(agent: Agent, choice: Any, address: str, halt: Halt | None = None) -> 
     def run() -> None:
         if halt is not None:
             halt.thread = threading.get_ident()
+            sys.setprofile(halt.watch)
         try:
             outcome.set_result(asyncio.run(run_async()) if inspect.iscoroutinefunction(agent) else run_blocking())
         except BaseException as error:
