@@ -144,7 +144,7 @@ func (g *traffic) finishCancels(a *agent) bool {
 func (g *traffic) execute(a *agent, c *v1.Claim) bool {
 	commit := &v1.CommitRequest{Attempt: a.attempt, Token: c.Token, Receipt: []byte("r"), Finish: g.chance(8), Seen: a.seen}
 	if c.AmountUnknown && g.chance(60) {
-		g.ask(&v1.MarkRequest{Attempt: a.attempt, Token: c.Token, Amount: new(int64(25))})
+		g.ask(&v1.MarkRequest{Attempt: a.attempt, Token: c.Token, Amount: new(int64(25)), Seq: 1})
 	}
 	if !g.chance(g.mishap) && (!c.AmountUnknown || g.chance(50)) {
 		result := g.ask(commit)

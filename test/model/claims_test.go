@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -142,6 +143,9 @@ func (m *record) judgeNew(p *plea) answer {
 	if unseen := m.refundsTakenBack(p, bases); unseen != nil {
 		return m.stale(p.view, "a refund", unseen)
 	}
+	if part := m.equalRefund(p, bases); part != nil {
+		return m.refuse("CONFLICT", "another step's equal refund", part)
+	}
 	if refusal := m.checkBudget(p); refusal.refused() {
 		return refusal
 	}
@@ -200,7 +204,7 @@ func (m *record) grant(p *plea, bases []*claim) *claim {
 	}
 	c.amountUnknown = p.Amount == 0 && slices.ContainsFunc(bases, func(b *claim) bool { return b.amount != 0 })
 	if p.how == amend && p.Needs == nil {
-		c.needs, c.bases = p.base.needs, p.base.bases
+		c.needs, c.bases, c.fittedAt = p.base.needs, p.base.bases, cmp.Or(p.base.fittedAt, p.base.claimedAt)
 	}
 	if b := p.base; p.how == amend {
 		c.loose[cancelRefused], c.loose[contradicted] = b.loose[cancelRefused], b.loose[contradicted]

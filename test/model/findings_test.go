@@ -170,6 +170,9 @@ func (m *record) end(c *claim) {
 	case !stands.holds():
 	case stands.how == amend && stands.wasCommitted():
 		m.saw("disputed")
+		if c.how == amend && stands.in(committed) && !stands.kept {
+			m.takeOut(c)
+		}
 		if !stands.disputed && stands.in(committed) {
 			m.noteChange(stands, nil, false)
 		}

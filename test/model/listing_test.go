@@ -18,6 +18,7 @@ const (
 	amountUnknown  = v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN
 	cancelUnproven = v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN
 	contradicted   = v1.LooseEnd_LOOSE_END_CONTRADICTED
+	refundUnclear  = v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR
 	disputed       = v1.LooseEnd_LOOSE_END_DISPUTED
 )
 
@@ -26,6 +27,7 @@ func (m *record) looseEnds(c *claim) []v1.LooseEnd {
 	has[unfounded] = m.unfounded(c)
 	has[amountUnknown] = c.amountUnknown && c.in(committed)
 	has[cancelRefused] = has[cancelRefused] && c.holds()
+	has[refundUnclear] = has[refundUnclear] && c.in(committed)
 	has[disputed] = c.disputed
 	has[lost], has[unpaid] = m.isLost(c) && c.needs == nil, m.isLost(c) && c.needs != nil
 	return filter(slices.Sorted(maps.Keys(has)), func(end v1.LooseEnd) bool { return has[end] })

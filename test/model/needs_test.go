@@ -15,7 +15,7 @@ func (m *record) carrier(c *claim) *claim {
 }
 
 func (c *claim) alters() bool {
-	return c.amount != c.base.amount || !c.intent().EqualVT(c.base.intent())
+	return c.hadAltered || c.amount != c.base.amount || !c.intent().EqualVT(c.base.intent())
 }
 
 func (m *record) namedBy(need *v1.Need) []*claim {
@@ -102,7 +102,7 @@ func (m *record) namesOthers(needs []*v1.Need, c *claim) bool {
 }
 
 func (m *record) unfounded(c *claim) bool {
-	return c.holds() && (m.goneBases(c) != nil || m.added(c.needs, c) != nil)
+	return c.holds() && (m.goneBases(c) != nil || m.added(c.needs, c) != nil || m.repricedBases(c) != nil)
 }
 
 // dateUnfounded follows each request.

@@ -51,7 +51,7 @@ func (a *attempt) mayRepeat(c *claim) bool {
 func (m *record) repeatedAmendment(p *plea) *claim {
 	stands := m.asLeftBy(p.by.step, p.base)
 	for _, c := range m.where(func(c *claim) bool { return c.how == amend && p.by.mayRepeat(c) && stands.in(committed) }) {
-		repriced := m.unfoundedBy(stands) == p.by && p.Needs != nil && p.Amount != c.asked.Amount
+		repriced := (m.unfoundedBy(stands) == p.by || m.unfounded(stands) && c.amount > c.base.amount) && p.Needs != nil && p.Amount != c.asked.Amount
 		meant := m.latest(c) == stands || m.wasCarriedTo(stands, c, p)
 		if meant && string(c.asked.Request) == string(p.Request) && !repriced && !p.hasSeenPast(c) {
 			return c
@@ -99,7 +99,7 @@ func (m *record) replacedBy(c *claim) *claim {
 }
 
 func (m *record) unrepeatedAmendments(p *plea) []*claim {
-	if p.how != amend || m.unfoundedBy(p.base) == p.by {
+	if p.how != amend || m.unfoundedBy(p.base) == p.by || m.risesToPrice(p) {
 		return nil
 	}
 	return filter(m.unrepeated(p.by), func(c *claim) bool { return c.how == amend && c.original() == p.base.original() && !p.hasSeenPast(c) })

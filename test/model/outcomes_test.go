@@ -174,7 +174,7 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 			return refusal
 		}
 		m.saw("rebased")
-		c.needs, c.bases = needs, bases
+		c.needs, c.bases, c.fittedAt = needs, bases, m.clock
 	}
 	if c.in(found) {
 		m.saw("adopted")

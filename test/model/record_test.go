@@ -92,6 +92,10 @@ type claim struct {
 	refund             int64      // What this amendment gave back, while its needs stood.
 	refunded           int64      // That, and all the refunds before it.
 	countRefund        func()     // Works both out, for an amendment.
+	repricedAt         int        // When a failed part changed its effect's amount.
+	fittedAt           int        // When its bases were last named, if that was not at its grant.
+	hadAltered         bool       // It changed its base's amount, until it failed.
+	unclearFall        bool       // Its base was above the price of its needs.
 	leftBehind         bool       // It had gone when its finished step was reopened.
 	committedAt        int
 	imported           bool

@@ -1,12 +1,16 @@
 package model
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // noteRefunds works out what a new claim gives back, and what it takes over from the effect whose place it will have.
 func (m *record) noteRefunds(c *claim, p *plea) {
 	b := p.base
 	if p.how == amend {
 		reprices := m.reprices(c, p)
+		c.loose[refundUnclear] = b.loose[refundUnclear]
 		c.countRefund = func() {
 			if c.refund = 0; b.needs != nil && !reprices() {
 				c.refund = max(b.amount-c.amount, 0)
@@ -28,6 +32,9 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 	}
 	if c.amount == m.priceOfNeeds(c)-lessOwn {
 		c.refunded = lessOwn
+	}
+	for part := b; part.how == amend; part = part.base {
+		c.loose[refundUnclear] = c.loose[refundUnclear] || part.unclearFall && part.refund > 0 && c.refunded > 0 && c.amount != m.priceOfNeeds(c)
 	}
 }
 
@@ -68,7 +75,12 @@ func (m *record) reprices(c *claim, p *plea) func() bool {
 	price := func() int64 { return m.priceOfNeeds(c) - p.base.refunded }
 	unfounded, by := m.unfounded(p.base), m.unfoundedBy(p.base)
 	atAnyAmount := unfounded && (p.Needs != nil || by != nil && by.step == p.by.step && price() < p.base.amount)
-	atThePrice := unfounded || p.Needs != nil
+	raised := false
+	for part := p.base; part.how == amend; part = part.base {
+		raised = raised || part.amount > part.base.amount
+	}
+	c.unclearFall = !unfounded && p.base.amount > price() && !raised
+	atThePrice := unfounded || p.Needs != nil || c.unclearFall
 	atGrant, goneAtGrant := price(), len(m.goneBases(c))
 	return func() bool {
 		return atAnyAmount || atThePrice && (c.amount == atGrant || len(m.goneBases(c)) <= goneAtGrant && c.amount == price())
@@ -97,4 +109,50 @@ func (m *record) priceOfNeeds(c *claim) (total int64) {
 		}
 	}
 	return total
+}
+
+// takeOut removes an amendment that has ended from the totals of its effect.
+func (m *record) takeOut(failed *claim) {
+	change, refund := failed.amount-failed.base.amount, failed.refund
+	failed.refund, failed.hadAltered = 0, change != 0
+	for _, part := range m.where(func(c *claim) bool { return c.n >= failed.n && c.wasCommitted() && m.latest(c) == m.latest(failed) }) {
+		part.amount, part.refunded = max(part.amount-change, 0), part.refunded-refund
+		if change != 0 {
+			part.repricedAt = m.clock
+		}
+	}
+}
+
+// equalRefund returns another step's amendment of a payment that gave back what a claim would, for the same request.
+func (m *record) equalRefund(p *plea, bases []*claim) (equal *claim) {
+	b := p.base
+	if p.how != amend || m.unfounded(b) || b.needs == nil && b.intent().Kind != "payment" {
+		return nil
+	}
+	price := -b.refunded
+	for _, base := range bases {
+		price += base.amount
+	}
+	for part := b; part.how == amend && (p.Needs == nil || p.Amount != price); part = part.base {
+		gaveBack := part.base.amount - part.amount
+		if gaveBack > 0 && gaveBack == b.amount-p.Amount && part.by.step != p.by.step && string(part.asked.Request) == string(p.Request) {
+			equal = part
+		}
+	}
+	return equal
+}
+
+// risesToPrice reports whether an amendment raises an unfounded charge to the price of the needs that it names.
+func (m *record) risesToPrice(p *plea) bool {
+	bases, met := m.meetNeeds(p.Needs, nil)
+	price := -p.base.refunded
+	for _, base := range bases {
+		price += base.amount
+	}
+	return m.unfounded(p.base) && p.Needs != nil && met && p.Amount > p.base.amount && p.Amount == price
+}
+
+// repricedBases returns the bases whose amounts have changed since a claim was made to fit them.
+func (m *record) repricedBases(c *claim) []*claim {
+	return filter(m.standingBases(c), func(b *claim) bool { return b.repricedAt > cmp.Or(c.fittedAt, c.claimedAt) })
 }

@@ -25,7 +25,7 @@ var lawBugs = []bug{
 		{"ledger/requires.go", "\tlack.addFailures(calls)\n", ""},
 	}},
 	{"rule 5: a provider's answer loses its amount", []edit{
-		{"ledger/mark.go", "x.learn(&f, nil, r.Amount)", "x.learn(&f, nil, nil)"},
+		{"ledger/mark.go", "x.learn(&f, c, nil, r.Amount)", "x.learn(&f, c, nil, nil)"},
 	}},
 	{"rule 6: a pending effect meets a need", []edit{
 		{"ledger/needs.go", "flagPending|flagDisputed|flagAmountUnknown) || isLeaving(c)", "flagDisputed|flagAmountUnknown) || isLeaving(c)"},

@@ -115,6 +115,7 @@ const (
 	LooseEnd_LOOSE_END_DISPUTED        LooseEnd = 9  // Its provider says that a part of this amended effect has ended.
 	LooseEnd_LOOSE_END_OVERDUE         LooseEnd = 50 // It stands, and its task has missed its deadline.
 	LooseEnd_LOOSE_END_PART_FAILED     LooseEnd = 40 // A capture, addition or refund of it has failed, and has not been made anew.
+	LooseEnd_LOOSE_END_REFUND_UNCLEAR  LooseEnd = 41 // Its price may leave out an amount that was taken for a refund, and was none.
 )
 
 // Enum value maps for LooseEnd.
@@ -132,6 +133,7 @@ var (
 		9:  "LOOSE_END_DISPUTED",
 		50: "LOOSE_END_OVERDUE",
 		40: "LOOSE_END_PART_FAILED",
+		41: "LOOSE_END_REFUND_UNCLEAR",
 	}
 	LooseEnd_value = map[string]int32{
 		"LOOSE_END_UNSPECIFIED":     0,
@@ -146,6 +148,7 @@ var (
 		"LOOSE_END_DISPUTED":        9,
 		"LOOSE_END_OVERDUE":         50,
 		"LOOSE_END_PART_FAILED":     40,
+		"LOOSE_END_REFUND_UNCLEAR":  41,
 	}
 )
 
@@ -1078,7 +1081,7 @@ type Claim struct {
 	// replacements and cancellations. Empty if it is itself the first.
 	Lineage       string `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	StoppedStep   string `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
-	Part          *Part  `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that states no terms, and amends nothing.
+	Part          *Part  `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5259,7 +5262,7 @@ func (x *GetStandingRequest) GetOverlapping() *Intent {
 type GetStandingResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Effects []*StandingEffect      `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"` // In the order of their commits.
-	// Of this page's actual amounts, by kind. It leaves out a kind whose effects have different budgets or currencies, or an unknown amount.
+	// What is paid, by kind, if this page is the whole list. It leaves out a kind whose effects have different budgets or currencies, or an unknown amount.
 	Totals         map[string]int64 `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	NextSeq        uint64           `protobuf:"varint,3,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`                       // 0 on the last page.
 	Version        uint64           `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                      // Pages with equal versions show one moment.
@@ -6771,7 +6774,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11CLAIM_STATE_STRAY\x10\b\x12\x19\n" +
 	"\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13CLAIM_STATE_AMENDED\x10\n" +
-	"*\xc2\x02\n" +
+	"*\xe0\x02\n" +
 	"\bLooseEnd\x12\x19\n" +
 	"\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n" +
@@ -6784,7 +6787,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x16LOOSE_END_CONTRADICTED\x10\b\x12\x16\n" +
 	"\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n" +
 	"\x11LOOSE_END_OVERDUE\x102\x12\x19\n" +
-	"\x15LOOSE_END_PART_FAILED\x10(*k\n" +
+	"\x15LOOSE_END_PART_FAILED\x10(\x12\x1c\n" +
+	"\x18LOOSE_END_REFUND_UNCLEAR\x10)*k\n" +
 	"\n" +
 	"Succession\x12\x1a\n" +
 	"\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n" +

@@ -100,7 +100,7 @@ const (
 	Source_SOURCE_CHECK       Source = 2 // A worker's check or cancellation.
 	Source_SOURCE_REPORT      Source = 3
 	Source_SOURCE_PERSON      Source = 4 // A manual finding, or an import.
-	Source_SOURCE_OPENING     Source = 5 // What a claim had moved before cluster level 5.
+	Source_SOURCE_OPENING     Source = 5 // What a claim had moved before cluster level 5. It has no purpose, unless it is a fee.
 )
 
 // Enum value maps for Source.
@@ -243,17 +243,19 @@ func (x *Terms) GetNet() bool {
 
 // One provider call of a sale, and the sale's totals after it.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Purpose       Purpose                `protobuf:"varint,1,opt,name=purpose,proto3,enum=intentledger.v1.Purpose" json:"purpose,omitempty"`
-	Stated        bool                   `protobuf:"varint,2,opt,name=stated,proto3" json:"stated,omitempty"`    // False if the ledger has guessed the purpose.
-	Amount        int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`    // What to send to the provider. It may be less than was asked for: see Terms.net.
-	Currency      string                 `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"` // In lower case. Empty if nobody has named one.
-	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Sale          string                 `protobuf:"bytes,6,opt,name=sale,proto3" json:"sale,omitempty"` // The token of the sale's first part.
-	Paid          int64                  `protobuf:"varint,7,opt,name=paid,proto3" json:"paid,omitempty"`
-	Held          int64                  `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"` // Claim.amount is paid plus held.
-	ReleasesRest  bool                   `protobuf:"varint,9,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"`
-	Failed        bool                   `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"` // It was made, and its provider has reported since that it failed.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Purpose      Purpose                `protobuf:"varint,1,opt,name=purpose,proto3,enum=intentledger.v1.Purpose" json:"purpose,omitempty"`
+	Stated       bool                   `protobuf:"varint,2,opt,name=stated,proto3" json:"stated,omitempty"`    // False if only a currency was named. amount is then Claim.amount.
+	Amount       int64                  `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`    // What to send to the provider. It may be less than was asked for: see Terms.net.
+	Currency     string                 `protobuf:"bytes,4,opt,name=currency,proto3" json:"currency,omitempty"` // In lower case. Empty if nobody has named one.
+	Key          string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Sale         string                 `protobuf:"bytes,6,opt,name=sale,proto3" json:"sale,omitempty"` // The token of the sale's first part.
+	Paid         int64                  `protobuf:"varint,7,opt,name=paid,proto3" json:"paid,omitempty"`
+	Held         int64                  `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"` // Claim.amount is paid plus held.
+	ReleasesRest bool                   `protobuf:"varint,9,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"`
+	Failed       bool                   `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"` // It was made, and its provider has reported since that it failed.
+	// How often a cancellation of the sale has failed. Put it in the key of the next, or the provider answers as it did before.
+	FailedCancels uint32 `protobuf:"varint,11,opt,name=failed_cancels,json=failedCancels,proto3" json:"failed_cancels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *Part) GetFailed() bool {
 		return x.Failed
 	}
 	return false
+}
+
+func (x *Part) GetFailedCancels() uint32 {
+	if x != nil {
+		return x.FailedCancels
+	}
+	return 0
 }
 
 // One move of money. It never changes: a correction is another entry.
@@ -632,7 +641,7 @@ const file_intentledger_v1_money_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02of\x18\x04 \x01(\tR\x02of\x12#\n" +
 	"\rreleases_rest\x18\x05 \x01(\bR\freleasesRest\x12\x10\n" +
-	"\x03net\x18\x06 \x01(\bR\x03net\"\x91\x02\n" +
+	"\x03net\x18\x06 \x01(\bR\x03net\"\xb8\x02\n" +
 	"\x04Part\x122\n" +
 	"\apurpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\apurpose\x12\x16\n" +
 	"\x06stated\x18\x02 \x01(\bR\x06stated\x12\x16\n" +
@@ -644,7 +653,8 @@ const file_intentledger_v1_money_proto_rawDesc = "" +
 	"\x04held\x18\b \x01(\x03R\x04held\x12#\n" +
 	"\rreleases_rest\x18\t \x01(\bR\freleasesRest\x12\x16\n" +
 	"\x06failed\x18\n" +
-	" \x01(\bR\x06failed\"\xf5\x02\n" +
+	" \x01(\bR\x06failed\x12%\n" +
+	"\x0efailed_cancels\x18\v \x01(\rR\rfailedCancels\"\xf5\x02\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x14\n" +

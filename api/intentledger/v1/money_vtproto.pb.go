@@ -57,6 +57,7 @@ func (m *Part) CloneVT() *Part {
 	r.Held = m.Held
 	r.ReleasesRest = m.ReleasesRest
 	r.Failed = m.Failed
+	r.FailedCancels = m.FailedCancels
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -209,6 +210,9 @@ func (this *Part) EqualVT(that *Part) bool {
 		return false
 	}
 	if this.Failed != that.Failed {
+		return false
+	}
+	if this.FailedCancels != that.FailedCancels {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -448,6 +452,11 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedCancels != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedCancels))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Failed {
 		i--
@@ -809,6 +818,9 @@ func (m *Part) SizeVT() (n int) {
 	}
 	if m.Failed {
 		n += 2
+	}
+	if m.FailedCancels != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedCancels))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1379,6 +1391,25 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Failed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedCancels", wireType)
+			}
+			m.FailedCancels = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedCancels |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2525,6 +2556,25 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Failed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedCancels", wireType)
+			}
+			m.FailedCancels = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedCancels |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

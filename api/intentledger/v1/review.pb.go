@@ -120,6 +120,7 @@ const (
 	Cause_CAUSE_REBASED        Cause = 17
 	Cause_CAUSE_SUCCEEDED      Cause = 18 // Its swap or amendment is being committed.
 	Cause_CAUSE_FENCED         Cause = 19 // By an operator.
+	Cause_CAUSE_RELEASED_HOLD  Cause = 21 // The hold was released with nothing captured.
 	Cause_CAUSE_NEEDS_GREW     Cause = 20 // An effect has been added that the claim's needs match.
 )
 
@@ -145,6 +146,7 @@ var (
 		17: "CAUSE_REBASED",
 		18: "CAUSE_SUCCEEDED",
 		19: "CAUSE_FENCED",
+		21: "CAUSE_RELEASED_HOLD",
 		20: "CAUSE_NEEDS_GREW",
 	}
 	Cause_value = map[string]int32{
@@ -167,6 +169,7 @@ var (
 		"CAUSE_REBASED":        17,
 		"CAUSE_SUCCEEDED":      18,
 		"CAUSE_FENCED":         19,
+		"CAUSE_RELEASED_HOLD":  21,
 		"CAUSE_NEEDS_GREW":     20,
 	}
 )
@@ -2372,7 +2375,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x14EVENT_KIND_ACCOUNTED\x10\a\x12\x15\n" +
 	"\x11EVENT_KIND_CLOSED\x10\b\x12\x16\n" +
 	"\x12EVENT_KIND_RELATED\x10\t\x12\x13\n" +
-	"\x0fEVENT_KIND_TURN\x10F*\x8e\x03\n" +
+	"\x0fEVENT_KIND_TURN\x10F*\xa7\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_FINISHED\x10\x01\x12\x12\n" +
@@ -2395,7 +2398,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x0fCAUSE_BASE_LOST\x10\x10\x12\x11\n" +
 	"\rCAUSE_REBASED\x10\x11\x12\x13\n" +
 	"\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n" +
-	"\fCAUSE_FENCED\x10\x13\x12\x14\n" +
+	"\fCAUSE_FENCED\x10\x13\x12\x17\n" +
+	"\x13CAUSE_RELEASED_HOLD\x10\x15\x12\x14\n" +
 	"\x10CAUSE_NEEDS_GREW\x10\x14*\x96\x03\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n" +

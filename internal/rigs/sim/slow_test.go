@@ -263,7 +263,7 @@ func TestAWriteIsNotCalledDoneWhileACopyMayUndoTheNext(t *testing.T) {
 		token := s.claim(g, "fencing", night(1)).token
 		began := s.now
 		s.link(home, leader).lastAt, s.link(leader, home).lastAt = began+5*time.Second, began+5*time.Second
-		reply := s.try(home, s.command(&v1.MarkRequest{Attempt: g.attempt, Token: token, Amount: new(int64(1))}), time.Minute)
+		reply := s.try(home, s.command(&v1.MarkRequest{Attempt: g.attempt, Token: token, Amount: new(int64(1)), Seq: 1}), time.Minute)
 		s.expect(reply != nil && !definite(reply), "with a copy on its way, it is answered %v", reply)
 		s.expect(s.amountOf(g) == 1 && s.now-began < 5*time.Second, "it was not the second copy that landed, so nothing was tested")
 		s.do(&v1.FailRequest{Attempt: g.attempt, Token: token, Declined: true})
@@ -279,7 +279,7 @@ func TestACopyThatWasHeldUpIsNotJudgedInALaterTerm(t *testing.T) {
 				g := s.begin(s.tripIn(1), "hotel", time.Minute)
 				token := s.claim(g, "fencing", night(1)).token
 				mark := func(amount int64) *v1.Result {
-					return s.via(home, time.Second, &v1.MarkRequest{Attempt: g.attempt, Token: token, Amount: &amount})
+					return s.via(home, time.Second, &v1.MarkRequest{Attempt: g.attempt, Token: token, Amount: &amount, Seq: 1})
 				}
 				s.expect(mark(1).GetMark() != nil, "the first mark is refused")
 				release := s.holdData(home, leader)

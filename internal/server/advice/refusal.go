@@ -2,6 +2,7 @@ package advice
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -27,7 +28,7 @@ func Complete(failure *v1.Error, mayPass bool) {
 		return
 	}
 	r.MayPass = r.MayPass || mayPass
-	headline := headlineOf(r, failure.Message)
+	headline := cmp.Or(r.Advice, headlineOf(r, failure.Message)) // The rule may have given its own.
 	if headline == "" {
 		return
 	}

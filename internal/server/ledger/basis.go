@@ -275,6 +275,4 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 	return charges
 }
 
-func (t rulebook) chargeKinds() []string { return []string{"payment"} }
-
-func (t rulebook) isPayment(c *claim) bool { return t.hasNeeds(c) || c.heldSlot().kind == "payment" }
+func (t rulebook) chargeKinds() []string { return []string{paymentKind} }

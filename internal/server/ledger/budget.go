@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -29,6 +30,14 @@ func (t folder) chargeFee(c *claim, fee int64) {
 	}
 }
 
+// noteCurrency gives a budget that has none the currency of a new claim.
+func (t folder) noteCurrency(c *claim) {
+	if c.budget != "" && c.currency() != "" {
+		b := t.budgets.Open(c.budget)
+		b.Currency = cmp.Or(b.Currency, c.currency())
+	}
+}
+
 // setLimits takes the limits of a fact that was read from the history.
 func (t folder) setLimits(limits []budgets.Limit) {
 	for i := range limits {
@@ -43,18 +52,21 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 	}
 	f := fact{kind: factSet, number: x.settingsVersion + 1, stepGate: r.Gate == v1.Gate_GATE_STEP}
 	for name, amount := range r.Budgets {
-		f.limits = append(f.limits, budgets.Limit{Name: name, Amount: amount})
+		f.limits = append(f.limits, budgets.Limit{Name: name, Amount: amount, Currency: r.Currencies[name]})
 	}
 	slices.SortFunc(f.limits, func(a, b budgets.Limit) int { return strings.Compare(a.Name, b.Name) })
 	for _, b := range x.budgets {
 		if _, stays := r.Budgets[b.Name]; !stays && !b.Hidden && b.InUse() && r.SettingsVersion == x.settingsVersion {
 			return x.refuse(v1.Reason_REASON_CONFLICT, nil, "budget %s of %s is in use, and cannot be dropped", b.Name, x.key.Name)
 		}
+		if currency := r.Currencies[b.Name]; !sameCurrency(b.Currency, currency) && b.InUse() && r.SettingsVersion == x.settingsVersion {
+			return x.refuse(v1.Reason_REASON_CONFLICT, nil, "budget %s of %s is in use in %s, and cannot be changed to %s", b.Name, x.key.Name, b.Currency, currency)
+		}
 	}
 	switch {
 	case r.SettingsVersion == x.settingsVersion:
 		x.record(&f, nil, nil)
-	case f.stepGate == x.stepGate && slices.Equal(f.limits, x.budgets.Limits()):
+	case f.stepGate == x.stepGate && slices.EqualFunc(x.budgets.Limits(), f.limits, budgets.Limit.Meets):
 	case r.SettingsVersion == 0 && x.beganWith(&f):
 		// A retried job sets its task up as it always does, though a manager has changed that since.
 	default:
@@ -75,7 +87,7 @@ func (t rulebook) beganWith(settings *fact) bool {
 		var f fact
 		at = t.read(at, &f)
 		if f.kind == factSet {
-			return f.stepGate == settings.stepGate && slices.Equal(f.limits, settings.limits)
+			return f.stepGate == settings.stepGate && slices.EqualFunc(f.limits, settings.limits, budgets.Limit.Meets)
 		}
 	}
 	return false

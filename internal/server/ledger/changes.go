@@ -79,7 +79,7 @@ func (x *call) noteChange(c *claim, was *status, f *fact) {
 	case c.state == cancelling && c.cancelledBy != 0:
 	case c.state == compensated && f.manual && f.cause == causeFinding+cause(v1.Outcome_OUTCOME_CANCELLED):
 		by, attempt = wire.Change_CHANGE_BY_PERSON, 0
-	case c.state == cancelling, c.state == compensated, (c.flags &^ was.flags).has(flagDisputed):
+	case c.state == cancelling, c.state == compensated, (c.flags &^ was.flags).has(flagDisputed), (c.flags &^ was.flags).has(flagPartFailed) && was.commitSeq != 0:
 		by, attempt = wire.Change_CHANGE_BY_PROVIDER, 0
 	default:
 		return
@@ -202,7 +202,7 @@ func (t *taskState) changedEffect(ch *change) *claim {
 
 // unchanged reports whether an effect is as it was made.
 func (c *claim) unchanged() bool {
-	return (c.stands() || c.state == amended && !c.flags.has(flagChanged)) && !c.flags.has(flagDisputed)
+	return (c.stands() || c.state == amended && !c.flags.has(flagChanged)) && !c.flags.has(flagDisputed|flagPartFailed)
 }
 
 // lastChangeOf is nil if the claim has never been changed.

@@ -44,6 +44,7 @@ const (
 	claimCancelsKept
 	claimGroupNeedsTooMuch
 	claimKeepsNothing
+	claimMisstated // See misstatement.
 )
 
 type claimVerdict struct {
@@ -68,6 +69,11 @@ type claimVerdict struct {
 	mends      bool   // The base was made for other needs than the claim has.
 	unfit      string // Why the base cannot be followed.
 	keptShares budgets.Sum
+
+	request      *v1.ClaimRequest // See asJudged.
+	stated       *stated          // This and the next are for its grant.
+	atGrant      status
+	misstatement *misstatement
 
 	// What is known of a claim in a group or a turn.
 	grouped, unpriced, plannedTwice bool
@@ -107,6 +113,9 @@ func (t rulebook) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	}
 	if r.Dry.GetNeedsOnly() {
 		return t.ruleOnNeedsOnly(r, v)
+	}
+	if followsUp(r) {
+		return t.ruleOnFollowUp(r, v)
 	}
 	if part := t.repeatedCall(r, v); part != nil {
 		if len(t.gatedBy(v)) > 0 {
@@ -177,7 +186,9 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) > 0 {
 		return claimSucceeded
 	}
-	v.objection = t.mayClaim(v)
+	if t.changesPlan(r, v) {
+		v.objection = t.mayClaim(v)
+	}
 	if v.objection != nil {
 		return claimObjected
 	}
@@ -207,7 +218,10 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if v.objection != nil {
 		return claimObjected
 	}
-	if r.Budget != "" {
+	if ruling := t.ruleOnMoney(r, v); ruling != claimGranted {
+		return ruling
+	}
+	if r = v.asJudged(r); r.Budget != "" {
 		if ruling := t.ruleOnBudget(r, v); ruling != claimGranted {
 			return ruling
 		}
@@ -267,6 +281,7 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 
 // actOnClaim carries a verdict out. A claim that is granted gets the flags.
 func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.Result {
+	r = v.asJudged(r)
 	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers()
 	switch s := v.step; {
 	case r.Strict && x.atOdds(r, v):
@@ -290,8 +305,9 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 	trace, _ := parseTraceID(r.TraceId) // Prepare has checked it.
 	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace, toolID: toolID{hashTool(r.Tool), r.ToolVariant}}
 	granted.spelled, granted.spelling, granted.seq = true, r.Spelling, uint32(min(r.Seq, math.MaxUint32))
+	granted.stated = v.stated
 	granted.needsToken = x.env.NeedsToken != nil && x.env.NeedsToken(x.key.Namespace, r.Provider)
-	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: r.Amount}, terms: granted}, s, nil)
+	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: v.atGrant, terms: granted}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	v.claim = c
 	if r.CancelOnLoss {
@@ -304,11 +320,12 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 		x.relate(c.at, relationOf[v.follows.How], v.base.at)
 	}
 	x.holdAmount(c, r, v.base)
-	inherited, misfit, blamed := x.recordNeeds(c, r.Needs, v.needs)
-	flags |= c.flags | inherited | x.flagsAskedBy(r, v.needs) | unreadIfAsked(r, c)
-	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 || misfit != 0 {
+	inherited := x.recordNeeds(c, r.Needs, v.needs)
+	flags |= c.flags | inherited.flags | x.flagsAskedBy(r, v.needs) | unreadIfAsked(r, c)
+	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 || inherited != (inheritance{}) {
 		f := x.move(c, claimed, causeNoted)
-		f.status.flags, f.status.ends, f.status.workerLagMs, f.status.blamed = flags, misfit, lag, blamed
+		inherited.giveTo(&f.status)
+		f.status.flags, f.status.workerLagMs = flags, lag
 		x.record(&f, nil, c)
 	}
 }
@@ -338,5 +355,8 @@ func (t rulebook) gatedBy(v *claimVerdict) []*claim {
 // that the ledger has no record of.
 func (t rulebook) reusesID(r *v1.ClaimRequest, v *claimVerdict) bool {
 	c := v.claim
+	if followsUp(r) {
+		return c.statesOtherwise(r.Terms) || c.stated.key != r.Terms.Key || !c.wasAskedFor(r)
+	}
 	return c.heldSlot() != v.slot || c.state == claimed && (c.budget != r.Budget || t.differs(c, r))
 }

@@ -16,6 +16,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	if !x.answer {
 		return nil
 	}
+	r = v.asJudged(r)
 	if refusal := x.refuseClaim(r, v); refusal != nil {
 		if detail := refusal.GetError().Refusal; detail != nil && v.base != nil && x.cancellerOf(v.base) == v.step.name {
 			detail.Cancelled = x.showMadeRoom(x.claimAt(v.base.at))
@@ -117,6 +118,8 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, but a part of it has ended at its provider; a person must settle that first", c)
 	case claimRepeatsGone:
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "this claim_id was handed an effect, and %v; a new call needs a new claim_id", c)
+	case claimMisstated:
+		return x.refuseMisstated(v)
 	case claimKeepsNothing:
 		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, or is cancelled by this turn, so it cannot be kept", v.others[0])
 	}

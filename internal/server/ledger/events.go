@@ -153,6 +153,7 @@ var causeWords = map[cause]string{
 	causeRebased:       "kept it on a new base",
 	causeSucceeded:     "its successor takes its place",
 	causeFenced:        "was fenced by ",
+	causeReleasedHold:  "the whole hold was released",
 	causeNeedsGrew:     "an effect was added to those that it needs, or one has another amount",
 }
 
@@ -160,9 +161,10 @@ func (t presenter) showMove(f *fact, e *v1.Event) {
 	c := t.claimAsOf(f.at)
 	e.Kind, e.Cause, e.Claim = v1.EventKind_EVENT_KIND_MOVED, v1.Cause(f.cause), t.showBare(c)
 	why := causeWords[f.cause]
+	e.Fee = f.fee // Below 0 if a cancellation has failed.
 	switch {
 	case f.cause >= causeFinding:
-		e.Cause, e.Outcome, e.Fee = v1.Cause_CAUSE_FINDING, v1.Outcome(f.cause-causeFinding), f.fee
+		e.Cause, e.Outcome = v1.Cause_CAUSE_FINDING, v1.Outcome(f.cause-causeFinding)
 		outcome := strings.TrimPrefix(e.Outcome.String(), "OUTCOME_")
 		why = c.provider + " answered " + outcome
 		if f.manual {
@@ -222,14 +224,17 @@ func noteWords(note string) string {
 }
 
 func (t presenter) showSettings(f *fact) (*v1.SetTaskRequest, string) {
-	s := &v1.SetTaskRequest{Task: t.key.Name, SettingsVersion: f.number, Gate: v1.Gate_GATE_TASK, Budgets: map[string]int64{}}
+	s := &v1.SetTaskRequest{Task: t.key.Name, SettingsVersion: f.number, Gate: v1.Gate_GATE_TASK, Budgets: map[string]int64{}, Currencies: map[string]string{}}
 	if f.stepGate {
 		s.Gate = v1.Gate_GATE_STEP
 	}
 	words := []string{s.Gate.String()}
 	for _, l := range f.limits {
 		s.Budgets[l.Name] = l.Amount
-		words = append(words, fmt.Sprintf("budget %s of %d", l.Name, l.Amount))
+		words = append(words, strings.TrimSpace(fmt.Sprintf("budget %s of %d %s", l.Name, l.Amount, l.Currency)))
+		if l.Currency != "" {
+			s.Currencies[l.Name] = l.Currency
+		}
 	}
 	return s, fmt.Sprintf("settings %d: %s", f.number, strings.Join(words, ", "))
 }

@@ -44,9 +44,9 @@ const formatVersion = 2
 //	7 moved      claim: ref, cause: byte, state: byte, flags: uint,           receipt
 //	             amount: int, receipt: ref, commit seq: uint,
 //	             commit epoch: uint, cancelled by: ref, ms in this state: int,
-//	             with flagTimes: waited ms: uint, worker's lag ms: uint,
-//	             with flagBlamed: blamed attempt: ref,
-//	             with flagByHand: latest manual finding: ref, and if that is this
+//	             with storesTimes: waited ms: uint, worker's lag ms: uint,
+//	             with storesBlamed: blamed attempt: ref,
+//	             with storesByHand: latest manual finding: ref, and if that is this
 //	               fact, the one before: ref, hash of the finding: word64,
 //	             then, by cause:
 //	               a finding       fee: int, manual: bool, actor: text, note: text
@@ -61,6 +61,8 @@ const formatVersion = 2
 //	14 noted     attempt: ref, claim: ref                                     a wire.Note
 //	15 marked    attempt: ref, claim: ref, seq of a Mark: uint
 //	20 turn      attempt: ref                                                 a wire.TurnFact
+//
+// From level 5 on, kinds 2, 6 and 7 may also hold money: see fact_money.go.
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -84,6 +86,7 @@ type fact struct {
 	terms     terms
 	status    status
 
+	entry       entry
 	fee         int64
 	manual      bool
 	said        uint64 // The hash of a manual finding.
@@ -139,13 +142,19 @@ const (
 	causeSucceeded
 	causeFenced
 	causeNeedsGrew
+	causeReleasedHold
 
 	causeFinding cause = 32 // Plus the finding's v1.Outcome.
 )
 
 // code handles all of a fact but the payload's bytes, which a writer appends itself.
 func (f *fact) code(c *codec) {
-	c.Byte((*uint8)(&f.kind))
+	kind := uint8(f.kind) | statesMoney*uint8(count(f.statesMoney()))
+	c.Byte(&kind)
+	f.kind = factKind(kind &^ statesMoney)
+	if kind&statesMoney != 0 && f.kind != factSet && f.kind != factGranted {
+		f.kind = factKind(kind) // It is refused below.
+	}
 	c.Int(&f.ms)
 	switch f.kind {
 	case factBorn:
@@ -156,6 +165,9 @@ func (f *fact) code(c *codec) {
 		for i := range history.List(c, &f.limits) {
 			c.Alias(&f.limits[i].Name)
 			c.Int(&f.limits[i].Amount)
+			if kind&statesMoney != 0 {
+				c.Text(&f.limits[i].Currency)
+			}
 		}
 	case factBegan:
 		c.Alias(&f.name)
@@ -174,6 +186,9 @@ func (f *fact) code(c *codec) {
 		c.Ref(&f.attempt, f.at)
 		f.terms.code(c)
 		c.Int(&f.status.amount)
+		if kind&statesMoney != 0 {
+			f.codeStated(c)
+		}
 	case factMoved:
 		f.codeMove(c)
 	case factAccounted, factSequenced, factNoted, factMarked:
@@ -220,20 +235,20 @@ func (f *fact) codeMove(c *codec) {
 	s := &f.status
 	c.Ref(&f.claim, f.at)
 	c.Byte((*uint8)(&f.cause))
-	s.state.code(c)
+	form, hasDetails := f.codeState(c)
 	// Format 1 stored a byte, which for its flags is the same as a uint.
-	stored := s.flags | s.storedEnds()
+	stored := s.flags | s.storedEnds() | s.bits()
 	if s.waitedMs+s.workerLagMs > 0 {
-		stored |= flagTimes
+		stored |= storesTimes
 	}
 	if s.blamed != 0 {
-		stored |= flagBlamed
+		stored |= storesBlamed
 	}
 	if s.byHand != 0 {
-		stored |= flagByHand
+		stored |= storesByHand
 	}
 	history.Number(c, &stored)
-	s.flags = stored &^ (flagTimes | flagBlamed | flagByHand)
+	s.flags, s.evidence = stored&^(storesTimes|storesBlamed|storesByHand|evidenceBits), evidenceIn(stored)
 	s.takeStoredEnds()
 	c.Int(&s.amount)
 	c.Ref(&s.receipt, f.at)
@@ -243,14 +258,14 @@ func (f *fact) codeMove(c *codec) {
 	age := f.ms - s.movedMs
 	c.Int(&age)
 	s.movedMs = f.ms - age
-	if stored.has(flagTimes) {
+	if stored.has(storesTimes) {
 		c.Uint(&s.waitedMs)
 		c.Uint(&s.workerLagMs)
 	}
-	if stored.has(flagBlamed) {
+	if stored.has(storesBlamed) {
 		c.Ref(&s.blamed, f.at)
 	}
-	if stored.has(flagByHand) {
+	if stored.has(storesByHand) {
 		c.Ref(&s.byHand, f.at)
 		if s.byHand == f.at {
 			c.Ref(&f.other, f.at)
@@ -269,10 +284,18 @@ func (f *fact) codeMove(c *codec) {
 	default:
 		c.Ref(&f.attempt, f.at)
 	}
+	if hasDetails {
+		s.codeDetails(c, f.at)
+	}
+	f.codeEntry(c, form)
 }
 
 func (s *state) code(c *codec) {
 	c.Byte((*uint8)(s))
+	s.check()
+}
+
+func (s *state) check() {
 	if *s < claimed || *s > amended {
 		panic(history.Corrupt("a claim is in the unknown state %d", uint8(*s)))
 	}

@@ -27,6 +27,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	if f.kind == factMoved {
 		was = c.status
 		x.completeMove(c, &f.status)
+		x.enter(c, f)
 	}
 	x.write(f)
 	if f.kind == factBegan || f.kind == factDecided || f.kind == factGranted || f.kind == factSet {
@@ -37,9 +38,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	if f.kind == factMoved {
 		x.noteChange(c, &was, f)
 		x.noteUnfounded(c, &was, f.cause)
-		if c.amount != was.amount {
-			x.recountRefund(c)
-		}
+		x.followTotals(c, &was, f)
 	}
 }
 
@@ -205,6 +204,7 @@ func (t folder) foldGranted(f *fact, s *step, o Observer) {
 	s.addEntry(stepClaim{at: c.at, kind: kindHash(held.kind), state: claimed, accounted: true})
 	t.keepClaim(c)
 	t.charge(c, +1)
+	t.noteCurrency(c)
 	if o != nil {
 		o.ClaimMoved(t.Task, t.brief(c))
 	}
@@ -229,7 +229,7 @@ func (t folder) foldMoved(f *fact, c *claim, o Observer) {
 	if c.unchanged() {
 		t.changeLog.dropOvertaking(t.lastChangeOf(c))
 	}
-	failedInPart := c.commitSeq != 0 && c.state != compensated && (c.flags &^ was.flags).has(flagDisputed|flagEnded)
+	failedInPart := c.commitSeq != 0 && c.state != compensated && (c.flags &^ was.flags).has(flagDisputed|flagEnded|flagPartFailed)
 	if was.state == committed && c.state != committed || failedInPart {
 		t.foldLostEffect(c)
 	}

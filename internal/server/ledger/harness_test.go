@@ -140,7 +140,7 @@ func (r *replica) applyFromLog(cmd *wire.Command, answer bool) ledger.Outcome {
 // run prepares a request, and applies or reads it.
 func (r *replica) run(request any) *v1.Result {
 	cmd := command(r.tb, request)
-	if op := cmd.GetOp(); op.GetGetTask() != nil || op.GetListEffects() != nil || op.GetGetStanding() != nil {
+	if op := cmd.GetOp(); op != nil && ledger.OperationOf(op.Message()).Access == ledger.Reads {
 		return r.Read(op)
 	}
 	return r.Apply(cmd, r.nowMs, true).Result

@@ -37,6 +37,9 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if base == nil && r.Follows != nil {
 		return refusal
 	}
+	if b := x.budgets.Find(r.Budget); b != nil && !sameCurrency(b.Currency, r.Terms.GetCurrency()) {
+		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s", otherCurrency(b, r.Terms.Currency))
+	}
 	holders := slices.DeleteFunc(x.holders(&wanted), func(c *claim) bool { return base != nil && c.at == base.at })
 	if len(holders) > 0 {
 		if c := holders[0]; x.verdict != "" || c.state == committed && r.Token == "" && x.isImportOf(c, r, wanted) {
@@ -113,6 +116,8 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 		why = "it does not stand"
 	case amends && (base.provider != r.Provider || base.budget != r.Budget || base.heldSlot().kind != r.Intent.Kind):
 		why = "an amendment must have its provider, its budget and its kind"
+	case amends && x.whyNotAmend(base, r.Terms) != "":
+		why = x.whyNotAmend(base, r.Terms)
 	case amends && x.graph.amendments(base.at) >= MaxAmendments:
 		why = "it has been amended as often as is allowed"
 	default:
@@ -135,12 +140,14 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	if r.Observed && r.GetClaimedAmount() != 0 && base == nil && !r.AmountUnknown { // A protected retry will claim that.
 		claimedFor = r.GetClaimedAmount()
 	}
-	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: status{amount: claimedFor}, terms: terms}, s, nil)
+	granted := fact{kind: factGranted, attempt: s.began, payload: r.Request, terms: terms}
+	granted.terms.stated, granted.status = x.termsOfImport(r, base, claimedFor)
+	x.record(&granted, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	if base != nil {
 		x.relate(c.at, relationOf[r.Follows.How], base.at)
 	}
-	inherited, misfit, blamed := x.recordNeeds(c, r.Needs, bases)
+	inherited := x.recordNeeds(c, r.Needs, bases)
 	if s.name == DefaultImportStep {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
@@ -151,8 +158,9 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	}
 	f := x.moveBy(s, c, to, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
 	f.attempt, f.manual, f.actor, f.note = 0, true, x.actor, r.Note
-	f.status.flags, f.status.ends, f.status.blamed, f.status.amount = c.flags|inherited|x.flagsOfImport(r), misfit, blamed, r.Amount
-	x.learn(&f, r.Receipt, nil)
+	inherited.giveTo(&f.status)
+	x.learn(&f, c, r.Receipt, &r.Amount)
+	f.status.flags |= x.flagsOfImport(r)
 	x.record(&f, nil, c)
 	x.end(s, causeImported, nil)
 	return c

@@ -2,30 +2,37 @@ package ledger
 
 import (
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 // A new claim takes some things over from the effect whose place it will have. Otherwise a small
 // refund would take a charge for no room off the list, and a new charge would undo the refund.
 
-// recordNeeds follows a claim's grant, and the fact that says what it follows. bases are what its needs
-// name. It returns the flags and loose ends that the claim starts with, and the attempt to blame if it is unfounded.
-func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherited flags, misfit ends, blamed offset) {
+// An inheritance is what a claim's first status gets of that.
+type inheritance struct {
+	flags  flags
+	blamed offset // The attempt to blame, if it is unfounded.
+	ends   ends
+	fall   fall
+}
+
+func (in inheritance) giveTo(s *status) {
+	s.flags, s.ends, s.blamed, s.fall = s.flags|in.flags, in.ends, in.blamed, in.fall
+}
+
+// recordNeeds follows a claim's grant, and the fact that says what it follows. bases are what its needs name.
+func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inheritance) {
 	x.joinLineage(c)
 	n := x.graph.at(c.at)
 	if len(needs) == 0 && n.follows == 0 {
-		return 0, 0, 0
+		return in
 	}
-	var base *claim
-	if n.follows != 0 {
-		base = x.claimAt(n.follows)
-	}
-	amends := n.how == relAmends
+	base, amends := x.baseOf(c), n.how == relAmends
 	if amends {
-		inherited = base.flags & (flagCancelRefused | flagWrittenOff | flagContradicted)
+		in.flags = base.flags & (flagCancelRefused | flagWrittenOff | flagContradicted | flagPartFailed | flagRefundUnclear)
 	}
 	if amends && len(needs) == 0 {
-		bases, inherited = x.standingNeeds(base), inherited|base.flags&flagCancelOnLoss
+		bases = x.standingNeeds(base)
+		in.flags |= base.flags & flagCancelOnLoss
 		x.noteWantedSlots(c, x.graph.at(base.at).wants)
 	} else {
 		x.noteWants(c, needs)
@@ -35,24 +42,37 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (inherite
 			x.relate(c.at, relNeeds, needed.at)
 		}
 	}
-	var refunded int64
 	if amends {
-		rule := x.refundRule(c, base, len(needs) > 0)
-		refunded, inherited = x.refundedWith(c, base, rule), inherited|rule
-		if rule == flagRefundsUnlessPrice {
-			x.note(0, c.at, &wire.Note{Price: new(x.priceAfter(c, base))})
+		if c.purpose() == unstated {
+			in.fall = x.guessFall(c, base, len(needs) > 0)
 		}
+		guessed := *c
+		guessed.fall = in.fall
+		x.recountRefund(&guessed)
 	} else {
-		refunded = x.refundedBefore(c, base)
-	}
-	if refunded > 0 {
-		x.note(0, c.at, &wire.Note{Refunded: refunded})
+		in.flags |= x.carryRefundsOn(c, base)
 	}
 	if amends && len(needs) == 0 {
-		misfit = x.inheritBasis(c, base)
+		in.ends = x.inheritBasis(c, base)
 		if base.blamed != 0 && x.stepNameOf(base.blamed) != c.stepName { // The step that amends has dealt with it, and may finish.
-			blamed = base.blamed
+			in.blamed = base.blamed
 		}
 	}
-	return inherited, misfit, blamed
+	return in
+}
+
+// carryRefundsOn starts a new sale with the refunds of the one whose place it takes. It returns the doubts that come with them.
+func (x *call) carryRefundsOn(c, base *claim) (doubts flags) {
+	earlier := x.refundsComeFrom(base, new(c.heldSlot()))
+	if earlier == nil {
+		return 0
+	}
+	x.setRefunded(c, x.refundsHonoured(c, earlier))
+	if x.restsOnUnclearRefund(c, earlier) {
+		doubts |= flagRefundUnclear
+	}
+	if x.hasFailedRefund(earlier) {
+		doubts |= flagPartFailed
+	}
+	return doubts
 }

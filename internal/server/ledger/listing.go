@@ -108,12 +108,14 @@ func (x *call) followMoves() {
 }
 
 func (x *call) followMove(c *claim, was *status) {
+	x.endIfReleased(c)
 	x.noteCorrection(c, was)
 	x.tellSilentCharges(c, was)
 	x.loseIfGone(c)
 	x.cancelIfUnfounded(c)
 	switch {
 	case c.state == committed && was.state != committed:
+		x.clearIfMadeAnew(c)
 		x.relistAll(x.placesTakenBy(c))
 		x.relistDependents(c)
 		if was.state != cancelling {

@@ -7,7 +7,7 @@ import (
 // A loose end is something about a claim that no check or retry is known to mend, so that the claim is listed for
 // a person. Some are what a provider has said, and are the flags here. The others are computed: see listing.go.
 
-// These flags are stored from level 2 on. Each blank is a bit of stored_ends.go.
+// These flags are stored from level 2 on. Each blank is a bit of stored_ends.go or evidence.go.
 const (
 	_ flags = 1 << (32 + iota)
 	_
@@ -23,11 +23,9 @@ const (
 	flagImported       // It was made outside the ledger.
 	flagStandsAlone    // Its step never finishes.
 	_
-	flagOverruled          // A person has found that it exists, after a report that it had ended.
-	flagReceiptCorrected   // Its receipt is a person's correction.
-	flagOtherAmount        // It is AMENDED, and a report of another amount for it has been listed.
-	flagRefunds            // It is an amendment, and what it takes off its base is a refund,
-	flagRefundsUnlessPrice // or is one unless it leaves the price of its needs.
+	flagOverruled // A person has found that it exists, after a report that it had ended.
+	_
+	flagOtherAmount // It is AMENDED, and a report of another amount for it has been listed.
 )
 
 // looseEnds returns the flags for which a claim in this status is listed.
@@ -35,7 +33,7 @@ func (s *status) looseEnds() flags {
 	const onceSettled = flagUnproven | flagContradicted
 	switch s.state {
 	case committed:
-		return s.flags & (flagDisputed | onceSettled | flagCancelRefused | flagAmountUnknown)
+		return s.flags & (flagDisputed | onceSettled | flagCancelRefused | flagAmountUnknown | flagPartFailed | flagRefundUnclear)
 	case compensated, void:
 		return s.flags & onceSettled
 	}

@@ -97,7 +97,12 @@ func (g *looseTrip) next(n int) string {
 	attempt, id := fmt.Sprintf("%s/%d", step, g.epochs[step]), fmt.Sprint("c", n)
 	effect := g.pick("hotel subject=ann", "hotel subject=bob", "flight", "charge needs=@hotel", "charge needs=@hotel on-loss", "charge", "fee needs="+g.recent()) +
 		g.pick("", " amount=100", " amount=200") + g.pick("", "", " amends="+g.recent(), " replaces="+g.recent(), " swaps="+g.recent())
-	switch draw, old := g.IntN(100), g.recent(); {
+	switch draw, old := g.IntN(108), g.recent(); {
+	case draw >= 104:
+		return fmt.Sprint("report ", old, g.pick(" CONFIRMED", " ENDED"), " for=refund amount=10 key=", id, " as=", id)
+	case draw >= 100:
+		g.steps[id] = attempt
+		return fmt.Sprint("claim ", attempt, " ", id, " charge ", g.pick("for=hold amount=100", "for=capture amount=50", "for=release", "for=refund amount=10 key=k", "for=add amount=10 key="+id))
 	case draw < 10:
 		return fmt.Sprintf("begin %s %d reopen=%d", step, n, g.epochs[step])
 	case draw < 35:
@@ -158,6 +163,12 @@ func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
 			return answer
 		}
 		g := &looseTrip{Rand: rand.New(rand.NewPCG(seed, 7)), epochs: map[string]int{}, ids: []string{"none"}, steps: map[string]string{}}
+		if seed%10 == 0 { // Chance seldom leads to a charge that rests on an unclear refund.
+			for line := range strings.SplitSeq("begin old a;claim old/1 H hotel amount=100;commit old/1 H;claim old/1 P charge needs=@hotel amount=200;commit old/1 P;"+
+				"claim old/1 C charge amends=P amount=150;commit old/1 C;claim old/1 N charge needs=@hotel swaps=C amount=50;commit old/1 N;finding C CANCELLED covers-all", ";") {
+				play(line)
+			}
+		}
 		for n := range 300 {
 			w := strings.Fields(g.next(n))
 			answer := play(strings.Join(w, " "))

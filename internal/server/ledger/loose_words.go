@@ -16,6 +16,8 @@ var looseEndNames = []struct {
 	{flag: flagUnproven, name: v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN},
 	{flag: flagContradicted, name: v1.LooseEnd_LOOSE_END_CONTRADICTED},
 	{flag: flagDisputed, name: v1.LooseEnd_LOOSE_END_DISPUTED},
+	{flag: flagPartFailed, name: v1.LooseEnd_LOOSE_END_PART_FAILED},
+	{flag: flagRefundUnclear, name: v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR},
 	{flag: flagAmountUnknown, name: v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN},
 	{flag: flagCancelRefused, name: v1.LooseEnd_LOOSE_END_CANCEL_REFUSED},
 	{ends: endsOfBasis, name: v1.LooseEnd_LOOSE_END_UNFOUNDED},
@@ -105,6 +107,12 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 			remedy += " To go on using it, settle it as EXISTS."
 		}
 		return "The effect should no longer stand, and it could not be undone at " + p + ".", remedy
+	case v1.LooseEnd_LOOSE_END_PART_FAILED:
+		return "A capture, an addition or a refund of it has failed at " + p + ". Its totals no longer count that call.",
+			"Have a step make the call again, with the same key. To do without it, settle this as KEPT."
+	case v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR:
+		return "The charge before it was amended to a lower total, which was taken for a refund. That may have been the capture of a hold or a new price, and this charge too low.",
+			"If it is too low, have a step add the rest. Then settle it as KEPT. To avoid this, state each call's purpose."
 	case v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN:
 		return "Nobody has said what it cost, so no step can amend it or need it.",
 			"Look it up at " + p + ", and settle it as EXISTS with its amount, which may be 0."
@@ -118,7 +126,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 		if stands {
 			return "Its tool returned without reading its token, so the call may not have been made. Or a report from " + p +
-					" gave another amount than was on record, or it was imported with the token of another task's claim.",
+					" gave another amount or id than was on record, or it was imported with the token of another task's claim.",
 				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +
 					"Otherwise settle it as CANCELLED."
 		}

@@ -35,13 +35,13 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 	}
 	f := x.move(c, claimed, causeNoted)
 	switch {
-	case r.Amount != nil && c.flags.has(flagAmountReported):
-	case r.Amount != nil && !r.Read && !c.flags.has(flagConfirmed) && !x.fitsAt(c, *r.Amount):
+	case r.Amount != nil && c.amountFrom == fromReport:
+	case r.Amount != nil && !r.Read && !c.flags.has(flagConfirmed) && !x.fitsAt(c, x.totalAt(c, *r.Amount)):
 		b := x.budgets.Find(c.budget)
 		return x.refuse(v1.Reason_REASON_OVER_BUDGET, nil, "%d does not fit in budget %s of %s: %d reserved and %d spent of %d",
 			*r.Amount, b.Name, x.key.Name, b.Reserved.Shown(), b.Spent.Shown(), b.Amount)
 	case r.Amount != nil:
-		x.learn(&f, nil, r.Amount)
+		x.learn(&f, c, nil, r.Amount)
 	case r.Read:
 		f.status.flags = c.flags&^flagUnread | flagRead
 	case !c.flags.has(flagRead): // A late copy of "unread" must not undo "read".

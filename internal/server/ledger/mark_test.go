@@ -4,7 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
 )
 
 func TestALateMarkPutsNoOldAmountBack(t *testing.T) {
@@ -22,7 +24,6 @@ func TestALateMarkPutsNoOldAmountBack(t *testing.T) {
 		{"a read has no seq", second, "mark s/1 P read", "250", false},
 		{"another claim's seq", "claim s/1 Q car; mark s/1 Q amount=1 seq=9", first, "100", false},
 		{"a Resolve's seq", "adopt s/1 P seq=9", first, "100", false},
-		{"a worker that sends no seq", "mark s/1 P amount=250", "mark s/1 P amount=100", "100", false},
 	} {
 		for _, tuning := range []*ledger.Tuning{nil, eager} {
 			s := newScript(newReplica(t, tuning))
@@ -36,4 +37,10 @@ func TestALateMarkPutsNoOldAmountBack(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAMarkWithAnAmountNeedsASeq(t *testing.T) {
+	t.Parallel()
+	mark := &v1.MarkRequest{Attempt: &v1.Attempt{Task: "t", Step: "s", Epoch: 1}, Token: "T", Amount: new(int64(100))}
+	requireInvalid(t, wire.OpOf(mark), "seq is needed")
 }

@@ -28,8 +28,8 @@ func (x *call) completeMove(c *claim, next *status) {
 		next.state = found // Its provider's word came before its attempt's.
 	case next.state == stray && x.graph.amendedBy(c.at) != 0:
 		next.state = duplicate // A cancel would undo the whole effect, not the change.
-	case c.state == cancelling && next.state == committed && x.hasMadeWay(c):
-		next.state = duplicate // Its successor holds the slot.
+	case c.state == cancelling && next.state == committed && (x.hasMadeWay(c) || c.details().failedCancels > 0):
+		next.state = duplicate // Another may hold the slot.
 	case c.state == cancelling && next.state != cancelling:
 		next.blamed = 0
 	case c.state == compensated && next.state == duplicate:

@@ -84,14 +84,9 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 	return r.Amount != 0 && len(r.PricedOn) == 0 && !v.unpriced && r.Amount == totalOf(bookings)
 }
 
-const chargeKind = "payment"
+func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPayment(r) }
 
-func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && r.Intent.Kind == chargeKind }
-
-func (t rulebook) isBooking(c *claim) bool {
-	n := t.graph.at(c.at)
-	return len(n.needs)+len(n.wants) == 0 && c.heldSlot().kind != chargeKind
-}
+func (t rulebook) isBooking(c *claim) bool { return !t.isPayment(c) }
 
 // callsSearched bounds how many of a step's claims are read for an exception to the rule.
 const callsSearched = 64

@@ -64,6 +64,9 @@ func (c *checker) commit(r *v1.CommitRequest) {
 
 func (c *checker) mark(r *v1.MarkRequest) {
 	c.amount("amount", r.GetAmount())
+	if r != nil && r.Amount != nil && r.Seq == 0 {
+		c.fail("seq", "is needed with an amount, so that a late copy cannot put an old one back; count from 1")
+	}
 	c.attempt(r.GetAttempt())
 	c.name("token", r.GetToken())
 }
@@ -146,7 +149,7 @@ func (c *checker) call(r *v1.ClaimRequest) {
 	c.comparedBy(r.GetTool(), r.GetOtherVariants(), r.GetDecimals())
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
-	c.terms(r.GetTerms(), r.GetAmount())
+	c.claimTerms(r)
 	each(c, "decisions", r.GetDecisions(), MaxClaimDecisions, func(d *v1.Decision) {
 		c.name(".key", d.GetKey())
 		c.payload(".value", d.GetValue())
@@ -205,7 +208,9 @@ func (c *checker) setTask(r *v1.SetTaskRequest) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Currencies)) {
 		r.Currencies[name] = c.currency("a currency", r.Currencies[name])
-		c.fail("currencies", "are not supported by this build")
+		if _, there := r.Budgets[name]; !there {
+			c.fail("currencies", "names a budget that is not in budgets")
+		}
 	}
 	r.Gate = cmp.Or(r.Gate, v1.Gate_GATE_TASK)
 	c.enum("gate", int32(r.Gate), v1.Gate_name)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -24,7 +25,57 @@ func (c *checker) terms(t *v1.Terms, amount int64) {
 	if t == nil {
 		return
 	}
-	c.fail("terms", "are not supported by this build")
+	t.Currency = c.currency("terms.currency", t.Currency)
+	c.text("terms.key", t.Key, MaxNameBytes)
+	c.text("terms.of", t.Of, MaxNameBytes)
+	if t.Purpose != unstated {
+		c.enum("terms.purpose", int32(t.Purpose), v1.Purpose_name)
+	}
+	switch {
+	case t.Purpose == purposeCancel:
+		c.fail("terms.purpose", "is CANCEL, which only entries have; cancel a sale with Resolve")
+	case !isFollowUp(t.Purpose) && t.Key+t.Of != "":
+		c.fail("terms.key", "and terms.of go only with CAPTURE, RELEASE, ADD and REFUND; a sale is named by its intent")
+	case t.Key == "" && (t.Purpose == purposeAdd || t.Purpose == purposeRefund):
+		c.fail("terms.key", "is needed with %s, such as the id of the return, so that one call is told from another", nameOf(t.Purpose))
+	case t.ReleasesRest && t.Purpose != purposeCapture:
+		c.fail("terms.releases_rest", "goes only with CAPTURE")
+	case t.Purpose == purposeRelease && amount != 0:
+		c.fail("amount", "does not go with RELEASE, which gives up all that is held")
+	case amount == math.MinInt64:
+		c.fail("amount", "is too low")
+	}
+}
+
+func (c *checker) claimTerms(r *v1.ClaimRequest) {
+	c.terms(r.GetTerms(), r.GetAmount())
+	if purpose := r.GetTerms().GetPurpose(); purpose != unstated && r.Follows != nil && (amends(r) || isFollowUp(purpose)) {
+		c.fail("follows", "does not go with %s; a follow-up states its own purpose, and names its sale in terms.of", nameOf(purpose))
+	}
+}
+
+func (c *checker) reportTerms(r *v1.ReportRequest) {
+	c.terms(r.GetTerms(), r.GetAmount())
+	switch t := r.GetTerms(); {
+	case t == nil:
+	case !isFollowUp(t.Purpose):
+		c.fail("terms.purpose", "must be CAPTURE, RELEASE, ADD or REFUND in a report; import a sale that was made outside")
+	case t.Key == "":
+		c.fail("terms.key", "is needed in a report: give the provider's id of the call")
+	case r.Outcome == v1.Report_REPORT_UNDO_FAILED:
+		c.fail("outcome", "must be CONFIRMED or ENDED with terms")
+	}
+}
+
+func (c *checker) importTerms(r *v1.ImportRequest) {
+	c.terms(r.Terms, r.Amount)
+	if purpose := r.Terms.GetPurpose(); isFollowUp(purpose) || purpose != unstated && r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND {
+		c.fail("terms.purpose", "must be that of a sale, which amends nothing; record a follow-up with Report")
+	}
+}
+
+func mixesCurrencies(a, b *v1.ClaimRequest) bool {
+	return a.Budget != "" && a.Budget == b.Budget && !sameCurrency(a.Terms.GetCurrency(), b.Terms.GetCurrency())
 }
 
 func (c *checker) listEntries(r *v1.ListEntriesRequest) {

@@ -67,7 +67,7 @@ func (c *checker) importRequest(r *v1.ImportRequest) {
 	c.comparedBy(r.Tool, r.OtherVariants, r.Decimals)
 	c.payload("receipt", r.Receipt)
 	c.text("budget", r.Budget, MaxNameBytes)
-	c.terms(r.Terms, r.Amount)
+	c.importTerms(r)
 	c.amount("claimed_amount", r.GetClaimedAmount())
 	if r.AmountUnknown && r.Amount != 0 {
 		c.fail("amount", "is given, and also said to be unknown")

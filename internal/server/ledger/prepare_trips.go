@@ -46,7 +46,11 @@ func (c *checker) member(r *v1.ClaimRequest, earlier []*v1.ClaimRequest) {
 	switch {
 	case r.Follows != nil || r.Dry != nil:
 		c.fail("follows", "and dry are not for the claims of a group")
+	case followsUp(r):
+		c.fail("terms.purpose", "must be BOOK, CHARGE or HOLD in a group")
 	case len(earlier) == 0:
+	case slices.ContainsFunc(earlier, func(other *v1.ClaimRequest) bool { return mixesCurrencies(r, other) }):
+		c.fail("terms.currency", "is not that of an earlier claim of the group on the same budget")
 	case !r.Attempt.EqualVT(earlier[0].Attempt):
 		c.fail("attempt", "is not that of the group's first claim")
 	case r.Provider != earlier[0].Provider:
@@ -62,7 +66,7 @@ func (c *checker) report(r *v1.ReportRequest) {
 	c.name("token", r.GetToken())
 	c.enum("outcome", int32(r.GetOutcome()), v1.Report_name)
 	c.payload("receipt", r.GetReceipt())
-	c.terms(r.GetTerms(), r.GetAmount())
+	c.reportTerms(r)
 	c.text("task", r.GetTask(), MaxNameBytes)
 }
 

@@ -68,7 +68,7 @@ func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
 	r := &v1.GetTaskResponse{SettingsVersion: t.settingsVersion}
 	for _, b := range t.budgets {
 		if !b.Hidden {
-			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.Name, Limit: b.Amount, Reserved: b.Reserved.Shown(), Spent: b.Spent.Shown()})
+			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.Name, Limit: b.Amount, Reserved: b.Reserved.Shown(), Spent: b.Spent.Shown(), Currency: b.Currency})
 		}
 	}
 	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)

@@ -185,7 +185,7 @@ func (t rulebook) repeatedAmendment(r *v1.ClaimRequest, v *claimVerdict) *claim 
 		}
 		same, amount := t.sameAmendment(part, r, v)
 		// Another total for other needs is a new amendment, however it is worded.
-		if same && (amount || len(r.Needs) == 0 || !v.mendsOwnChange(effect)) {
+		if same && (amount || len(r.Needs) == 0 || !v.mendsOwnChange(effect) && !t.outgrewRise(effect, part)) {
 			return part
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // Some providers answer late: they accept a call, and say afterwards what became of it, by a
@@ -29,12 +30,25 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 		return x.unknownToken(r.Token)
 	}
 	before := x.history.End()
+	if isFollowUp(r.Terms.GetPurpose()) {
+		var refusal *v1.Result
+		if c, refusal = x.partMadeOutside(c, r); c == nil {
+			return refusal
+		}
+		r = &v1.ReportRequest{Outcome: r.Outcome, Amount: new(max(r.GetAmount(), -r.GetAmount()))}
+		if c.purpose() == unstated || *r.Amount == 0 { // Such a part knows only totals.
+			r.Amount = nil
+		}
+	}
 	switch r.Outcome {
 	case v1.Report_REPORT_CONFIRMED:
 		x.confirm(c, r)
+		x.compareReceipts(x.claimAt(c.at), r.Receipt)
 	case v1.Report_REPORT_ENDED:
 		if c.flags.has(flagOverruled) && c.state.holds() {
-			break // It may be a copy. Only the answer to its cancellation, or a person, can end the effect now.
+			// It may be a copy. Only the answer to its cancellation, or a person, can end the effect now.
+			x.setFlags(c, c.flags&^flagWrittenOff)
+			break
 		}
 		undoFailed := c.state == duplicate && c.flags.has(flagUndoFailed)
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
@@ -52,7 +66,7 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	return &v1.Result{Response: &v1.Result_Report{Report: &v1.ReportResponse{Claim: x.show(c)}}}
+	return &v1.Result{Response: &v1.Result_Report{Report: &v1.ReportResponse{Claim: x.show(x.claimAt(c.at))}}}
 }
 
 // failUndo acts on the last amendment: a cancel undoes a whole chain, so its provider may name any token of it.
@@ -68,7 +82,8 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 	if !remembers { // It is of a cancellation from before an amendment.
 		x.setFlags(named, named.flags|flagUndoFailed)
 	}
-	if !remembers || c.flags.has(flagUndoFailed) {
+	triedAgain := c.details().failedCancels > 0 && !c.flags.has(flagKept)
+	if !remembers || c.flags.has(flagUndoFailed) && !triedAgain {
 		return nil
 	}
 	heardIt := func(part *claim) bool { return part.at >= named.at && part.flags.has(flagUndoFailed) }
@@ -76,6 +91,9 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 		// It is a copy from before an amendment, or this cancellation has failed too. Only a person can tell.
 		f := x.move(c, c.state, causeReport)
 		f.status.flags |= flagUndoFailed | flagUnproven
+		if triedAgain {
+			f.status.flags |= flagKept // So that one more copy changes nothing.
+		}
 		x.record(&f, nil, c)
 		return nil
 	}
@@ -89,12 +107,42 @@ func (x *call) failUndo(named *claim) (refusal *v1.Result) {
 	if c.state == cancelling || c.state == stray || !undone {
 		x.setFee(&f, c, 0)
 	}
+	if x.env.Level >= wire.MoneyLevel {
+		x.giveFeeBack(&f, c)
+	}
 	f.status.flags |= flagUndoFailed | flagKept
 	x.record(&f, nil, c)
 	if ended {
 		x.doubtEnd(c)
 	}
 	return nil
+}
+
+// giveFeeBack is for the fact in which a cancellation fails. The provider then has the whole amount, and no fee on top.
+func (x *call) giveFeeBack(f *fact, c *claim) {
+	if c.state == compensated && !c.flags.has(flagFeeAwaited) {
+		f.fee = -x.feeOf(c)
+	} else if c.state == compensated {
+		f.status.flags &^= flagFeeAwaited
+	}
+	if f.status.state == duplicate {
+		f.status.editDetails(func(d *details) { d.failedCancels++ })
+	}
+}
+
+// compareReceipts lists an effect whose provider has reported two ids for its token. It may have been made twice.
+func (x *call) compareReceipts(c *claim, receipt []byte) {
+	id, first := hashOfID(receipt), c.details().reportedID
+	if id == 0 || id == first || x.env.Level < wire.MoneyLevel {
+		return
+	}
+	if first == 0 {
+		f := x.move(c, c.state, causeNoted)
+		f.status.editDetails(func(d *details) { d.reportedID = id })
+		x.record(&f, nil, c)
+	} else if last := x.heir(c); last.state != void {
+		x.contradict(last, last.flags)
+	}
 }
 
 // doubtEnd lists an effect that has had both ENDED and UNDO_FAILED, in either order. The ENDED may have been word
@@ -127,31 +175,13 @@ func reported(r *v1.ReportRequest) word {
 // endAtProvider frees the slot of an effect that its provider says has failed, lapsed or been
 // cancelled. move makes the fact.
 func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
-	// The word may be of one part of an amended effect or of the whole, so a person must look.
-	// A cancellation that is under way goes on, since the rest may still stand.
-	inChain := c.state == amended || c.state.holds() && x.committedAmendment(c)
+	inChain := c.state == amended || x.committedAmendment(c) && (c.state.holds() || c.purpose() != unstated)
 	switch {
 	case c.flags.has(flagEnded):
 	case inChain:
-		f := move(c, c.state)
-		f.status.flags = f.status.flags&^flagPending | flagEnded
-		x.record(&f, nil, c)
-		if heir := x.heir(c); heir.state == committed || heir.state == cancelling {
-			f := move(heir, heir.state)
-			f.status.flags |= flagDisputed
-			if heir.state == committed {
-				f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
-			}
-			x.record(&f, nil, heir)
-		}
+		x.endPart(c, move)
 	case c.state.holds():
-		f := move(c, compensated)
-		f.status.flags |= flagEnded
-		x.setFee(&f, c, 0)
-		if c.state != cancelling {
-			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
-		}
-		x.record(&f, nil, c)
+		x.endWhole(c, move)
 	default:
 		// It may have overtaken word that the effect exists, or that its cancellation has failed.
 		f := move(c, c.state)
@@ -161,6 +191,16 @@ func (x *call) endAtProvider(c *claim, move func(*claim, state) fact) {
 		}
 		x.record(&f, nil, c)
 	}
+}
+
+func (x *call) endWhole(c *claim, move func(*claim, state) fact) {
+	f := move(c, compensated)
+	f.status.flags |= flagEnded
+	x.setFee(&f, c, 0)
+	if c.state != cancelling {
+		f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
+	}
+	x.record(&f, nil, c)
 }
 
 // wasPendingRefund reports whether a refund was committed as pending, and no report has confirmed it.

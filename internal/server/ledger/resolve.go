@@ -132,6 +132,9 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 
 func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim) {
 	to := x.resolved(c, r.Resolution)
+	if cancels(r) && x.mayCancelAgain(s, c) {
+		to = cancelling
+	}
 	if to == committed && c.state == found {
 		x.makeWayFor(c, c.amount)
 	}
@@ -139,7 +142,7 @@ func (x *call) carryOut(s *step, c *claim, r *v1.ResolveRequest, bases []*claim)
 		f := x.moveBy(s, c, to, causeAdopt)
 		if to == cancelling {
 			f.cause, f.status.cancelledBy = causeCancel, s.began
-			f.status.want = x.wantOnCancel(c, r)
+			f.status.flags, f.status.want = c.flagsForCancel(f.status.flags), x.wantOnCancel(c, r)
 		}
 		x.record(&f, nil, c)
 	}

@@ -34,7 +34,7 @@ func (s *script) addLooseFields(w words, request any) any {
 	case *v1.FinishRequest:
 		r.LeaveUnfounded = w.has("leave-unfounded")
 	case *v1.MarkRequest:
-		r.Amount, r.Seq = w.amount(), w.uint("seq")
+		r.Amount, r.Seq = w.amount(), cmp.Or(w.uint("seq"), 1)
 	case *wire.Settlement:
 		if w.has("as-seen") {
 			r.Finding.Version = uint64(integer(s.views["version of "+w[1]]))

@@ -139,7 +139,7 @@ func (s *script) request(w words) any {
 	if r := s.storedTurnRequest(w); r != nil {
 		return r
 	}
-	return s.addTurnFields(w, s.addLooseFields(w, s.addRuleFields(w, s.plainRequest(w))))
+	return s.addTurnFields(w, s.addLooseFields(w, s.addRuleFields(w, s.addMoneyFields(w, s.plainRequest(w)))))
 }
 
 func (s *script) plainRequest(w words) any {
@@ -271,6 +271,7 @@ var successionWords = [...]string{
 func (s *script) claimRequest(w words) *v1.ClaimRequest {
 	r := claimRequest(w)
 	r.WorkerTimeMs, r.Needs = s.nowMs-integer(w.text("lag")), s.needs(w)
+	r.Terms = s.terms(w)
 	s.addClaimRules(w, r)
 	for _, id := range w.list("cancelled") {
 		r.Dry.Cancelled = append(r.Dry.Cancelled, s.token(id))
@@ -311,7 +312,7 @@ func claimRequest(w words) *v1.ClaimRequest {
 }
 
 func (s *script) line(w words) string {
-	if answer := s.looseLine(w); answer != "" {
+	if answer := s.looseLine(w) + s.moneyLine(w); answer != "" {
 		return answer
 	}
 	switch w[0] {
@@ -369,6 +370,7 @@ func (s *script) line(w words) string {
 	}
 	outcome := s.applyFromLog(command(s.tb, s.request(w)), true)
 	s.nameGrant(w, outcome.Result.GetClaim())
+	s.nameReported(w, outcome.Result.GetReport().GetClaim())
 	s.noteView(outcome.Result)
 	s.nameTurn(w, outcome.Result)
 	for i, member := range outcome.Result.GetClaimAll().GetClaims() {

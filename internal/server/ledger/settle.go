@@ -27,7 +27,7 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.show(c)}}}}
+	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.show(x.claimAt(c.at))}}}}
 }
 
 func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
@@ -118,12 +118,14 @@ func (x *call) correct(c *claim, finding *v1.Finding) (refusal *v1.Result, refus
 	receipt := x.payload(c.receipt)
 	sameReceipt := len(finding.Receipt) == 0 || bytes.Equal(receipt, finding.Receipt)
 	switch {
-	case c.state != found && c.state != committed:
+	case c.state != found && c.state != committed && (c.state != amended || !x.sumsFollow(c)):
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, so it has no receipt to correct", c), true
-	case sameReceipt && (finding.Amount == nil || *finding.Amount == c.amount && !c.flags.has(flagAmountUnknown)):
+	case sameReceipt && (finding.Amount == nil || !c.hasOtherAmount(finding.Amount) && !c.flags.has(flagAmountUnknown)):
 	case !bytes.Equal(receipt, finding.Corrects):
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and its receipt is no longer the one to be corrected", c), true
 	case !x.comesTooLate(c, finding):
+		x.takeOutEarlierFailures(c)
+		c = x.claimAt(c.at)
 		f := x.findingFact(c, c.state, finding)
 		x.hear(&f, c, word{receipt: finding.Receipt, amount: finding.Amount, from: fromCorrection, winsTies: true})
 		x.record(&f, nil, c)

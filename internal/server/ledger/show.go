@@ -53,6 +53,7 @@ func (t presenter) showBare(c *claim) *v1.Claim {
 	s.Pending, s.Unfounded, s.Ended = c.flags.has(flagPending), c.unfounded(), c.flags.has(flagEnded)
 	s.TokenUnread = c.state == inDoubt && c.flags.has(flagUnread)
 	s.Disputed, s.Grouped = c.flags.has(flagDisputed), c.flags.has(flagGrouped)
+	s.Part = t.showPart(c)
 	t.showLooseEnds(s, c)
 	switch {
 	case c.needsToken:

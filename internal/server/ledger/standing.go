@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger/budgets"
 )
 
 // standingPerPage is how many entries of the list of effects one page looks at.
@@ -38,17 +37,16 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 				break
 			}
 			page.Effects = append(page.Effects, effect)
-			unknown := int64(count(c.flags.has(flagAmountUnknown)))
-			page.TotalsByBudget = AddTotal(page.TotalsByBudget, &v1.Total{
-				Kind: c.heldSlot().kind, Budget: c.budget, Amount: c.amount * (1 - unknown), Unknown: uint32(unknown),
-			})
+			page.TotalsByBudget = AddTotal(page.TotalsByBudget, t.showTotal(c))
 		}
 		seq++
 	}
 	if seq < t.lastEffect {
 		page.NextSeq = seq
 	}
-	page.Totals = TotalsByKind(page.TotalsByBudget)
+	if r.AfterSeq == 0 && page.NextSeq == 0 { // A kind may be left out of one page's, so those of several cannot be added.
+		page.Totals = TotalsByKind(page.TotalsByBudget)
+	}
 	page.Uncommitted = uint64(t.active.uncommitted)
 	return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
 }
@@ -58,11 +56,11 @@ func (f *fact) onlyNotesTime() bool {
 	return f.kind == factMoved && f.cause == causeNoted && f.status.state == inDoubt
 }
 
-// AddTotal adds to the entry of a kind and budget, in a list that it keeps in order. Two budgets may
+// AddTotal adds to the entry of a kind, budget and currency, in a list that it keeps in order. Two budgets may
 // be in two currencies, so their amounts are never added.
 func AddTotal(totals []*v1.Total, more *v1.Total) []*v1.Total {
 	i, there := slices.BinarySearchFunc(totals, more, func(a, b *v1.Total) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Budget, b.Budget))
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Budget, b.Budget), cmp.Compare(a.Currency, b.Currency))
 	})
 	if !there {
 		return slices.Insert(totals, i, more)
@@ -70,15 +68,14 @@ func AddTotal(totals []*v1.Total, more *v1.Total) []*v1.Total {
 	if totals[i].Amount < 0 || more.Amount < 0 { // What an amendment gave back. A Sum cannot show less than 0.
 		totals[i].Amount += more.Amount
 	} else {
-		amount := budgets.SumOf(totals[i].Amount)
-		amount.Add(budgets.SumOf(more.Amount))
-		totals[i].Amount = amount.Shown()
+		totals[i].Amount = plus(totals[i].Amount, more.Amount)
 	}
+	totals[i].Held, totals[i].Refunded = plus(totals[i].Held, more.Held), plus(totals[i].Refunded, more.Refunded)
 	totals[i].Unknown += more.Unknown
 	return totals
 }
 
-// TotalsByKind leaves out a kind that has two budgets, or an unknown amount.
+// TotalsByKind leaves out a kind that has two budgets or currencies, or an unknown amount.
 func TotalsByKind(totals []*v1.Total) map[string]int64 {
 	byKind := map[string]int64{}
 	for i, total := range totals {

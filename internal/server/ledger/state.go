@@ -55,7 +55,7 @@ const (
 	flagUnread                          // Its tool has not been given the token,
 	flagRead                            // or has, for good.
 	flagFuture                          // It was once seen stamped in the future.
-	flagTimes                           // Only in a fact: its status has waitedMs and workerLagMs.
+	_                                   // storesTimes
 	flagCancelDropped                   // A cancellation of it was given up, by a person or because no worker had a cancel function.
 	flagPending                         // Its provider has accepted the call, and its result is still to come,
 	flagConfirmed                       // or has reported that it is final,
@@ -67,17 +67,17 @@ const (
 	_
 	flagChanged   // It is AMENDED, to another amount or intent.
 	flagGrouped   // It was granted with others.
-	flagBlamed    // Only in a fact: its status has blamed.
+	_             // storesBlamed
 	flagEndListed // The list of effects has its compensation.
-	// These are stored from level 2 on. See word.go.
-	flagAmountFinal     // Its amount is from a final answer,
-	flagAmountPending   // or from a pending one,
-	flagAmountReported  // or from a report or a correction. The weightiest counts.
-	flagReceiptPending  // Its receipt is from a pending answer,
-	flagReceiptReported // or from a report.
-	flagFeeAwaited      // It was cancelled or has ended, and no fee is on record for that.
-	flagByHand          // Only in a fact: its status has byHand.
+
+	// The bits between are evidence.
+	flagFeeAwaited    flags = 1 << 28 // It was cancelled or has ended, and no fee is on record for that.
+	flagPartFailed    flags = 1 << 52 // A stated follow-up of its sale has failed, and has not been made anew.
+	flagRefundUnclear flags = 1 << 53 // It is a charge whose price rests on an unclear fall.
 )
+
+// These bits of a moved fact's flags say which optional fields it has.
+const storesTimes, storesBlamed, storesByHand flags = 1 << 9, 1 << 21, 1 << 29
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }
 
@@ -95,24 +95,28 @@ type terms struct {
 	spelling            uint32
 	seq                 uint32 // Of its request.
 	toolID
+	stated *stated // Nil for most.
 }
 
 // A status is the part of a claim that changes.
 type status struct {
-	state       state
-	want        want
-	ends        ends
+	state   state
+	want    want
+	ends    ends
+	entered bool // Its latest fact is from wire.MoneyLevel or later. See entries.go.
+	evidence
 	flags       flags
 	amount      int64
 	receipt     offset // The fact that carries it.
 	commitSeq   uint64
 	commitEpoch uint64
-	cancelledBy offset // The attempt that began to cancel it.
-	movedMs     int64  // When the state last changed, or an effect became unfounded or disputed.
-	waitedMs    uint64 // In doubt, as leaders have measured on their monotonic clocks.
-	workerLagMs uint64 // How much earlier its worker's clock put the grant.
-	blamed      offset // The attempt that left it unfounded, while that step must deal with it.
-	byHand      offset // Its latest manual finding. See byhand.go.
+	cancelledBy offset   // The attempt that began to cancel it.
+	movedMs     int64    // When the state last changed, or an effect became unfounded or disputed.
+	waitedMs    uint64   // In doubt, as leaders have measured on their monotonic clocks.
+	workerLagMs uint64   // How much earlier its worker's clock put the grant.
+	blamed      offset   // The attempt that left it unfounded, while that step must deal with it.
+	byHand      offset   // Its latest manual finding. See byhand.go.
+	rare        *details // Nil for most.
 }
 
 type claim struct {
@@ -133,7 +137,7 @@ type claim struct {
 // initClaim takes the terms from a granted fact that was read from the history.
 func (t *taskState) initClaim(c *claim, f *fact, stepName string, epoch uint64) *claim {
 	c.at, c.last, c.terms, c.stepName, c.epoch, c.claimedMs = f.at, f.at, f.terms, stepName, epoch, f.ms
-	c.status = status{state: claimed, amount: f.status.amount, movedMs: f.ms}
+	c.status = status{state: claimed, amount: f.status.amount, rare: f.status.rare, movedMs: f.ms}
 	t.keepNames(c)
 	if t.version == 1 {
 		c.oldSpelling = Normalize(c.kind) != c.kind || Normalize(c.subject) != c.subject

@@ -129,7 +129,7 @@ func (t rulebook) ruleOnBase(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	case how == relAmends && v.dry.removes(base):
 		v.unfit = "it would have been cancelled by then"
 		return claimBaseUnfit
-	case how == relAmends && (len(t.unrepeatedAmendments(base, r, v)) > 0 || t.owesImportedAmendment(base, v)) && !v.mendsOwnChange(base):
+	case how == relAmends && (len(t.unrepeatedAmendments(base, r, v)) > 0 || t.owesImportedAmendment(base, v)) && !v.mendsOwnChange(base) && !t.risesToPrice(base, r):
 		return claimDrifts
 	}
 	if !v.dry.cancels(base) {
@@ -268,6 +268,7 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 	case n.how != relAmends:
 		f.status.state, f.status.cancelledBy = cancelling, f.attempt
 		f.status.flags |= x.swappedForOldLeaders()
+	case x.keepsPlan(c):
 	case amount != base.amount || c.heldSlot() != base.heldSlot():
 		f.status.flags |= flagChanged
 	}
@@ -292,9 +293,6 @@ func (t presenter) chainOf(c *claim) []*v1.Amended {
 // whenAmended returns a claim as it was when its amendment committed, since a receipt or an amount may come for it later.
 func (t presenter) whenAmended(base, amendment offset) *claim {
 	now := t.claimAt(base)
-	if now.state == amended && now.receipt < amendment {
-		return now
-	}
 	// Its entry comes just before the amendment's, unless it ended during that call.
 	for seq := t.claimAt(amendment).commitSeq; seq > 2; seq-- {
 		entry := t.effectsAfter(seq-2, 1)[0]
@@ -319,7 +317,7 @@ func (t presenter) chainWith(c *claim, baseOf func(base, amendment offset) *clai
 	for i := n - 1; i >= 0; i-- {
 		base, part := baseOf(t.graph.amendedBy(at), at), &parts[i]
 		at = base.at
-		chain[i], part.Token, part.Amount = part, base.tokenText(), base.amount
+		chain[i], part.Token, part.Amount, part.Part = part, base.tokenText(), base.amount, t.showPart(base)
 		// The original's receipt and the latest are the likeliest to be needed. Those that cannot fit are not read.
 		if i == 0 || room >= 0 {
 			part.Receipt = t.payload(base.receipt)

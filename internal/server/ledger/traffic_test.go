@@ -166,7 +166,7 @@ func (g *traffic) rarity() any {
 		c = recent(g, g.claims)
 		mark := &v1.MarkRequest{Attempt: &v1.Attempt{Task: key.Name, Step: c.Step, Epoch: c.Epoch}, Token: c.Token, Read: g.chance(30)}
 		if draw < 60 {
-			mark.Amount, mark.Seq = new(c.Amount), uint64(draw-55)
+			mark.Amount, mark.Seq = new(c.Amount), uint64(draw-54)
 		}
 		return mark
 	case draw < 78:

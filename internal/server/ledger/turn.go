@@ -58,7 +58,7 @@ func (t rulebook) judgeTurn(s *step, r *v1.CheckTurnRequest) *turn {
 // goTogether reports whether two calls in a row may be sent at once: new bookings of one kind may.
 func goTogether(a, b *turnCall) bool {
 	isNew := func(c *turnCall) bool {
-		return c.request != nil && c.verdict.ruling == claimGranted && c.verdict.base == nil && len(c.Claim.Needs) == 0 && !c.verdict.plannedTwice
+		return c.request != nil && c.verdict.ruling == claimGranted && c.verdict.base == nil && len(c.Claim.Needs) == 0 && !c.verdict.plannedTwice && !followsUp(c.Claim)
 	}
 	return isNew(a) && isNew(b) && a.verdict.slot.kind == b.verdict.slot.kind
 }
@@ -202,7 +202,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	u.planned = append(u.planned, c)
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
-		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, u.amountHeld(r, v.base)})
+		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, u.amountHeld(v.asJudged(r), v.base)})
 	} else {
 		u.dry.refusedOver = append(u.dry.refusedOver, v.others...)
 	}
@@ -251,7 +251,7 @@ func (u *turn) losesNeededToken(r *v1.ClaimRequest) bool {
 
 func (u *turn) sameClaim(a, b *v1.ClaimRequest) bool {
 	sameMaker := a.Provider == b.Provider && toolID{hashTool(a.Tool), a.ToolVariant}.sameTool(b)
-	return a.Intent.EqualVT(b.Intent) && sameMaker && a.Amount == b.Amount && u.env.requests.samePayload(a.Request, b.Request, b.Decimals) && !amends(b)
+	return a.Intent.EqualVT(b.Intent) && sameMaker && a.Amount == b.Amount && u.env.requests.samePayload(a.Request, b.Request, b.Decimals) && !amends(b) && a.Terms.EqualVT(b.Terms)
 }
 
 // changes reports whether the calls so far would book or cancel something that a need names.

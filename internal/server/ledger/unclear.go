@@ -35,6 +35,9 @@ func (x *call) holdAmount(c *claim, r *v1.ClaimRequest, base *claim) {
 
 // amountHeld is what a claim takes of its budget at its grant.
 func (t rulebook) amountHeld(r *v1.ClaimRequest, base *claim) int64 {
+	if followsUp(r) && !amends(r) { // It has yet to be turned into a total.
+		return 0
+	}
 	if amends(r) && r.Amount == 0 && !r.AmountIsZero && !decidesItself(r) && base.amount > 0 {
 		return base.amount
 	}
@@ -69,6 +72,12 @@ func (t rulebook) whyUnclear(base *claim, how relation, s slot) string {
 // the one that it came with or for the actual one, and an amount that either side leaves out is no difference.
 func (t rulebook) wasClaimedFor(c *claim, r *v1.ClaimRequest, granted *fact) bool {
 	amount := granted.status.amount
+	if c.statesOtherwise(r.Terms) {
+		return false
+	}
+	if c.purpose() != unstated {
+		amount = c.stated.asked
+	}
 	if c.flags.has(flagImported) {
 		if c.flags.has(flagAmountUnknown) || r.Amount == 0 && !r.AmountIsZero || r.Amount == amount && amount != 0 {
 			return true
@@ -119,7 +128,7 @@ func (t rulebook) chainIsCut(c *claim) bool {
 
 // confirmLate takes a report of CONFIRMED for a claim whose result is on record already.
 func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
-	otherAmount := r.Amount != nil && *r.Amount != c.amount
+	otherAmount := c.hasOtherAmount(r.Amount)
 	var confirmed flags
 	switch {
 	case !c.state.holds() && c.state != amended:
@@ -127,7 +136,7 @@ func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 		if c.flags.has(flagEnded) && !c.flags.has(flagConfirmed) {
 			x.contradict(c, c.flags|flagConfirmed)
 		}
-	case !otherAmount:
+	case !otherAmount, c.failed() && x.graph.amendedBy(c.at) != 0:
 	case c.state == amended:
 		if heir := x.heir(c); heir.state == committed && !c.flags.has(flagOtherAmount) {
 			x.setFlags(c, c.flags|flagConfirmed|flagOtherAmount)
@@ -137,6 +146,10 @@ func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 		x.contradict(c, c.flags) // Two reports disagree, and either may be the later.
 	default:
 		confirmed = flagConfirmed
+		// The tool took the amount that is on record, so the rest may have been refunded by hand, and would be charged again.
+		if c.state == committed && x.totalAt(c, *r.Amount) < c.amount && x.hasNeeds(c) {
+			confirmed |= flagContradicted
+		}
 	}
 	f := x.move(c, c.state, causeReport)
 	f.status.flags |= confirmed
@@ -153,6 +166,6 @@ func (x *call) contradict(c *claim, flags flags) {
 
 // contradictsReport reports whether a Commit's amount is not the one that a report gave before it.
 func (t rulebook) contradictsReport(c *claim, r *v1.CommitRequest) bool {
-	disagree := !r.Pending && r.Amount != nil && *r.Amount != c.amount
-	return disagree && t.amountSource(c) == fromReport && *r.Amount != t.claimAsOf(c.at).amount
+	disagree := !r.Pending && c.hasOtherAmount(r.Amount)
+	return disagree && t.amountSource(c) == fromReport && t.claimAsOf(c.at).hasOtherAmount(r.Amount)
 }

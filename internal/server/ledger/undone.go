@@ -29,7 +29,7 @@ func (t rulebook) leavingEffects(s *step) (leaving []*claim) {
 func (t rulebook) lostEffects(s *step) (lost []*claim) {
 	for _, at := range s.linked(linkRelies) {
 		c := t.claimAt(at)
-		for c.state == amended && (!c.flags.has(flagChanged) || t.successorOf(c).stepName == s.name) {
+		for c.state == amended && !t.failedForGood(c) && (!c.flags.has(flagChanged) || t.successorOf(c).stepName == s.name) {
 			c = t.successorOf(c)
 		}
 		if t.isLostTo(s, c) && !hasClaim(lost, c) {
@@ -50,7 +50,7 @@ func (t rulebook) isLostTo(s *step, c *claim) bool {
 	if c.state == compensated && t.cancellerOf(c) == s.name {
 		return false // The step itself did without it.
 	}
-	failedInPart := c.flags.has(flagDisputed) || c.flags.has(flagEnded) && t.committedAmendment(c)
+	failedInPart := c.flags.has(flagDisputed) || c.flags.has(flagEnded) && t.committedAmendment(c) && (c.purpose() == unstated || s.hasLink(linkRelies, c.at))
 	return failedInPart || c.gone() && (c.state != duplicate || t.cancellerOf(c) != s.name)
 }
 

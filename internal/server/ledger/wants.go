@@ -120,7 +120,7 @@ func (t folder) foldNodeNote(f *fact, note *wire.Note) {
 	}
 	if note.Refunded != 0 || note.Unrefunded {
 		n := t.graph.edit(at)
-		if c.flags.has(flagRefunds | flagRefundsUnlessPrice) { // The grant's own note comes before these flags.
+		if c.isPastItsGrant() {
 			n.recounts = append(n.recounts, recount{c.last, n.refunded})
 		}
 		n.refunded = note.Refunded

@@ -20,7 +20,7 @@ type word struct {
 }
 
 // Sources come in the order of their weight for an amount.
-type source int
+type source uint8
 
 const (
 	fromNobody source = iota
@@ -30,16 +30,8 @@ const (
 	fromCorrection
 )
 
-// sources has the flags that record each. A receipt is what the tool returns, so there an answer outweighs a report.
-var sources = [...]struct {
-	amountFlag, receiptFlag flags
-	receiptWeight           int
-}{
-	fromPendingAnswer: {flagAmountPending, flagReceiptPending, 1},
-	fromFinalAnswer:   {flagAmountFinal, 0, 3},
-	fromReport:        {flagAmountReported, flagReceiptReported, 2},
-	fromCorrection:    {flagAmountReported, flagReceiptCorrected, 4},
-}
+// A receipt is what the tool returns, so there an answer outweighs a report.
+var receiptWeights = [...]int{fromPendingAnswer: 1, fromReport: 2, fromFinalAnswer: 3, fromCorrection: 4}
 
 func answerOf(receipt []byte, amount *int64, pending bool) word {
 	if pending {
@@ -50,16 +42,12 @@ func answerOf(receipt []byte, amount *int64, pending bool) word {
 
 func (t rulebook) amountSource(c *claim) source {
 	switch {
-	case c.flags.has(flagAmountReported):
-		return fromReport
-	case c.flags.has(flagAmountFinal):
-		return fromFinalAnswer
-	case c.flags.has(flagAmountPending):
-		return fromPendingAnswer
+	case c.amountFrom != fromNobody:
+		return c.amountFrom
 	case c.spelled, c.flags.has(flagAmountUnknown | flagPending):
 		return fromNobody
 	case c.commitSeq != 0 || c.amount != t.claimAsOf(c.at).amount:
-		return fromFinalAnswer // An import, or a claim from before level 2, has no such flags.
+		return fromFinalAnswer // An import, or a claim from before level 2, does not say.
 	}
 	return fromNobody
 }
@@ -68,11 +56,9 @@ func (c *claim) receiptSource() source {
 	switch {
 	case c.receipt == 0:
 		return fromNobody
-	case c.flags.has(flagReceiptCorrected):
-		return fromCorrection
-	case c.flags.has(flagReceiptReported):
-		return fromReport
-	case c.flags.has(flagReceiptPending | flagPending):
+	case c.receiptFrom != fromNobody:
+		return c.receiptFrom
+	case c.flags.has(flagPending):
 		return fromPendingAnswer
 	}
 	return fromFinalAnswer
@@ -81,7 +67,7 @@ func (c *claim) receiptSource() source {
 // newsIn returns a word without the parts that what is on record outweighs.
 func (t rulebook) newsIn(c *claim, w word) word {
 	bonus := count(w.winsTies)
-	if sources[w.from].receiptWeight+bonus <= sources[c.receiptSource()].receiptWeight {
+	if receiptWeights[w.from]+bonus <= receiptWeights[c.receiptSource()] {
 		w.receipt = nil
 	}
 	if w.amount != nil && int(w.from)+bonus <= int(t.amountSource(c)) {
@@ -93,7 +79,7 @@ func (t rulebook) newsIn(c *claim, w word) word {
 // amountAfter is a claim's amount once it has heard a word.
 func (t rulebook) amountAfter(c *claim, w word) int64 {
 	if amount := t.newsIn(c, w).amount; amount != nil {
-		return *amount
+		return t.totalAt(c, *amount)
 	}
 	return c.amount
 }
@@ -101,22 +87,24 @@ func (t rulebook) amountAfter(c *claim, w word) int64 {
 // hear adds the news in a word to the fact that is recorded next.
 func (x *call) hear(f *fact, c *claim, w word) {
 	w = x.newsIn(c, w)
-	x.learn(f, w.receipt, w.amount)
+	x.learn(f, c, w.receipt, w.amount)
 	if len(w.receipt) > 0 {
-		f.status.flags = f.status.flags&^(flagReceiptPending|flagReceiptReported) | sources[w.from].receiptFlag
+		if f.status.receiptFrom = w.from; w.from == fromFinalAnswer {
+			f.status.receiptFrom = fromNobody
+		}
 	}
 	if w.amount != nil {
-		f.status.flags |= sources[w.from].amountFlag
+		f.status.amountFrom = max(c.amountFrom, min(w.from, fromReport))
 	}
 }
 
 // learn puts a receipt and an amount in the fact that is recorded next. What is not given stays as it was.
-func (x *call) learn(f *fact, receipt []byte, amount *int64) {
+func (x *call) learn(f *fact, c *claim, receipt []byte, amount *int64) {
 	if len(receipt) > 0 {
 		f.payload, f.status.receipt = receipt, x.history.End()
 	}
 	if amount != nil {
-		f.status.amount = *amount
+		x.setAmount(c, &f.status, *amount)
 		f.status.flags &^= flagAmountUnknown
 	}
 }
@@ -124,8 +112,8 @@ func (x *call) learn(f *fact, receipt []byte, amount *int64) {
 // hearLate takes a word that moves its claim nowhere, since another has come first. f is a move to the same state.
 // A person must look if something was built on the old amount, or if the provider has given two final ones.
 func (x *call) hearLate(f fact, c *claim, w word) {
-	if c.state == amended {
-		w.amount = nil // Its amendment has the total.
+	if c.state == amended && !x.sumsFollow(c) || c.failed() && x.failsAlone(c) {
+		w.amount = nil // Its amendment has the total, or it has been taken out of that.
 	}
 	w = x.newsIn(c, w)
 	turnsFinal := c.flags.has(flagPending) && w.from != fromPendingAnswer
@@ -135,9 +123,9 @@ func (x *call) hearLate(f fact, c *claim, w word) {
 	if turnsFinal {
 		f.status.flags &^= flagPending
 	}
-	wasFinal := x.amountSource(c) == fromFinalAnswer && c.amount != x.claimAsOf(c.at).amount
+	wasFinal := x.amountSource(c) == fromFinalAnswer && c.saidAmount() != x.claimAsOf(c.at).saidAmount()
 	x.hear(&f, c, w)
-	repriced := f.status.amount != c.amount
+	repriced := f.status.totals() != c.totals()
 	if repriced && c.state.holds() && (wasFinal || len(x.graph.at(c.at).dependents) > 0 || x.successorOf(c) != nil) {
 		f.status.flags |= flagContradicted
 	}
@@ -153,7 +141,7 @@ func (x *call) hearLate(f fact, c *claim, w word) {
 func (x *call) recordWord(f *fact, c *claim) {
 	repriced := f.status.amount != c.amount
 	x.record(f, nil, c)
-	if !repriced || !x.committedAmendment(c) || !c.state.holds() {
+	if !repriced || !x.committedAmendment(c) || !c.state.holds() || x.keepsPlan(c) {
 		return
 	}
 	base := x.baseOf(c)
@@ -172,14 +160,17 @@ func (x *call) setFee(f *fact, c *claim, fee int64) {
 	switch {
 	case fee != 0:
 		f.status.flags &^= flagFeeAwaited
-	case !c.flags.has(flagUndoFailed): // After that, the flag says whether the first cancellation's fee has come.
+	case !c.flags.has(flagUndoFailed) || c.state == cancelling && c.details().failedCancels > 0:
 		f.status.flags |= flagFeeAwaited
 	}
 }
 
-// hearLateFee takes the fee of a CANCELLED that a report, or another finding, has overtaken.
+// hearLateFee takes the fee of a CANCELLED that a report, or another finding, has overtaken. A cancellation that has failed has none.
 func (x *call) hearLateFee(c *claim, finding *v1.Finding) {
-	if finding.GetAmount() != 0 && c.flags.has(flagFeeAwaited) {
+	hasFailed := c.flags.has(flagUndoFailed) && c.flags.has(flagKept) && x.env.Level >= wire.MoneyLevel
+	if hasFailed {
+		x.setFlags(c, c.flags&^flagFeeAwaited)
+	} else if finding.GetAmount() != 0 && c.flags.has(flagFeeAwaited) {
 		f := x.findingFact(c, c.state, finding)
 		x.setFee(&f, c, finding.GetAmount())
 		x.record(&f, nil, c)

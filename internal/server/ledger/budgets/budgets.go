@@ -2,6 +2,7 @@
 package budgets
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -10,8 +11,9 @@ import (
 
 // A Limit is one budget of a task's settings.
 type Limit struct {
-	Name   string
-	Amount int64
+	Name     string
+	Amount   int64
+	Currency string // Empty until the settings or a claim name one.
 }
 
 // An Account is a budget, and what has been charged to it.
@@ -67,9 +69,14 @@ func (list *Accounts) SetLimits(limits []Limit) {
 	}
 	for _, limit := range limits {
 		a := list.Open(limit.Name)
-		a.Amount, a.Hidden = limit.Amount, false
+		a.Amount, a.Currency, a.Hidden = limit.Amount, cmp.Or(limit.Currency, a.Currency), false
 	}
 	*list = slices.DeleteFunc(*list, func(a Account) bool { return a.Hidden && !a.InUse() })
+}
+
+// Meets reports whether a limit asks for no change to this one. One that names no currency leaves that as it is.
+func (l Limit) Meets(asked Limit) bool {
+	return l.Name == asked.Name && l.Amount == asked.Amount && (asked.Currency == "" || asked.Currency == l.Currency)
 }
 
 // Limits returns the settings.
@@ -82,13 +89,25 @@ func (list Accounts) Limits() (limits []Limit) {
 	return limits
 }
 
+const hidden, hasCurrency = 1, 2
+
 // Code handles the stored form. The names that it reads share the record's memory.
 func (list *Accounts) Code(c *history.Codec) {
 	for i := range history.List(c, (*[]Account)(list)) {
 		a := &(*list)[i]
 		c.Alias(&a.Name)
 		c.Int(&a.Amount)
-		c.Bool(&a.Hidden)
+		var marks uint8 // It was a bool before currencies.
+		if a.Hidden {
+			marks |= hidden
+		}
+		if a.Currency != "" {
+			marks |= hasCurrency
+		}
+		c.Byte(&marks)
+		if a.Hidden = marks&hidden != 0; marks&hasCurrency != 0 {
+			c.Text(&a.Currency)
+		}
 		history.Number(c, &a.Holders)
 		for _, half := range [...]*uint64{&a.Reserved.hi, &a.Reserved.lo, &a.Spent.hi, &a.Spent.lo} {
 			c.Uint(half)

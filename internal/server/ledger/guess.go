@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/wire"
+)
+
+// A claim may state no purpose, and an amendment then gives only a new total. This file has every guess about such
+// claims. Where a wrong one would move wrong money, the claim is refused with advice, or is listed.
+
+// paymentKind is taken for that of a charge.
+const paymentKind = "payment"
+
+func (t rulebook) looksLikePayment(c *claim) bool {
+	return t.hasNeeds(c) || c.heldSlot().kind == paymentKind
+}
+
+// guessPurpose is for the entry of a claim that is about to have an amount.
+func (t rulebook) guessPurpose(c *claim, amount int64) v1.Purpose {
+	switch at := t.graph.amendedBy(c.at); {
+	case at == 0 && t.looksLikePayment(c):
+		return purposeCharge
+	case at == 0:
+		return purposeBook
+	case t.guessRefund(c, t.claimAt(at), amount) > 0 || c.commitSeq != 0 && t.refundOf(c) > 0:
+		return purposeRefund
+	}
+	return purposeAdd
+}
+
+// A fall is the guess, made at an amendment's grant, of what a lower total means. The total itself may come much later.
+type fall uint8
+
+const (
+	fallReprices           fall = iota // The charge follows its bookings, which cost less now.
+	fallRefunds                        // Money is given back.
+	fallRefundsUnlessPrice             // The same, unless it leaves the price of the bookings.
+	fallIsUnclear                      // It counts as the last, but may be the capture of a hold, or a new price with a tax.
+)
+
+// guessFall follows the facts that give an amendment its needs.
+func (x *call) guessFall(c, base *claim, namesNeeds bool) fall {
+	unfounded, price := base.unfounded(), x.priceAfter(c, base)
+	mendsOwnChange := base.blamed != 0 && x.stepNameOf(base.blamed) == c.stepName
+	cheaper := x.needsGotCheaper(base)
+	guess := fallRefunds
+	switch {
+	case !x.hasNeeds(base), namesNeeds && (unfounded || cheaper), unfounded && mendsOwnChange && price < base.amount:
+		return fallReprices
+	case cheaper, !unfounded && base.amount > price && !x.wasRaised(base):
+		guess = fallIsUnclear
+	case unfounded || namesNeeds:
+		guess = fallRefundsUnlessPrice
+	}
+	if guess != fallRefunds {
+		x.note(0, c.at, &wire.Note{Price: &price})
+	}
+	return guess
+}
+
+// needsGotCheaper reports whether a booking that a charge needs has turned out to cost less, since the charge was granted.
+func (t rulebook) needsGotCheaper(charge *claim) bool {
+	return slices.ContainsFunc(t.standingNeeds(charge), func(need *claim) bool {
+		return need.last > charge.at && need.commitSeq != 0 && need.amount < t.claimAsOf(t.effectsAfter(need.commitSeq-1, 1)[0]).amount
+	})
+}
+
+// wasRaised reports whether an effect has had an addition, which explains a total above the price of its needs.
+func (t rulebook) wasRaised(effect *claim) bool {
+	return slices.ContainsFunc(t.partsOf(effect)[1:], func(part *claim) bool { return part.amount > t.baseOf(part).amount })
+}
+
+// guessRefund is what an amendment gives back, if it has a total.
+func (t rulebook) guessRefund(c, base *claim, total int64) int64 {
+	if total >= base.amount || c.fall == fallReprices || c.fall != fallRefunds && t.isThePrice(c, base, total) {
+		return 0
+	}
+	return base.amount - total
+}
+
+// isThePrice reports whether an amendment's total is the price of its needs. That total may come after they have changed, so
+// their price at the grant counts too, and it alone once one of them has gone.
+func (t rulebook) isThePrice(c, base *claim, total int64) bool {
+	n := t.graph.at(c.at)
+	if n.priced && (total == n.price || n.lostBase) {
+		return total == n.price
+	}
+	return total == t.priceAfter(c, base)
+}
+
+// priceAfter is the price of an amendment's needs, less its base's refunds.
+func (t rulebook) priceAfter(c, base *claim) int64 { return t.priceOfNeeds(c) - t.refundedOf(base) }
+
+// priceOfNeeds adds up the COMMITTED effects that a claim's needs name now.
+func (t rulebook) priceOfNeeds(c *claim) int64 {
+	return totalOf(oldestOf(take(t.namedByNeeds(c), 2*MaxNeeds), noLimit))
+}
+
+func totalOf(bases []*claim) int64 {
+	var total budgets.Sum
+	for _, base := range bases {
+		if base.state == committed {
+			total.Add(budgets.SumOf(base.amount))
+		}
+	}
+	return total.Shown()
+}
+
+// restsOnUnclearRefund reports whether a new charge may have been lowered by something that was no refund.
+func (t rulebook) restsOnUnclearRefund(c, earlier *claim) bool {
+	unclear := func(part *claim) bool { return part.fall == fallIsUnclear && t.refundOf(part) > 0 }
+	return t.env.Level >= wire.MoneyLevel && t.refundedOf(c) > 0 && c.amount != t.priceOfNeeds(c) && slices.ContainsFunc(t.partsOf(earlier), unclear)
+}
+
+// equalRefund returns another step's amendment that gave back what this one would, for the same request, or nil. The two may be one refund
+// that was asked for twice.
+func (t rulebook) equalRefund(r *v1.ClaimRequest, v *claimVerdict) *claim {
+	base := v.base
+	reprices := base.unfounded() || v.losesNeed || len(r.Needs) > 0 && r.Amount == totalOf(v.needs)-t.refundedOf(base)
+	if reprices || v.unpriced || !t.isPayment(base) {
+		return nil
+	}
+	namesTotal := r.Amount != 0 || r.AmountIsZero || decidesItself(r)
+	for _, part := range t.partsOf(base)[1:] {
+		gaveBack := t.baseOf(part).amount - part.amount
+		equal := namesTotal && gaveBack == base.amount-r.Amount || !namesTotal && len(r.Request) > 0
+		if samePayload, _ := t.sameRequest(part, r); samePayload && equal && gaveBack > 0 && part.stepName != v.step.name {
+			return part
+		}
+	}
+	return nil
+}
+
+// A caller who takes refunds off a charge itself must get the same price in a retry as at first. So its retry is not shown the refunds
+// that it has yet to repeat. If a new charge is made at that price, it starts without them, and they are made anew.
+
+// refundedFor is what a dry run shows: the refunds so far of the effect that it names, or that has its slot, or had it.
+func (t rulebook) refundedFor(r *v1.ClaimRequest, v *claimVerdict) int64 {
+	if t.graph == nil {
+		return 0
+	}
+	effect := t.findClaimByText(r.Follows.GetToken())
+	if effects := t.effectsFilling(&v.slot); effect == nil && len(effects) > 0 {
+		effect = effects[0]
+	}
+	if effect = t.refundsComeFrom(effect, &v.slot); effect == nil {
+		return 0
+	}
+	effect = t.heir(effect)
+	refunded := t.refundedOf(effect)
+	if refunded == 0 || effect.state != committed || t.outOfDate(effect, r, v) {
+		return refunded
+	}
+	return refunded - t.refundsOf(effect, v.step.awaitsRepeat)
+}
+
+// refundsHonoured is how much of an earlier sale's refunds a new one has left out of its price.
+func (t rulebook) refundsHonoured(c, earlier *claim) int64 {
+	refunded := t.refundedOf(earlier)
+	if c.purpose() != unstated && !c.stated.net {
+		return refunded
+	}
+	if own := t.refundsOf(earlier, c.step.mayRepeat); own > 0 && c.amount == t.priceOfNeeds(c)-(refunded-own) {
+		return refunded - own
+	}
+	return refunded
+}
+
+// refundsOf adds up what some parts of an effect gave back.
+func (t rulebook) refundsOf(effect *claim, counts func(part *claim) bool) (sum int64) {
+	for _, part := range t.partsOf(effect)[1:] {
+		if counts(part) {
+			sum += t.refundOf(part)
+		}
+	}
+	return sum
+}
+
+// outgrewRise reports whether a part raised a charge, and the charge's needs have changed again since. A retry's other total is then no repeat of it.
+func (t rulebook) outgrewRise(effect, part *claim) bool {
+	return effect.unfounded() && part.amount > t.baseOf(part).amount
+}
+
+// risesToPrice reports whether an amendment raises an unfounded charge to the price of the needs that it names.
+func (t rulebook) risesToPrice(charge *claim, r *v1.ClaimRequest) bool {
+	if !charge.unfounded() || len(r.Needs) == 0 || r.Amount <= charge.amount {
+		return false
+	}
+	needs, _ := t.findNeeds(r.Needs, nil)
+	return r.Amount == totalOf(needs)-t.refundedOf(charge)
+}

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A report with terms tells of a follow-up that was made outside the ledger, such as a refund in the provider's dashboard.
+// It becomes the one claim of a step of its own, which begins and finishes in this write.
+
+// partMadeOutside returns the part that a report with terms is about, and records it if it is new. Otherwise it returns a refusal.
+func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.Result) {
+	if at := x.graph.amendedBy(named.at); at != 0 && named.commitSeq == 0 {
+		named = x.claimAt(at)
+	}
+	sale := x.heir(named)
+	if known := x.partReported(sale, r); known != nil {
+		return known, nil
+	}
+	inTheWay := sale
+	if next := x.openSuccessor(sale); next != nil {
+		inTheWay = next
+	}
+	terms := r.Terms.CloneVT()
+	terms.Net = true // The amount is what has moved.
+	why := x.whyNotFollowUp(sale, terms, r.GetAmount())
+	switch {
+	case inTheWay.state.pending() || sale.flags.has(flagPending): // That may be the very call.
+		return nil, x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{inTheWay}, "%v, and is not final; report this again once it is", inTheWay)
+	case sale.state != committed:
+		why = "it does not stand"
+	case x.graph.amendments(sale.at) >= MaxAmendments:
+		why = "it has as many parts as are allowed"
+	case r.Amount == nil && terms.Purpose != purposeRelease:
+		why = "the report gives no amount"
+	}
+	if why != "" {
+		return nil, x.refuse(v1.Reason_REASON_CONFLICT, []*claim{sale}, "%v, and the %s cannot be recorded: %s", sale, nameOf(terms.Purpose), why)
+	}
+	return x.recordOutside(sale, terms, r), nil
+}
+
+// partReported finds a part by a report's key, or by its receipt, which a call through the ledger may have had.
+func (t rulebook) partReported(sale *claim, r *v1.ReportRequest) *claim {
+	for _, part := range slices.Backward(t.partsOf(sale)[1:]) {
+		if part.purpose() == r.Terms.Purpose && part.stated.key == r.Terms.Key {
+			return part
+		}
+		receipt := t.payload(part.receipt)
+		if len(receipt) > 0 && part.purpose() != purposeAdd && (string(idIn(receipt)) == r.Terms.Key || bytes.Equal(receipt, r.Receipt) && part.purpose() == unstated) {
+			return part
+		}
+	}
+	return nil
+}
+
+func (x *call) recordOutside(sale *claim, asked *v1.Terms, r *v1.ReportRequest) *claim {
+	call, first := x.followUpOf(sale, asked, r.GetAmount())
+	k := x.routed(x.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(asked.Purpose)+"/"+asked.Key))
+	text := k.text()
+	s := x.newStep("reported-" + string(text[:]))
+	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s)}, s, nil)
+	granted := terms{token: k, fence: x.nextFence(), slot: sale.heldSlot(), provider: sale.provider, budget: sale.budget, spelled: true, stated: call}
+	x.record(&fact{kind: factGranted, attempt: s.began, status: first, terms: granted}, s, nil)
+	c := s.claims[0].resident
+	x.relate(c.at, relAmends, sale.at)
+	inherited := x.recordNeeds(c, nil, nil)
+	x.makeWayFor(c, c.amount)
+	f := x.moveBy(s, c, committed, causeReport)
+	inherited.giveTo(&f.status)
+	f.status.flags |= flagStandsAlone
+	x.learn(&f, c, r.Receipt, nil)
+	x.record(&f, nil, c)
+	x.followMoves()
+	x.end(s, causeFinished, nil)
+	return x.claimAt(c.at)
+}

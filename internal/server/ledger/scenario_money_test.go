@@ -1,0 +1,89 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// The scenarios' words for money:
+//
+//	claim, import, report ... [for=PURPOSE cur=CURRENCY key= of=ID rest net]
+//	report ... [as=ID]     names the part that a report with terms records
+//	set ... [cur=CURRENCY]  of every budget
+//	part ID                its own amount, and its sale's totals after it
+//	entries                all of them, read two at a time
+//	money                  what stands, by kind and currency
+func (s *script) addMoneyFields(w words, request any) any {
+	switch r := request.(type) {
+	case *v1.ImportRequest:
+		r.Terms = s.terms(w)
+	case *v1.ReportRequest:
+		r.Terms = s.terms(w)
+	case *v1.SetTaskRequest:
+		for name := range r.Budgets {
+			if currency := w.text("cur"); currency != "" {
+				r.Currencies = map[string]string{name: currency}
+			}
+		}
+	}
+	return request
+}
+
+func (s *script) terms(w words) *v1.Terms {
+	if w.text("for")+w.text("cur") == "" {
+		return nil
+	}
+	return &v1.Terms{
+		Purpose: v1.Purpose(v1.Purpose_value["PURPOSE_"+strings.ToUpper(w.text("for"))]), Currency: w.text("cur"),
+		Key: w.text("key"), Of: s.token(w.text("of")), ReleasesRest: w.has("rest"), Net: w.has("net"),
+	}
+}
+
+func (s *script) nameReported(w words, c *v1.Claim) {
+	if id := w.text("as"); id != "" && c != nil {
+		s.tokens[id], s.ids[c.Token] = c.Token, id
+	}
+}
+
+func shortName(value fmt.Stringer) string {
+	_, name, _ := strings.Cut(value.String(), "_")
+	return strings.ToLower(name)
+}
+
+func (s *script) entries() (all []*v1.Entry) {
+	for r := (&v1.ListEntriesRequest{Task: key.Name, Limit: 2}); ; {
+		page := s.must(r).GetListEntries()
+		if all, r.Cursor = append(all, page.Entries...), page.NextCursor; r.Cursor == 0 {
+			return all
+		}
+	}
+}
+
+// moneyLine is empty for any other command.
+func (s *script) moneyLine(w words) (text string) {
+	switch w[0] {
+	case "part":
+		c := s.Claim(s.token(w[1]))
+		p := c.GetPart()
+		if p == nil {
+			return w[1] + " states nothing"
+		}
+		return fmt.Sprintf("%s is %s %d%s of %s: paid %d", w[1], shortName(p.Purpose), p.Amount, when(p.Currency != "", " %s", p.Currency), s.ids[p.Sale], p.Paid) +
+			when(p.Held != 0, ", held %d", p.Held) + when(c.Refunded != 0, ", refunded %d", c.Refunded) + when(p.Failed, ", failed") +
+			when(p.FailedCancels != 0, ", failed cancels %d", p.FailedCancels)
+	case "entries":
+		for _, e := range s.entries() {
+			text += fmt.Sprintf(" [%s %s%s%s%s by %s]", s.ids[e.Token], shortName(e.Purpose), when(e.Paid != 0, " %+d", e.Paid), when(e.Held != 0, " held%+d", e.Held),
+				when(e.Currency != "", " %s", e.Currency), shortName(e.Source))
+		}
+		return "entries" + text
+	case "money":
+		for _, t := range s.must(&v1.GetStandingRequest{Task: key.Name}).GetGetStanding().TotalsByBudget {
+			text += fmt.Sprintf(" [%s %d%s%s%s]", t.Kind, t.Amount, when(t.Currency != "", " %s", t.Currency), when(t.Held != 0, " held=%d", t.Held), when(t.Refunded != 0, " refunded=%d", t.Refunded))
+		}
+		return "money" + text
+	}
+	return ""
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A sale is a booking, a charge or a hold, with the calls that follow it up. Each call is a part of the sale. A
+// follow-up is stored as an amendment of the part before it, so the last part stands for the whole sale.
+
+const (
+	unstated       = v1.Purpose_PURPOSE_UNSPECIFIED
+	purposeBook    = v1.Purpose_PURPOSE_BOOK
+	purposeCharge  = v1.Purpose_PURPOSE_CHARGE
+	purposeHold    = v1.Purpose_PURPOSE_HOLD
+	purposeCapture = v1.Purpose_PURPOSE_CAPTURE
+	purposeRelease = v1.Purpose_PURPOSE_RELEASE
+	purposeAdd     = v1.Purpose_PURPOSE_ADD
+	purposeRefund  = v1.Purpose_PURPOSE_REFUND
+	purposeCancel  = v1.Purpose_PURPOSE_CANCEL
+)
+
+func isFollowUp(purpose v1.Purpose) bool { return purpose >= purposeCapture }
+
+// followsUp reports whether a request states a capture, a release, an addition or a refund.
+func followsUp(r *v1.ClaimRequest) bool { return isFollowUp(r.GetTerms().GetPurpose()) }
+
+// stated is what a grant keeps of v1.Terms. A claim with no purpose and no currency has none.
+type stated struct {
+	purpose           v1.Purpose
+	releasesRest, net bool
+	asked             int64 // The amount of the request, before any refunds were taken off.
+	currency, key     string
+	refundsFrom       offset // The earlier sale whose refunds this one carries on.
+}
+
+func (s *stated) code(c *codec, holder offset) {
+	codePurpose(c, &s.purpose)
+	c.Bool(&s.releasesRest)
+	c.Bool(&s.net)
+	c.Int(&s.asked)
+	c.Text(&s.currency)
+	c.Text(&s.key)
+	c.Ref(&s.refundsFrom, holder)
+}
+
+func codePurpose(c *codec, purpose *v1.Purpose) {
+	stored := uint8(*purpose)
+	c.Byte(&stored)
+	if c.Reading {
+		*purpose = v1.Purpose(stored)
+	}
+}
+
+func (t *terms) purpose() v1.Purpose {
+	if t.stated == nil {
+		return unstated
+	}
+	return t.stated.purpose
+}
+
+func (t *terms) currency() string {
+	if t.stated == nil {
+		return ""
+	}
+	return t.stated.currency
+}
+
+// firstPart returns the claim that opened the sale of a part.
+func (t *taskState) firstPart(c *claim) *claim {
+	if at := t.graph.original(c.at); at != c.at {
+		return t.claimAt(at)
+	}
+	return c
+}
+
+// isPayment reports whether a claim is a part of a charge or a hold, and not of a booking.
+func (t rulebook) isPayment(c *claim) bool {
+	if purpose := t.firstPart(c).purpose(); purpose != unstated {
+		return purpose != purposeBook
+	}
+	return t.looksLikePayment(c)
+}
+
+// asksForPayment is isPayment for a request. An addition or a refund may be a booking's, so those go by their kind too.
+func asksForPayment(r *v1.ClaimRequest) bool {
+	switch r.Terms.GetPurpose() {
+	case purposeBook:
+		return false
+	case purposeCharge, purposeHold, purposeCapture, purposeRelease:
+		return true
+	}
+	return len(r.Needs) > 0 || r.Intent.Kind == paymentKind
+}
+
+// onlyHeld reports whether an effect is a hold of which nothing has been captured.
+func (t rulebook) onlyHeld(effect *claim) bool {
+	if effect.stated == nil || t.firstPart(effect).purpose() != purposeHold {
+		return false
+	}
+	for _, part := range t.partsOf(effect) {
+		if part.purpose() == purposeCapture && !part.failed() {
+			return false
+		}
+	}
+	return true
+}
+
+// keepsPlan reports whether a part only moves the money of a payment along. Such a part undoes no step, and
+// leaves nothing unfounded.
+func (t rulebook) keepsPlan(c *claim) bool {
+	return isFollowUp(c.purpose()) && c.purpose() != purposeAdd && t.isPayment(c)
+}
+
+// failed reports whether a part was made, and its provider has said since that it ended.
+func (s *status) failed() bool { return s.commitSeq != 0 && s.flags.has(flagEnded) }
+
+// showPart is nil for a claim that states nothing.
+func (t presenter) showPart(c *claim) *v1.Part {
+	if c.stated == nil {
+		return nil
+	}
+	s, totals := c.stated, c.totals()
+	part := &v1.Part{
+		Purpose: s.purpose, Stated: s.purpose != unstated, Amount: c.amount, Currency: s.currency, Key: s.key, Sale: t.firstPart(c).tokenText(),
+		Paid: totals.paid, Held: totals.held, ReleasesRest: s.releasesRest, Failed: isFollowUp(s.purpose) && c.failed(),
+		FailedCancels: c.details().failedCancels,
+	}
+	if part.Stated {
+		part.Amount = c.details().own
+	}
+	return part
+}
