@@ -67,7 +67,7 @@ func (m *record) newAttempt(s *step, id string) *attempt {
 	s.live = &attempt{
 		step: s, id: id, epoch: s.epoch() + 1, beganAt: m.clock, granted: map[string]*claim{}, repeats: map[string]*claim{},
 		accounted: map[*claim]bool{}, repeated: map[*claim]bool{}, atOdds: map[*claim]bool{}, seq: map[*claim]uint64{},
-		keptUnasked: map[*claim]bool{},
+		keptUnasked: map[*claim]bool{}, keptBy: map[string]bool{},
 	}
 	s.attempts = append(s.attempts, s.live)
 	if id != "" {
@@ -174,7 +174,7 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 	for _, c := range m.where(func(c *claim) bool { return c.in(duplicate) && c.canceller != nil && c.canceller.step == s }) {
 		s.counts[c] = false // Nor on what it has swapped for another.
 	}
-	for _, c := range m.where(func(c *claim) bool { return s.counts[c] }) {
+	for _, c := range m.where(func(c *claim) bool { return s.counts[c] && c.by.step != s }) {
 		c.finishedOnBy = max(c.finishedOnBy, s.rank)
 	}
 	s.finishedAt, s.live = m.clock, nil

@@ -98,6 +98,7 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 	}
 	trial := m.fork()
 	trial.triesTurn = true
+	trial.lostToAmendment = nil
 	passes := true
 	for _, call := range m.repeatsFirst(a, r.Calls) {
 		reply := trial.makeCall(r, call)
@@ -106,6 +107,9 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 		}
 		a.refusedAsUndone = a.refusedAsUndone || trial.running(r.Attempt).refusedAsUndone
 		passes = passes && !reply.refused() && !strings.HasSuffix(reply.text, "differs true")
+	}
+	for _, n := range trial.lostToAmendment {
+		m.listAsDied([]*claim{m.claims[n]}, a.step)
 	}
 	reply := say("passes %v", passes)
 	reply.view = &v

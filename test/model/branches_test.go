@@ -2,6 +2,7 @@ package model
 
 // rareBranches must each be reached by some trip, or the traffic has stopped testing a rule. -v prints all the counts.
 var rareBranches = []string{
+	"BUSY: a later step is unfinished",
 	"BUSY: an import",
 	"BUSY: no takeover",
 	"CLOSED: a late request",
@@ -90,6 +91,8 @@ var rareBranches = []string{
 	"a person resolved a FOUND effect: OUTCOME_KEPT",
 	"a provider refused a cancel",
 	"a replacement was given up",
+	"a request lost to a mere amendment",
+	"a retry kept the effect that it would replace",
 	"a step did without a charge",
 	"a replacement's share was kept",
 	"a step took over an ended effect",

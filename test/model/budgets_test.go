@@ -2,6 +2,7 @@ package model
 
 import (
 	"maps"
+	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -50,17 +51,21 @@ func (m *record) reservesOnlyIncrease(c *claim) bool {
 	return !c.base.in(compensated) || overtaking != nil
 }
 
-// fits reports whether a budget has room for more, in a claim for a slot.
-func (m *record) fits(name string, more int64, slot *v1.Intent, base *claim) bool {
+// fits reports whether a budget has room for more, in a claim for a slot. A share is not kept from the replacement that it
+// is for, and a replacement in the same group uses it up.
+func (m *record) fits(name string, more int64, slot *v1.Intent, bases []*claim, group []*v1.ClaimRequest) bool {
 	b := m.budget(name)
 	used := b.Reserved + b.Spent + more
 	for _, c := range m.claims {
-		if c.asked.Budget != name || !c.makesRoom || !m.isLost(c) || c == base || overlap(c.intent(), slot) {
+		if c.asked.Budget != name || !c.makesRoom || !m.isLost(c) || slices.Contains(bases, c) || overlap(c.intent(), slot) {
 			continue
 		}
 		share := c.amount
 		for _, replacement := range m.followers(c) {
 			share = max(share-replacement.amount, 0) // The rest is reserved already.
+		}
+		if i := slices.IndexFunc(group, func(o *v1.ClaimRequest) bool { return overlap(o.Intent, c.intent()) }); i >= 0 {
+			share = max(share-group[i].Amount, 0)
 		}
 		if used <= b.Limit && used+share > b.Limit {
 			m.saw("a replacement's share was kept")
@@ -78,7 +83,7 @@ func (m *record) checkBudget(p *plea) answer {
 	if p.how == amend || p.how == replace && p.base.holds() {
 		more -= p.base.amount
 	}
-	if (p.how != amend || more > 0) && !m.fits(p.Budget, more, p.Intent, p.base) {
+	if (p.how != amend || more > 0) && !m.fits(p.Budget, more, p.Intent, []*claim{p.base, m.byToken(p.Follows.GetToken())}, p.group) {
 		return m.refuse("OVER_BUDGET", "a claim")
 	}
 	return answer{}

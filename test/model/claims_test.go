@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -63,6 +64,15 @@ func (m *record) claim(p *plea) answer {
 			return m.refuse("UNRESOLVED", "the gate", shut...)
 		}
 		return m.handRepeat(p, c)
+	}
+	keeps := r.IfDiffers == keepIfDiffers || r.IfDiffers == keepOrSwap
+	if b := p.leaving(); keeps && b != nil && b.by.step == a.step && b.in(committed) && b.intent().EqualVT(r.Intent) && !m.unfounded(b) && !m.namesOthers(r.Needs, b) &&
+		(slices.Contains(m.owed(a), b) || a.keptBy[r.ClaimId]) {
+		m.saw("a retry kept the effect that it would replace")
+		p.base, p.how = nil, 0
+		reply := m.judgeNew(p)
+		a.keptBy[r.ClaimId] = a.keptBy[r.ClaimId] || strings.HasSuffix(reply.text, "differs true")
+		return reply
 	}
 	return m.judgeNew(p)
 }
@@ -184,8 +194,7 @@ func (m *record) checkOrder(p *plea) answer {
 			return answer{}
 		}
 		if b.holds() && m.isLatersWork(b, s) && (p.how != amend || b.by.step == s || b.by.step.rank > s.rank) {
-			p.by.refusedAsUndone = true
-			return m.refuse("UNDONE", "a claim would change a later step's effect", b)
+			return m.refuseAsLaters(b, b, s, p.how != amend, "a claim would change a later step's effect")
 		}
 		if b.by.step == s {
 			return answer{}

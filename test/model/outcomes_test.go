@@ -17,7 +17,7 @@ func (m *record) mark(r *v1.MarkRequest) answer {
 		return m.refuse("CONFLICT", "Mark")
 	}
 	if r.Amount != nil {
-		if increase := *r.Amount - c.amount; increase > 0 && !r.Read && !c.confirmed && !m.fits(c.asked.Budget, increase, c.intent(), c.base) {
+		if increase := *r.Amount - c.amount; increase > 0 && !r.Read && !c.confirmed && !m.fits(c.asked.Budget, increase, c.intent(), []*claim{c.base}, nil) {
 			return m.refuse("OVER_BUDGET", "Mark")
 		}
 		c.setAmount(*r.Amount)
@@ -147,7 +147,11 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 	if a == nil {
 		return m.refuse("FENCED", "a late Resolve")
 	}
-	if r.Seq < a.seq[c] {
+	named := c
+	if r.Resolution == v1.Resolution_RESOLUTION_CANCEL {
+		c = m.partToCancel(c, a.step)
+	}
+	if r.Seq < max(a.seq[named], a.seq[c]) {
 		return m.refuse("CONFLICT", "a late Resolve")
 	}
 	a.seq[c] = r.Seq
@@ -186,6 +190,20 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 	return say("ok")
 }
 
+// partToCancel follows a charge through its captures and refunds, and any effect that the step has already cancelled.
+func (m *record) partToCancel(c *claim, s *step) *claim {
+	last := m.latest(c)
+	if !stands(last) && last.canceller != nil && last.canceller.step == s {
+		return last
+	}
+	for part := last; part != c; part = part.base {
+		if !part.settlesOnly() {
+			return c
+		}
+	}
+	return last
+}
+
 func (m *record) cancel(a *attempt, c *claim, v view) answer {
 	s := a.step
 	if m.isSucceededByOther(c, s) {
@@ -216,10 +234,20 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 	if refusal := m.checkFooting(a, v, nil); refusal.refused() {
 		return refusal
 	}
+	unadopted := filter(m.followers(c), func(f *claim) bool { return f.how == amend && f.in(found) && c.in(committed) })
+	if unadopted != nil && !unadopted[0].settlesOnly() && m.isLatersWork(unadopted[0], s) {
+		return m.refuseAsLaters(unadopted[0], unadopted[0], s, true, "a cancel of a later step's effect")
+	}
+	if part := m.inTheWayOfCancel(c, s); part != nil {
+		return m.refuseAsLaters(part, c, s, true, "a cancel of a later step's effect")
+	}
+	if unadopted != nil {
+		m.saw("a cancel adopted an amendment")
+		a.seq[unadopted[0]] = max(a.seq[unadopted[0]], a.seq[c])
+		c = unadopted[0]
+		m.makeEffect(c)
+	}
 	switch {
-	case m.isLatersWork(c, s):
-		a.refusedAsUndone = true
-		return m.refuse("UNDONE", "a cancel of a later step's effect", c)
 	case m.followers(c) != nil:
 		return m.refuse("UNRESOLVED", "a cancel of a base", m.followers(c)...)
 	case c.kept:

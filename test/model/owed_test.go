@@ -23,9 +23,16 @@ func (m *record) owedBookings(p *plea, bases []*claim) []*claim {
 		return c.by.step == p.by.step && c.by != p.by && !c.leftBehind && sameSort && (!c.in(committed) || c == p.base)
 	})
 	return filter(m.owed(p.by), func(booking *claim) bool {
-		cameAfter := earlier != nil && earlier[0].wasCommitted() && earlier[0].committedAt < p.by.firstOwed(booking).claimedAt
+		cameAfter := earlier != nil && earlier[0].answeredAt < p.by.firstOwed(booking).claimedAt
 		return slices.Contains(bases, booking) && booking != p.base && !p.groupMeets(booking) && !cameAfter
 	})
+}
+
+// dateAnswers follows each request.
+func (m *record) dateAnswers() {
+	for _, c := range m.where(func(c *claim) bool { return c.answeredAt == 0 && !c.in(claimed) }) {
+		c.answeredAt = m.clock
+	}
 }
 
 // firstOwed returns the oldest of the step's calls that led to an effect, and that the attempt has not repeated.

@@ -32,17 +32,18 @@ type record struct {
 	views  map[string]view // By the ledger's spelling.
 	tally  map[string]int  // How often each rare branch ran.
 
-	triesTurn   bool // It is a fork, on which a turn is being made.
-	clock       int  // Ticks with each request.
-	steps       map[string]*step
-	claims      []*claim
-	everChanged []*change            // Superseded ones too.
-	changes     []*change            // The latest of each effect.
-	settings    []*v1.SetTaskRequest // Each version.
-	fees        map[string]int64
-	commits     []*claim // In their order.
-	closed      *v1.CloseTaskRequest
-	toCancel    []*claim // The commits that a close has yet to come to.
+	lostToAmendment []int // The effects, by number, that were listed for a dropped request.
+	triesTurn       bool  // It is a fork, on which a turn is being made.
+	clock           int   // Ticks with each request.
+	steps           map[string]*step
+	claims          []*claim
+	everChanged     []*change            // Superseded ones too.
+	changes         []*change            // The latest of each effect.
+	settings        []*v1.SetTaskRequest // Each version.
+	fees            map[string]int64
+	commits         []*claim // In their order.
+	closed          *v1.CloseTaskRequest
+	toCancel        []*claim // The commits that a close has yet to come to.
 }
 
 type step struct {
@@ -67,6 +68,7 @@ type attempt struct {
 	repeated    map[*claim]bool   // Or kept.
 	keptUnasked map[*claim]bool   // And not repeated since.
 	atOdds      map[*claim]bool
+	keptBy      map[string]bool // The claim ids that kept the effect which they would have replaced.
 	seq         map[*claim]uint64
 
 	refusedAsUndone bool // So its caller will drop the request.
@@ -88,7 +90,8 @@ type claim struct {
 	unfoundedAt        int        // When it last became so, or lost a base.
 	wasUnfounded       bool       // After the last request.
 	basesGone          int        // The same.
-	finishedOnBy       int        // The rank of the latest step that has finished on it.
+	finishedOnBy       int        // The rank of the latest other step that has finished on it.
+	answeredAt         int        // When it stopped being CLAIMED.
 	refund             int64      // What this amendment gave back, while its needs stood.
 	refunded           int64      // That, and all the refunds before it.
 	countRefund        func()     // Works both out, for an amendment.
@@ -146,6 +149,7 @@ func (m *record) predict(request any) answer {
 	m.unwind()
 	m.forgetReplaced()
 	m.dateUnfounded()
+	m.dateAnswers()
 	switch r := request.(type) { // A fork must not fork again for these.
 	case *v1.CheckTurnRequest:
 		request = nil

@@ -202,10 +202,47 @@ func (m *record) isLatersWork(c *claim, s *step) bool {
 	return later && !m.unfounded(c)
 }
 
-// changedByLater returns the effect of this kind and subject that was last changed, if a later step did that.
+// settlesOnly reports whether a claim captures a charge, or gives some of it back.
+func (c *claim) settlesOnly() bool {
+	return c.how == amend && c.intent().Kind == "charge" && c.intent().EqualVT(c.base.intent()) && c.amount <= c.base.amount
+}
+
+// refuseAsLaters is for a request that would change a later step's work. That is final only once the step can no longer give it up.
+func (m *record) refuseAsLaters(part, effect *claim, s *step, takesAway bool, cause string) answer {
+	inherited := part.by.step == s && part.by != s.live
+	finishedOn := part.finishedOnBy > s.rank && (inherited || part.by.step != s && takesAway)
+	if !finishedOn && part.by.step.finishedAt == 0 && !part.imported {
+		return m.refuse("BUSY", "a later step is unfinished", effect)
+	}
+	s.live.refusedAsUndone = true
+	if !finishedOn && part.original().by.step.rank <= s.rank {
+		m.saw("a request lost to a mere amendment")
+		m.listAsDied([]*claim{effect}, s)
+		m.lostToAmendment = append(m.lostToAmendment, effect.n)
+	}
+	return m.refuse("UNDONE", cause, effect)
+}
+
+// inTheWayOfCancel returns the part of an effect that a later step wants to stay, or nil.
+func (m *record) inTheWayOfCancel(c *claim, s *step) *claim {
+	if m.unfounded(c) {
+		return nil
+	}
+	for ; c.settlesOnly(); c = c.base {
+		if c.finishedOnBy > s.rank && c.by != s.live {
+			return c
+		}
+	}
+	if inherited := c.by.step == s && c.by != s.live; c.by.step.rank > s.rank || (inherited || c.by.step != s) && c.finishedOnBy > s.rank {
+		return c
+	}
+	return nil
+}
+
+// changedByLater returns the overlapping effect that was last changed, if a later step did that.
 func (m *record) changedByLater(intent *v1.Intent, s *step) *claim {
 	for _, ch := range slices.Backward(m.changes) {
-		if ch.by == nil || ch.isByStep(ch.effect.by.step) || !sameSubject(ch.effect.intent(), intent) {
+		if ch.by == nil || ch.isByStep(ch.effect.by.step) || !overlap(ch.effect.intent(), intent) {
 			continue
 		}
 		if ch.rank > s.rank {

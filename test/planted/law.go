@@ -13,7 +13,7 @@ import (
 // lawBugs break the seven rules of docs/protocol.md, or a task's settings. The simulator does not judge those.
 var lawBugs = []bug{
 	{"rule 1: an earlier step cancels a later step's effect", []edit{
-		{"ledger/order.go", "return &objection{kind: laterEffect, claims: []*claim{c}, laterStep: later}", "return nil"},
+		{"ledger/order.go", "case own || maker.order() <= s.order():", "case own || maker != nil:"},
 	}},
 	{"rule 2: a claim goes through on an old view", []edit{
 		{"ledger/view.go", "func (o *objection) ifAny() *objection {\n", "func (o *objection) ifAny() *objection {\no.claims = nil\n"},

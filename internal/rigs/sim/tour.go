@@ -243,6 +243,8 @@ func (t *tour) judgeCancel(d *deal, c *v1.Claim) {
 	}
 	switch {
 	case t.token(d.token).cancelAsked || t.closure.GetCancel():
+	case slices.ContainsFunc(s.deals[:place], func(earlier *deal) bool { return t.token(earlier.token).cancelAsked }):
+		t.count("tour: cancelled by an earlier part's token")
 	case t.swappedFor(d):
 		t.count("tour: cancelled after its swap")
 	case s.deals[0].cancelOnLoss && t.anyBase(d, t.shaken):

@@ -23,10 +23,39 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 	if o := t.outdated(s, seen); o != nil {
 		return o
 	}
+	if next := t.foundAmendment(c); next != nil {
+		if o := t.mayChange(s, next, true); o != nil && !t.onlySettles(next) && !next.unfounded() {
+			return o
+		}
+	}
 	if losesNeed || c.unfounded() {
 		return nil // It is anybody's to mend.
 	}
-	return t.mayChange(s, c, true)
+	return t.mayCancel(s, c)
+}
+
+// partToCancel returns the claim that a cancel of c is for. Any token of a payment cancels it through its captures and
+// refunds. So does one that the step has had amended in order to cancel it, since its request comes again.
+func (t rulebook) partToCancel(s *step, c *claim) *claim {
+	last := t.heir(c)
+	if last != c && !last.stands() && t.cancellerOf(last) == s.name {
+		return last
+	}
+	for part := last; part.at != c.at; part = t.baseOf(part) {
+		if !t.onlySettles(part) {
+			return c
+		}
+	}
+	return last
+}
+
+// foundAmendment returns an amendment of c that has happened, and that nobody has adopted, or nil. A cancel
+// of c adopts it, since its step may never be retried.
+func (t rulebook) foundAmendment(c *claim) *claim {
+	if next := t.openSuccessor(c); c.state == committed && next != nil && next.state == found && t.graph.amendedBy(next.at) != 0 {
+		return next
+	}
+	return nil
 }
 
 // cancelledDuringPause is nil unless a resumed run asks to cancel an effect, and does not know that another step has.

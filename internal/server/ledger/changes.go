@@ -15,13 +15,12 @@ import (
 type changeLog struct {
 	all     []*change // In the order of the history, as are all the lists.
 	byTopic byTopic
-	binding byTopic              // Those that one step made to another's effect.
 	byStep  map[offset][]*change // The cancellations, by the order of the step that made them.
 	bySlot  slotIndex            // Its entries name changes, not claims.
 	latest  map[offset]*change   // By claim.
 	// The latest change to any part of an effect, by its original part.
 	latestOfEffect map[offset]*change
-	// Those of binding that may still hold, by the order of their steps. See overtaken.
+	// Those that one step made to another's effect and that may still hold, by the order of their steps. See overtaken.
 	overtaking []*change
 	stored     int // How many of all have records of their own.
 }
@@ -101,7 +100,7 @@ func (t folder) foldChange(f *fact, by wire.Change) {
 func (t folder) addChange(ch *change) {
 	if t.changeLog == nil {
 		t.changeLog = &changeLog{
-			byTopic: byTopic{}, binding: byTopic{}, byStep: map[offset][]*change{},
+			byTopic: byTopic{}, byStep: map[offset][]*change{},
 			latest: map[offset]*change{}, latestOfEffect: map[offset]*change{},
 		}
 	}
@@ -110,7 +109,6 @@ func (t folder) addChange(ch *change) {
 	log.byTopic.add(ch)
 	log.dropOvertaking(log.latest[ch.claim])
 	if ch.by == wire.Change_CHANGE_BY_STEP && !ch.ownWork {
-		log.binding.add(ch)
 		i, _ := slices.BinarySearchFunc(log.overtaking, ch, byOrder)
 		log.overtaking = slices.Insert(log.overtaking, i, ch)
 	}

@@ -125,7 +125,9 @@ func (t rulebook) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		v.others = []*claim{v.claim}
 		return t.ruleOnHanding(v)
 	}
-	v.follows = r.Follows
+	if !t.keepsOwnBase(r, v) {
+		v.follows = r.Follows
+	}
 	if vacated := t.ownVacancy(s, &v.slot); vacated != nil && r.Follows == nil && !v.grouped {
 		v.follows = &v1.Follows{Token: vacated.tokenText(), How: v1.Succession_SUCCESSION_REPLACE}
 	}

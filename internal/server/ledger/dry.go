@@ -93,7 +93,7 @@ func (d *dryRun) resolves(s *step) (all, own int) {
 func (t rulebook) budgetChange(d *dryRun, budget string) (change budgets.Sum) {
 	for _, c := range d.cancelled {
 		if c.budget == budget && c.state.holds() {
-			change.Add(budgets.SumOf(-c.amount))
+			change.Add(budgets.SumOf(-t.heldInBudget(c)))
 		}
 	}
 	for _, p := range d.beside {
@@ -102,4 +102,12 @@ func (t rulebook) budgetChange(d *dryRun, budget string) (change budgets.Sum) {
 		}
 	}
 	return change
+}
+
+// heldInBudget is what a claim that holds its slot counts for. An amendment that is not committed reserves only its increase.
+func (t rulebook) heldInBudget(c *claim) int64 {
+	if c.commitSeq != 0 {
+		return c.amount
+	}
+	return max(c.amount-t.graph.at(c.at).credit, 0)
 }

@@ -11,7 +11,8 @@ type objection struct {
 	kind   objectionKind
 	claims []*claim
 
-	laterStep string // With laterEffect.
+	laterStep   string // With laterEffect and laterStepUnfinished.
+	onlyAmended bool   // The later step did no more than amend an older effect.
 
 	// With viewStale: the view that was sent, and the changes and grants that the refusal adds to it.
 	view  view
@@ -21,13 +22,14 @@ type objection struct {
 type objectionKind uint8
 
 const (
-	stepUndone    objectionKind = iota // Others have changed these effects, which the step counts on.
-	effectLeaving                      // They are doing so. If the provider refuses, the step may go on.
-	laterEffect                        // The step would change this effect of a later step.
-	laterChange                        // It would claim what a later step has changed this effect of.
-	viewStale                          // These effects were changed or added since its view.
-	priceStale                         // These are its needs now, and it was priced on others.
-	hasSuccessor                       // It would cancel the first of these, whose place the second has taken.
+	stepUndone          objectionKind = iota // Others have changed these effects, which the step counts on.
+	effectLeaving                            // They are doing so. If the provider refuses, the step may go on.
+	laterEffect                              // The step would change this effect of a later step.
+	laterStepUnfinished                      // The same, but that step has yet to finish.
+	laterChange                              // It would claim what a later step has changed this effect of.
+	viewStale                                // These effects were changed or added since its view.
+	priceStale                               // These are its needs now, and it was priced on others.
+	hasSuccessor                             // It would cancel the first of these, whose place the second has taken.
 )
 
 // waitable is safe on nil.
@@ -38,6 +40,9 @@ func (x *call) object(s *step, o *objection) *v1.Result {
 	x.waitable = o.waitable()
 	if o.kind == laterEffect {
 		x.noteRefusedAsUndone(s)
+	}
+	if o.kind == laterEffect && o.onlyAmended { // Nothing has taken the request's place, and nobody will try it again.
+		x.droppedStep, x.droppedFor = s, append(x.droppedFor, o.claims[0])
 	}
 	if !x.answer {
 		return nil
@@ -52,6 +57,9 @@ func (x *call) object(s *step, o *objection) *v1.Result {
 		result := x.refuseUndone(s, o.claims, "%s/%s may not change the effect of a later step: %v; to do so, reopen it or use a new step", task, s.name, first)
 		result.GetError().Refusal.ChangedBy = []string{o.laterStep}
 		return result
+	case laterStepUnfinished:
+		return x.refuse(v1.Reason_REASON_BUSY, o.claims, "%s/%s would change an effect of the later step %s, which has not finished: %v; try again once it has",
+			task, s.name, o.laterStep, first)
 	case laterChange:
 		return x.refuseUndone(s, o.claims, "%s/%s may not claim what a later step has changed: %v; to do so, reopen it or use a new step", task, s.name, first)
 	case hasSuccessor:

@@ -59,23 +59,49 @@ func (t rulebook) undoneBy(s *step) *objection {
 
 // mayChange is nil if a step may take an effect away, or else amend it.
 func (t rulebook) mayChange(s *step, c *claim, takesAway bool) *objection {
-	if later := t.laterOwner(c, s, takesAway); later != "" {
-		return &objection{kind: laterEffect, claims: []*claim{c}, laterStep: later}
-	}
-	return nil
+	return t.laterClaimTo(c, c, s, takesAway)
 }
 
-// laterOwner names a later step that made an effect, or finished on it. It is empty if there is none. Finishing on a third
-// step's effect is a request for it to stay, which an amendment does not undo.
-func (t rulebook) laterOwner(c *claim, s *step, takesAway bool) string {
-	own, finisher := s.entry(c.at) != nil, t.graph.at(c.at).finishedOnBy
-	switch {
-	case !own && t.mustFindStep(c.stepName).order() > s.order():
-		return c.stepName
-	case finisher > s.order() && (own && c.at < s.began || !own && takesAway):
-		return t.stepNameOf(finisher)
+// mayCancel is mayChange for a cancel. A later step's capture or refund is no request for the payment to stay, so the cancel passes those.
+func (t rulebook) mayCancel(s *step, effect *claim) *objection {
+	for part := effect; ; part = t.baseOf(part) {
+		settles := t.onlySettles(part)
+		if o := t.laterClaimTo(effect, part, s, true); o != nil && (!settles || o.laterStep != part.stepName) {
+			return o
+		}
+		if !settles {
+			return nil
+		}
 	}
-	return ""
+}
+
+// onlySettles reports whether a claim amends a payment, and only captures it or gives some of it back.
+func (t rulebook) onlySettles(c *claim) bool {
+	at := t.graph.amendedBy(c.at)
+	if at == 0 {
+		return false
+	}
+	base := t.claimAt(at)
+	return t.isPayment(c) && c.heldSlot() == base.heldSlot() && c.amount <= base.amount
+}
+
+// laterClaimTo is nil unless a later step made a part of an effect, or finished on it. Finishing on a third
+// step's effect is a request for it to stay, which an amendment does not undo.
+func (t rulebook) laterClaimTo(effect, part *claim, s *step, takesAway bool) *objection {
+	own, finisher := s.entry(part.at) != nil, t.graph.at(part.at).finishedOnBy
+	o := &objection{kind: laterEffect, claims: []*claim{effect}}
+	switch maker := t.mustFindStep(part.stepName); {
+	case finisher > s.order() && (own && part.at < s.began || !own && takesAway):
+		o.laterStep = t.stepNameOf(finisher)
+	case own || maker.order() <= s.order():
+		return nil
+	case maker.done() || part.flags.has(flagStandsAlone|flagImported):
+		o.laterStep = maker.name
+		o.onlyAmended = t.mustFindStep(t.claimAt(t.graph.original(part.at)).stepName).order() <= s.order()
+	default: // Its retry may still give the effect up, and then nothing would have replaced this request.
+		o.kind, o.laterStep = laterStepUnfinished, maker.name
+	}
+	return o
 }
 
 // noteShared marks an effect that a step is handed, so that its Finish need not look at others.
@@ -109,10 +135,9 @@ func (t rulebook) mayClaim(v *claimVerdict) *objection {
 			return nil
 		}
 	}
-	anyTime := v.slot.atAnyTime()
 	wouldChangeLast := func(c *claim) bool {
 		isBase := base != nil && c.at == base.at
-		return !isBase && c.stands() && c.stepName != s.name && c.overlaps(&anyTime)
+		return !isBase && c.stands() && c.stepName != s.name && c.overlaps(&v.slot)
 	}
 	if slices.ContainsFunc(v.dry.cancelled, wouldChangeLast) {
 		return nil
@@ -124,15 +149,18 @@ func (t rulebook) mayClaim(v *claimVerdict) *objection {
 }
 
 // lastChangeByStep finds the latest change, after a position, that one step made to another's effect
-// of a slot's kind and subject. What a step does with its own effects binds nobody.
+// which overlaps a slot. What a step does with its own effects binds nobody.
 func (t rulebook) lastChangeByStep(s *slot, after offset) (last *change, effect *claim) {
-	if t.changeLog == nil {
+	if t.changeLog == nil || t.lastOvertaker() <= after {
 		return nil, nil
 	}
-	for _, changes := range t.changeLog.binding.about(s) {
+	for _, changes := range t.changesAround(s, after) {
 		for _, ch := range slices.Backward(since(changes, after)) {
 			t.env.visits++
-			if c := t.changedEffect(ch); c != nil {
+			if ch.by != wire.Change_CHANGE_BY_STEP || ch.ownWork {
+				continue
+			}
+			if c := t.changedEffect(ch); c != nil && c.overlaps(s) {
 				last, effect, after = ch, c, ch.at
 				break
 			}

@@ -86,7 +86,11 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 
 func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPayment(r) }
 
-func (t rulebook) isBooking(c *claim) bool { return !t.isPayment(c) }
+// isBooking is true of a room that needs a flight, too.
+func (t rulebook) isBooking(c *claim) bool {
+	purpose := t.firstPart(c).purpose()
+	return purpose == purposeBook || purpose == unstated && c.heldSlot().kind != paymentKind
+}
 
 // callsSearched bounds how many of a step's claims are read for an exception to the rule.
 const callsSearched = 64
@@ -102,15 +106,22 @@ func (t rulebook) firstAnswerTo(r *v1.ClaimRequest, v *claimVerdict) offset {
 			continue
 		}
 		left--
-		switch c := t.claimOf(e); {
-		case c.heldSlot() != v.slot:
-		case c.commitSeq != 0:
-			return t.effectsAfter(c.commitSeq-1, 1)[0]
-		default:
-			return c.last
+		if c := t.claimOf(e); c.heldSlot() == v.slot {
+			return t.endOfCall(c)
 		}
 	}
 	return 0
+}
+
+// endOfCall returns the fact by which a claim stopped being CLAIMED. If that is far from its grant, its latest fact stands in.
+func (t rulebook) endOfCall(c *claim) offset {
+	for _, at := range take(t.factsBeyond(c.at, false), callsSearched) {
+		var f fact
+		if t.read(at, &f); f.kind == factMoved && f.claim == c.at && f.status.state != claimed {
+			return at
+		}
+	}
+	return c.last
 }
 
 // owedSince returns the grant of the oldest call that led to an effect, and that the attempt has yet to repeat.

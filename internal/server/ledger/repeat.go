@@ -288,6 +288,21 @@ func (t rulebook) ruleOnEffect(r *v1.ClaimRequest, v *claimVerdict) claimRuling 
 	return t.ruleOnSlot(r, v)
 }
 
+// keepsOwnBase reports whether if_differs keeps the effect that a claim would replace. A retry that looks up the present
+// room finds the one that its step has just booked, and would otherwise rebook it at each try.
+func (t rulebook) keepsOwnBase(r *v1.ClaimRequest, v *claimVerdict) bool {
+	keeps := r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
+	if !keeps || r.Follows == nil || amends(r) {
+		return false
+	}
+	base := t.findClaimByText(r.Follows.Token)
+	if base == nil || base.state != committed || base.heldSlot() != v.slot || v.dry.cancels(base) {
+		return false
+	}
+	e, isCopy := v.step.entry(base.at), r.Dry == nil && slices.Contains(v.step.repeats, repeat{hashClaimID(r), base.at})
+	return e != nil && (e.owed() && !v.dry.keeps(base) || isCopy) && !t.outOfDate(base, r, v)
+}
+
 // ruleOnHanding keeps a caller from being told "done" of an effect that may have failed in part.
 func (t rulebook) ruleOnHanding(v *claimVerdict) claimRuling {
 	if v.claim.state != committed {
@@ -328,6 +343,9 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil
 	if part != nil && couldPassForNew && (s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
+	}
+	if part == nil && s.awaitsRepeat(effect) && x.keepsOwnBase(r, v) { // Or a second copy would replace what the first has kept.
+		x.note(s.began, effect.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	switch {
 	case part == nil && !decidesItself(r):

@@ -48,14 +48,20 @@ func (c *claim) awaitsFacts() bool { return c.state.pending() && c.state != foun
 
 func (t rulebook) resolveWaits(r *v1.ResolveRequest) bool {
 	s, c := t.findStep(r.Attempt.Step), t.findClaimByText(r.Token)
-	if !s.runs(r.Attempt.Epoch) || c == nil || r.Seq != s.seq(c) {
+	if !s.runs(r.Attempt.Epoch) || c == nil || r.Seq < s.seq(c) {
+		return false
+	}
+	if cancels(r) {
+		c = t.partToCancel(s, c)
+	}
+	if r.Seq != s.seq(c) {
 		return false
 	}
 	if cancels(r) {
 		if o := t.objectionToCancel(s, c, r.Seen, false); o != nil {
 			return o.waitable()
 		}
-		if t.givesUp(s, c) || c.want != notWanted && c.want != waived {
+		if t.foundAmendment(c) != nil || t.givesUp(s, c) || c.want != notWanted && c.want != waived {
 			return false
 		}
 	}
@@ -78,15 +84,26 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 	if !s.runs(r.Attempt.Epoch) || c == nil {
 		return x.cannot("resolve", r.Attempt, s, r.Token, c)
 	}
-	if seen := s.seq(c); r.Seq < seen {
+	named := c
+	if cancels(r) {
+		c = x.partToCancel(s, c)
+	}
+	if seen := max(s.seq(named), s.seq(c)); r.Seq < seen {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "seq %d is below %d, which this attempt has sent for claim %s",
 			r.Seq, seen, c.tokenText())
-	} else if r.Seq > seen {
+	} else if r.Seq > s.seq(c) {
 		x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
 	}
 	if cancels(r) {
 		if o := x.objectionToCancel(s, c, r.Seen, false); o != nil {
 			return x.object(s, o)
+		}
+		if next := x.foundAmendment(c); next != nil {
+			x.carryOut(s, next, &v1.ResolveRequest{Resolution: v1.Resolution_RESOLUTION_ADOPT}, nil)
+			c = x.claimAt(next.at)
+			if r.Seq > s.seq(c) {
+				x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
+			}
 		}
 		x.cancelGone(s, c)
 		x.askToDoWithout(s, x.claimAt(c.at), r)

@@ -228,7 +228,7 @@ const callsWeighed = 256
 func (t rulebook) freedIfCallsFail(budget string) (change budgets.Sum) {
 	for _, c := range take(t.activeClaims(anyClaimed, oldestFirst), callsWeighed) {
 		if c.budget == budget {
-			change.Add(budgets.SumOf(-max(c.amount-t.graph.at(c.at).credit, 0)))
+			change.Add(budgets.SumOf(-t.heldInBudget(c)))
 		}
 	}
 	return change

@@ -145,8 +145,10 @@ type call struct {
 	actor         string // The name of the key that sent it, if that is to be recorded.
 	tokenIsShared bool   // See wire.Review.
 	answer        bool
-	waitable      bool // It was refused for a reason that may pass.
-	lingers       bool // See Outcome.
+	waitable      bool     // It was refused for a reason that may pass.
+	lingers       bool     // See Outcome.
+	droppedStep   *step    // It was refused as UNDONE,
+	droppedFor    []*claim // over these amendments.
 	stepFinished  bool
 	moved         []movedClaim
 	verdict       string
@@ -168,6 +170,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	x.actor, x.tokenIsShared, x.answer = cmd.Actor, cmd.GetReview().GetTokenIsShared(), answer
 	defer func() { *x = call{} }() // Or it would keep the task and the command in memory.
 	result := x.perform(x.respelled(cmd))
+	x.listAsStopped(x.droppedStep, x.droppedFor...) // Only now, since the verdicts of a turn hold copies of those claims.
 	advice.Complete(result.GetError(), x.waitable)
 	if x.stepFinished {
 		t.folder().packFinished()

@@ -141,6 +141,9 @@ func (u *turn) judge(c *turnCall) {
 		v.ruling = claimCancelsUnknown
 		return
 	}
+	if c.Cancel != "" {
+		effect = u.partToCancel(u.step, effect)
+	}
 	v.base, v.others = effect, []*claim{effect}
 	if c.Cancel != "" {
 		v.objection = u.objectionToCancel(u.step, effect, u.seen, u.dry.cancelsNeedOf(u.rulebook, effect))
@@ -150,6 +153,8 @@ func (u *turn) judge(c *turnCall) {
 		v.ruling = claimObjected
 	case effect.awaitsFacts():
 		v.ruling = claimBaseUnsettled
+	case c.Cancel != "" && u.foundAmendment(effect) != nil:
+		u.dry.cancelled = append(u.dry.cancelled, effect, u.foundAmendment(effect))
 	case c.Cancel != "" && effect.stands() && u.openSuccessor(effect) != nil:
 		v.ruling, v.others = claimBaseUnsettled, []*claim{u.openSuccessor(effect)}
 	case effect.state == amended:
