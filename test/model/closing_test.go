@@ -89,11 +89,9 @@ func (m *record) cancelNext() {
 	}
 }
 
-// listIfItMatters lists what a close cannot cancel, unless it has no amount and no span, and nothing needs it.
+// listIfItMatters lists what a close cannot cancel.
 func (m *record) listIfItMatters(c *claim) {
-	needsIt := func(o *claim) bool { return o.holds() && !o.in(duplicate) && slices.Contains(m.basesOf(o), c) }
-	matters := c.amount > 0 || c.amountUnknown || c.intent().Span != nil || m.where(needsIt) != nil
-	if m.closed.Cancel && c.in(committed) && c.kept && matters {
+	if m.closed.Cancel && c.in(committed) && c.kept {
 		c.loose[cancelRefused] = true
 	}
 }

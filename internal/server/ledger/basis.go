@@ -120,7 +120,10 @@ func (t rulebook) isOutgrown(c *claim) bool {
 
 // inheritBasis is for an amendment that states no needs. It fits as well as its base did, and returns how well that is.
 func (x *call) inheritBasis(c, base *claim) ends {
-	misfit := base.ends & (endBaseLost | endOutgrown)
+	misfit := base.ends & endsOfBasis
+	if c.purpose() != purposeRefund && c.purpose() != purposeRelease {
+		misfit &^= endPresumed // A new amount is for the bookings as they are.
+	}
 	if misfit != 0 {
 		x.noteBasis(c, x.graph.basisOf(base.at))
 	}
@@ -275,4 +278,23 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 	return charges
 }
 
-func (t rulebook) chargeKinds() []string { return []string{paymentKind} }
+// maxChargeKinds bounds the searches that follow the change of a booking.
+const maxChargeKinds = 32
+
+// chargeKinds returns the kinds that may have charges with no needs.
+func (t *taskState) chargeKinds() []string {
+	if t.graph == nil {
+		return []string{paymentKind}
+	}
+	return append(slices.Clip(t.graph.chargeKinds), paymentKind)
+}
+
+// noteChargeKind follows the grant of a claim that states no needs.
+func (x *call) noteChargeKind(c *claim) {
+	if c.purpose() != purposeCharge && c.purpose() != purposeHold {
+		return
+	}
+	if kinds := x.chargeKinds(); len(kinds) < maxChargeKinds && !slices.Contains(kinds, c.kind) {
+		x.note(0, c.at, &wire.Note{ChargeKind: true})
+	}
+}

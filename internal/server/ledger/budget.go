@@ -51,6 +51,7 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 		return x.refuseClosed()
 	}
 	f := fact{kind: factSet, number: x.settingsVersion + 1, stepGate: r.Gate == v1.Gate_GATE_STEP}
+	f.payload = x.deadlinePayload(r.Deadline)
 	for name, amount := range r.Budgets {
 		f.limits = append(f.limits, budgets.Limit{Name: name, Amount: amount, Currency: r.Currencies[name]})
 	}
@@ -66,8 +67,8 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 	switch {
 	case r.SettingsVersion == x.settingsVersion:
 		x.record(&f, nil, nil)
-	case f.stepGate == x.stepGate && slices.EqualFunc(x.budgets.Limits(), f.limits, budgets.Limit.Meets):
-	case r.SettingsVersion == 0 && x.beganWith(&f):
+	case f.payload == nil && f.stepGate == x.stepGate && slices.EqualFunc(x.budgets.Limits(), f.limits, budgets.Limit.Meets):
+	case r.SettingsVersion == 0 && x.beganWith(&f, r.Deadline):
 		// A retried job sets its task up as it always does, though a manager has changed that since.
 	default:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "the settings of %s are at version %d, not %d",
@@ -80,14 +81,14 @@ func (x *call) setTask(r *v1.SetTaskRequest) *v1.Result {
 }
 
 // beganWith reports whether the task's first settings were these.
-func (t rulebook) beganWith(settings *fact) bool {
+func (t rulebook) beganWith(settings *fact, deadline *v1.Deadline) bool {
 	// A summary of format 1 does not say where they are. A job sets its task up early, so the search is short.
 	at := t.firstSettings
 	for n := 0; n < factsBeforeSettings && at < t.history.End(); n++ {
 		var f fact
 		at = t.read(at, &f)
 		if f.kind == factSet {
-			return f.stepGate == settings.stepGate && slices.EqualFunc(f.limits, settings.limits, budgets.Limit.Meets)
+			return sameDeadline(deadline, deadlineSetBy(&f)) && f.stepGate == settings.stepGate && slices.EqualFunc(f.limits, settings.limits, budgets.Limit.Meets)
 		}
 	}
 	return false

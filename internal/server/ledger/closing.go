@@ -76,6 +76,7 @@ func (x *call) upkeep(seen *wire.SeenTime) *v1.Result {
 	if x.tomb == nil {
 		x.fenceSome()
 		x.unwind()
+		x.passDeadline(seen)
 		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && x.retentionHasPassed(seen) {
 			x.shrink()
 		}

@@ -97,6 +97,7 @@ func (t presenter) event(at offset) *v1.Event {
 	case factSet:
 		e.Kind = v1.EventKind_EVENT_KIND_SET
 		e.Settings, e.Text = t.showSettings(&f)
+		e.Payload = nil
 	case factBegan:
 		e.Kind, e.Step, e.Epoch, e.LeaseMs, e.Rank = v1.EventKind_EVENT_KIND_BEGAN, f.name, f.epoch, f.leaseMs, f.number
 		e.Text, e.Payload = fmt.Sprintf("began, with a lease of %d ms", f.leaseMs), nil
@@ -235,6 +236,9 @@ func (t presenter) showSettings(f *fact) (*v1.SetTaskRequest, string) {
 		if l.Currency != "" {
 			s.Currencies[l.Name] = l.Currency
 		}
+	}
+	if due := deadlineSetBy(f); due != nil {
+		s.Deadline, words = due.Deadline, append(words, deadlineWords(due))
 	}
 	return s, fmt.Sprintf("settings %d: %s", f.number, strings.Join(words, ", "))
 }

@@ -112,6 +112,7 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 	case factSet:
 		t.settingsVersion, t.stepGate = f.number, f.stepGate
 		t.setLimits(f.limits)
+		t.foldDue(deadlineSetBy(f))
 		if f.number == 1 {
 			t.firstSettings = f.at
 		}

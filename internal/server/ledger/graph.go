@@ -16,6 +16,7 @@ type graph struct {
 	losses []loss
 	vacancies
 	wanting       [wantsOfStopped + 1]slotIndex // See wants.go.
+	chargeKinds   []string                      // See basis.go.
 	unownedOfKind map[string][]offset           // See unowned.go.
 
 	beganAtLevelOne *bool // Nil until it is asked. See oldneeds.go.

@@ -22,6 +22,9 @@ func (in inheritance) giveTo(s *status) {
 // recordNeeds follows a claim's grant, and the fact that says what it follows. bases are what its needs name.
 func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inheritance) {
 	x.joinLineage(c)
+	if len(needs) == 0 {
+		x.noteChargeKind(c)
+	}
 	n := x.graph.at(c.at)
 	if len(needs) == 0 && n.follows == 0 {
 		return in

@@ -78,6 +78,8 @@ type Env struct {
 	CannotCancel func(namespace, provider string) bool
 	// NeedsToken, which may be nil, reports that setting of a provider.
 	NeedsToken func(namespace, provider string) bool
+	// NothingToUndo, which may be nil, is the same for that setting.
+	NothingToUndo func(namespace, provider string) bool
 
 	visits int // Counts the steps and claims that loops have looked at, so that a test can see one that scans.
 

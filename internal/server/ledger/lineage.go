@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"strings"
 
 	"intentledger/internal/server/ledger/history"
 	"intentledger/internal/server/wire"
@@ -28,6 +29,7 @@ type troubles struct {
 	basis       basis
 	corrections []recount // Of its amount, while something needed it. Oldest first.
 	stoppedStep string    // See stoppedStepOf.
+	chargeKind  string    // See wire.Note.
 	stop        stop      // Only in the node of a step's order.
 }
 
@@ -143,7 +145,7 @@ func (t presenter) showLineage(c *claim) string {
 
 // foldLineageNote is the part of foldNoted for what a node's lineal keeps.
 func (t folder) foldLineageNote(f *fact, note *wire.Note) {
-	if note.Continues == 0 && note.Basis == nil && note.AmountWas == nil && note.StoppedStep == "" && note.Stop == nil && !note.RefusedAsUndone {
+	if note.Continues == 0 && note.Basis == nil && note.AmountWas == nil && note.StoppedStep == "" && note.Stop == nil && !note.RefusedAsUndone && !note.ChargeKind {
 		return
 	}
 	if t.graph == nil {
@@ -159,6 +161,9 @@ func (t folder) foldLineageNote(f *fact, note *wire.Note) {
 	case note.AmountWas != nil:
 		n := g.editTroubles(f.claim)
 		n.corrections = append(n.corrections, recount{f.at, *note.AmountWas})
+	case note.ChargeKind:
+		kind := strings.Clone(t.claimAt(f.claim).kind)
+		g.editTroubles(f.claim).chargeKind, g.chargeKinds = kind, append(g.chargeKinds, kind)
 	case note.StoppedStep != "":
 		g.editTroubles(f.claim).stoppedStep = note.StoppedStep
 	default:
@@ -172,6 +177,9 @@ func (g *graph) loadLineage(at offset) {
 		g.join(at)
 	}
 	g.trackBasis(at, +1)
+	if kind := g.at(at).trouble().chargeKind; kind != "" {
+		g.chargeKinds = append(g.chargeKinds, kind)
+	}
 }
 
 // These bits of a node's stored relation say that more follows it.
@@ -196,5 +204,6 @@ func (n *node) codeHowAndLineal(c *codec) {
 		c.Int(&n.corrections[i].before)
 	}
 	c.Text(&n.stoppedStep)
+	c.Text(&n.chargeKind)
 	n.stop.code(c)
 }

@@ -122,6 +122,7 @@ func (x *call) followMove(c *claim, was *status) {
 			x.tellOldDependents(c)
 		}
 		x.unlistStepsThatRequired(c)
+		x.listIfOverdue(c)
 	case !c.state.holds():
 		x.relist(c.at)
 		x.relistDependents(c)
@@ -189,11 +190,14 @@ func (t folder) trackLooseEnds(c *claim, sign int) {
 	}
 }
 
-// nextMootEnd returns a claim whose loose end the task's close has dealt with, and that end. No retry
-// can come, and a close that cancels does without every effect.
+// nextMootEnd returns a claim whose loose end is over, and that end. The deadline may have been met. After a close
+// no retry can come, and a close that cancels does without every effect.
 func (t *taskState) nextMootEnd() (*claim, ends) {
 	switch index := t.active.loose; {
-	case index == nil || t.closure == nil:
+	case index == nil:
+	case index.overdue.len() > 0 && !t.missesDeadline():
+		return index.overdue.next(0, oldestFirst), endOverdue
+	case t.closure == nil:
 	case index.stopped.len() > 0:
 		return index.stopped.next(0, oldestFirst), endStopped
 	case index.lost.len() > 0 && t.closure.cancel:
@@ -218,5 +222,5 @@ func (x *call) clearMootEnds() {
 // looseEndsNeedUpkeep reports whether a command has left some of their marking or clearing to the next.
 func (t *taskState) looseEndsNeedUpkeep() bool {
 	moot, _ := t.nextMootEnd()
-	return moot != nil || t.nextUntold() != nil
+	return moot != nil || t.nextUntold() != nil || t.deadlineNeedsUpkeep()
 }

@@ -80,9 +80,10 @@ func TestACancellationSaysWhichReceiptsItLacksAndIsThenUnproven(t *testing.T) {
 // A looseTrip draws commands that cause and mend loose ends.
 type looseTrip struct {
 	*rand.Rand
-	epochs map[string]int
-	ids    []string
-	steps  map[string]string // The attempt that asked for each id.
+	epochs   map[string]int
+	ids      []string
+	settings int
+	steps    map[string]string // The attempt that asked for each id.
 }
 
 func (g *looseTrip) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
@@ -103,7 +104,12 @@ func (g *looseTrip) next(n int) string {
 	case draw >= 100:
 		g.steps[id] = attempt
 		return fmt.Sprint("claim ", attempt, " ", id, " charge ", g.pick("for=hold amount=100", "for=capture amount=50", "for=release", "for=refund amount=10 key=k", "for=add amount=10 key="+id))
-	case draw < 10:
+	case draw == 0 && g.IntN(2) == 0:
+		g.settings++
+		return fmt.Sprint("set version=", g.settings-1, g.pick(" requires=charge within=5", " requires=flight,fee within=5", " no-deadline"))
+	case draw < 3:
+		return "upkeep later=10"
+	case draw < 13:
 		return fmt.Sprintf("begin %s %d reopen=%d", step, n, g.epochs[step])
 	case draw < 35:
 		g.steps[id] = attempt

@@ -44,4 +44,5 @@ func (t folder) foldNoted(f *fact) {
 	}
 	t.foldNodeNote(f, &n)
 	t.foldLineageNote(f, &n)
+	t.foldDue(n.Due)
 }

@@ -40,7 +40,7 @@ func (x *call) completeMove(c *claim, next *status) {
 		next.ends, next.blamed = next.ends&^endsOfBasis, 0
 	}
 	x.completeLooseEnds(c, next)
-	if x.graph != nil || x.active.loose != nil || c.commitSeq != 0 {
+	if x.graph != nil || x.active.loose != nil || x.due != nil || c.commitSeq != 0 {
 		x.moved = append(x.moved, movedClaim{c, c.status})
 	}
 }

@@ -192,6 +192,7 @@ func (c *checker) intent(prefix string, in *v1.Intent) {
 func (c *checker) setTask(r *v1.SetTaskRequest) {
 	c.name("task", r.GetTask())
 	c.count("budgets", len(r.GetBudgets()), MaxBudgets)
+	c.deadline(r.GetDeadline())
 	if !c.ok() {
 		return
 	}

@@ -71,6 +71,7 @@ func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
 			r.Budgets = append(r.Budgets, &v1.Budget{Name: b.Name, Limit: b.Amount, Reserved: b.Reserved.Shown(), Spent: b.Spent.Shown(), Currency: b.Currency})
 		}
 	}
+	t.showDeadline(r)
 	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)
 	r.Open = t.showWithin(open, MaxListedPayloadBytes, t.env.tuning().OpenClaimReads)
 	for i, c := range r.Open {

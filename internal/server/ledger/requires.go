@@ -22,6 +22,8 @@ type shortfall struct {
 	step     *step
 	missing  []*v1.Intent
 	searches int
+	// A pending effect lets a step finish, but meets no deadline.
+	onlyFinal bool
 }
 
 func (t rulebook) shortfallOf(s *step, requires []*v1.Intent, calls []*v1.CallOutcome) shortfall {
@@ -81,10 +83,15 @@ func (lack *shortfall) add(intent *v1.Intent) {
 // sound reports whether an effect stands, and no part of it may have failed.
 func (c *claim) sound() bool { return c.state == committed && !c.flags.has(flagDisputed) }
 
+// meets reports whether an effect counts towards what is required. A hold is no payment.
+func (lack *shortfall) meets(c *claim) bool {
+	return c.sound() && !lack.onlyHeld(c) && (!lack.onlyFinal || !c.flags.has(flagPending))
+}
+
 // covered reports whether sound effects together fill a slot's span. With no span, any one will do.
 func (lack *shortfall) covered(s slot) bool {
 	if !s.spanned {
-		return slices.ContainsFunc(lack.holders(&s), (*claim).sound)
+		return slices.ContainsFunc(lack.holders(&s), lack.meets)
 	}
 	for point := s; point.from < s.to; {
 		lack.searches++
@@ -94,7 +101,7 @@ func (lack *shortfall) covered(s slot) bool {
 		point.to = point.from + 1
 		reach := point.from
 		for _, c := range lack.holders(&point) {
-			if c.sound() {
+			if lack.meets(c) {
 				reach = max(reach, c.to)
 			}
 		}
@@ -166,12 +173,15 @@ func (t rulebook) hasPart(effect *claim, token string) bool {
 	return slices.ContainsFunc(t.partsOf(effect), func(part *claim) bool { return part.tokenText() == token })
 }
 
+func intentWords(intent *v1.Intent) string {
+	return (&claim{terms: terms{slot: slotOf(intent)}}).what()
+}
+
 func (x *call) refuseShortfall(lack shortfall) *v1.Result {
 	if lack.searches > maxCoverSearches {
 		return x.errorf(connect.CodeInvalidArgument, "requires: the spans are made up of over %d effects; require less", maxCoverSearches)
 	}
-	first := claim{terms: terms{slot: slotOf(lack.missing[0])}}
-	result := x.refuse(v1.Reason_REASON_UNMET, x.halfReplaced(lack.step), "%s/%s cannot finish while this is still to be done: %s", x.key.Name, lack.step.name, first.what())
+	result := x.refuse(v1.Reason_REASON_UNMET, x.halfReplaced(lack.step), "%s/%s cannot finish while this is still to be done: %s", x.key.Name, lack.step.name, intentWords(lack.missing[0]))
 	if refusal := result.GetError().GetRefusal(); refusal != nil {
 		refusal.Missing = lack.missing
 	}

@@ -79,7 +79,7 @@ func (t *Task) leave() {
 // mayRest reports that the state is quick to fold again, and that a Save has only facts to write.
 func (t *Task) mayRest() bool {
 	small := t.facts < t.env.tuning().RestingFacts && t.archive == nil && t.history.Whole() && !t.archivist().summaryDue()
-	return small && t.closure == nil && t.upkeepMs == 0 && !t.Stalled()
+	return small && t.closure == nil && t.upkeepMs == 0 && t.dueAtMs() == 0 && !t.Stalled()
 }
 
 // Rest gives up the folded state at once, if the task is small. It is for one that will not be used soon,

@@ -16,6 +16,9 @@ import (
 //	about ID               what is unknown, refunded or written off of a claim
 //	lineage ID             the first claim of its lineage
 //	stopped ID             why a claim is listed, and the remedy
+//	deadline               the task's, and whether the store lists the task for upkeep
+//	nothing-to-undo PROVIDER
+//	set ... [requires=KIND/SPAN,... within= at= or-cancel no-deadline]
 //	begin ... [requires=KIND/SPAN,...]
 //	look ID                remembers the version of an open claim, for a finding that is as-seen
 //	totals [kind=]         by budget and by kind, of all effects or of those that overlap a kind
@@ -27,6 +30,13 @@ func (s *script) addLooseFields(w words, request any) any {
 	switch r := request.(type) {
 	case *v1.BeginRequest:
 		r.Requires = requires(w)
+	case *v1.SetTaskRequest:
+		if w.text("within") != "" || w.text("at") != "" || w.has("no-deadline") {
+			r.Deadline = &v1.Deadline{Requires: requires(w), WithinMs: w.uint("within"), AtMs: integer(w.text("at"))}
+			if w.has("or-cancel") {
+				r.Deadline.Otherwise = v1.Overdue_OVERDUE_CANCEL
+			}
+		}
 	case *v1.ClaimRequest:
 		r.AmountIsZero, r.StandsAlone = w.has("zero"), w.has("alone")
 	case *v1.ResolveRequest:
@@ -60,6 +70,17 @@ func (s *script) looseLine(w words) string {
 	switch w[0] {
 	case "listed":
 		return s.describeListed()
+	case "nothing-to-undo":
+		s.env.NothingToUndo = func(_, provider string) bool { return provider == w[1] }
+		return w[1] + " has nothing to undo"
+	case "deadline":
+		s.flush()
+		task := s.getTask()
+		text := when(task.Deadline == nil, "no deadline") + when(task.Deadline != nil, "due in %d", task.Deadline.GetAtMs()-s.nowMs)
+		for _, intent := range task.Overdue {
+			text += ", lacks " + intent.Kind
+		}
+		return text + when(len(s.due()) > 0, ", upkeep is due") + when(s.Closed(), ", closed")
 	case "lineage":
 		return w[1] + " is of the lineage of " + s.ids[cmp.Or(s.Claim(s.token(w[1])).Lineage, s.token(w[1]))]
 	case "stopped":

@@ -80,8 +80,9 @@ type totals struct {
 	firstSettings   offset // 0 too if they lie before a summary of format 1.
 	stepGate        bool
 	budgets         budgets.Accounts
-	graph           *graph   // Nil unless some claim needs or follows another.
-	closure         *closure // Nil while the task is open.
+	graph           *graph    // Nil unless some claim needs or follows another.
+	closure         *closure  // Nil while the task is open.
+	due             *wire.Due // Nil unless it has a deadline.
 	// A bit for each span class that was ever claimed without a subject, and with one.
 	bareClasses, subjectClasses uint16
 	version                     uint8 // Of the first fact, which is read for it: no summary has it.
@@ -172,6 +173,9 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	result := x.perform(x.respelled(cmd))
 	x.listAsStopped(x.droppedStep, x.droppedFor...) // Only now, since the verdicts of a turn hold copies of those claims.
 	advice.Complete(result.GetError(), x.waitable)
+	if x.due != nil && t.history.End() != before || x.deadlineNeedsUpkeep() {
+		x.followDeadline()
+	}
 	if x.stepFinished {
 		t.folder().packFinished()
 		t.keepShortcut(t.history.End())

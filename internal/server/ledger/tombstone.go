@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -103,7 +104,7 @@ func (t archivist) nextUpkeepMs() int64 {
 	case t.tomb != nil && !t.tomb.leftovers:
 		return 0
 	}
-	return t.shrinksAtMs()
+	return cmp.Or(t.shrinksAtMs(), t.dueAtMs())
 }
 
 func (t archivist) saveUpkeep(w Writer) {

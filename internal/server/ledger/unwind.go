@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/server/wire"
+)
 
 // A closed task adopts what was found. If the close cancels, it then undoes the effects, newest first.
 
@@ -96,21 +100,27 @@ func (x *call) nextCommitToCancel() (next *claim) {
 // staysForNow reports whether a close that cancels passes an effect: it cannot be undone, or
 // something that it needs still stands. So a charge is refunded only once its bookings have gone.
 func (t rulebook) staysForNow(c *claim) bool {
-	if t.kept(c) {
+	if t.kept(c) || t.needsNoUndoing(c) {
 		return true
 	}
 	for base := range t.namedByNeeds(c) {
-		if !t.hasBase(base.at, c) { // Two that need each other would both stay for ever.
+		if !t.hasBase(base.at, c) && !t.needsNoUndoing(base) { // Two that need each other would both stay for ever.
 			return true
 		}
 	}
 	return false
 }
 
-// listIfItMatters is for an effect that the close passes. One that cannot be undone is left to a person if it holds
-// money or a span, or keeps what needs it from being cancelled. Any other is taken for the like of a mail.
+// needsNoUndoing reports whether an effect is of a provider that says so, as one of mails does.
+func (t rulebook) needsNoUndoing(c *claim) bool {
+	return t.env.NothingToUndo != nil && t.env.NothingToUndo(t.key.Namespace, c.provider)
+}
+
+// listIfItMatters is for an effect that the close passes. One that cannot be undone is left to a person, unless it needs
+// no undoing. Below level 5 a provider may not have said that yet, so an effect with no amount, span or dependents is taken for a mail.
 func (x *call) listIfItMatters(c *claim) {
-	matters := c.amount > 0 || c.flags.has(flagAmountUnknown) || c.spanned || len(x.graph.at(c.at).dependents) > 0
+	likeMail := c.amount == 0 && !c.flags.has(flagAmountUnknown) && !c.spanned && len(x.graph.at(c.at).dependents) == 0
+	matters := !x.needsNoUndoing(c) && (x.env.Level >= wire.MoneyLevel || !likeMail)
 	if c.state == committed && x.kept(c) && matters && !c.flags.has(flagWrittenOff) {
 		x.setFlags(c, c.flags|flagCancelRefused)
 	}

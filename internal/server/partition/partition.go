@@ -80,10 +80,11 @@ func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.
 	p := &Partition{host: host, replica: r, probe: probe}
 	p.tasks = tasks.New(&ledger.Env{
 		Cluster: cluster, Store: store, Tuning: tuning,
-		MemoryShort:  host.MemoryShort,
-		CannotCancel: p.cannotCancel,
-		NeedsToken:   p.needsToken,
-		WatchBegan:   func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
+		MemoryShort:   host.MemoryShort,
+		CannotCancel:  p.cannotCancel,
+		NeedsToken:    p.needsToken,
+		NothingToUndo: p.nothingToUndo,
+		WatchBegan:    func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
 	}, cacheOwner{p})
 	return p
 }

@@ -45,6 +45,10 @@ func (p *Partition) needsToken(namespace, provider string) bool {
 	return p.Settings(chores.Provider{Namespace: namespace, Name: provider}).GetNeedsToken()
 }
 
+func (p *Partition) nothingToUndo(namespace, provider string) bool {
+	return p.Settings(chores.Provider{Namespace: namespace, Name: provider}).GetNothingToUndo()
+}
+
 func (p *Partition) loadProviders() {
 	p.logged = map[chores.Provider]*wire.Provider{}
 	p.tasks.Env.Store.Scan([]byte{providerPrefix}, []byte{providerPrefix + 1}, func(_, record []byte) bool {

@@ -45,6 +45,7 @@ func (m *Note) CloneVT() *Note {
 	r.RefusedAsUndone = m.RefusedAsUndone
 	r.Stop = m.Stop.CloneVT()
 	r.Due = m.Due.CloneVT()
+	r.ChargeKind = m.ChargeKind
 	if rhs := m.Price; rhs != nil {
 		tmpVal := *rhs
 		r.Price = &tmpVal
@@ -274,6 +275,9 @@ func (this *Note) EqualVT(that *Note) bool {
 	if !this.Due.EqualVT(that.Due) {
 		return false
 	}
+	if this.ChargeKind != that.ChargeKind {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -471,6 +475,18 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChargeKind {
+		i--
+		if m.ChargeKind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Due != nil {
 		size, err := m.Due.MarshalToSizedBufferVT(dAtA[:i])
@@ -1084,6 +1100,9 @@ func (m *Note) SizeVT() (n int) {
 	if m.Due != nil {
 		l = m.Due.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChargeKind {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1750,6 +1769,26 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargeKind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChargeKind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2985,6 +3024,26 @@ func (m *Note) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargeKind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChargeKind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,230 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/clock"
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
+)
+
+// A task may require effects by a deadline, as a room must be paid for within 15 minutes. The store lists the task for an
+// upkeep command at that time. From then on, whenever those effects are missing, all that stands is listed as overdue.
+// A deadline that cancels closes the task instead, unless it has been met since it passed. The task keeps a wire.Due.
+
+// deadlineActor is who closes such a task.
+const deadlineActor = "its deadline"
+
+// dueAtMs is 0 unless the task waits for its deadline.
+func (t *taskState) dueAtMs() int64 {
+	if t.due == nil || t.due.Passed || t.closure != nil {
+		return 0
+	}
+	return t.due.Deadline.AtMs
+}
+
+func (t *taskState) missesDeadline() bool { return t.due.GetMissed() && t.closure == nil }
+
+// sameDeadline reports whether a SetTask's deadline asks for nothing else than a stored one. Either may be nil.
+func sameDeadline(asked *v1.Deadline, stored *wire.Due) bool {
+	had := stored.GetDeadline()
+	if asked == nil || len(asked.Requires)+len(had.GetRequires()) == 0 {
+		return true
+	}
+	sameTime := asked.WithinMs == had.GetWithinMs() && (asked.WithinMs != 0 || asked.AtMs == had.GetAtMs())
+	return sameTime && asked.Otherwise == had.GetOtherwise() && slices.EqualFunc(asked.Requires, had.GetRequires(), (*v1.Intent).EqualVT)
+}
+
+// deadlinePayload is that of a set fact. It is empty if the task keeps the deadline that it has.
+func (x *call) deadlinePayload(asked *v1.Deadline) []byte {
+	if sameDeadline(asked, x.due) {
+		return nil
+	}
+	due := &wire.Due{Deadline: asked.CloneVT(), SetAtMs: x.unixMs}
+	if asked.WithinMs != 0 {
+		due.Deadline.AtMs = x.unixMs + int64(asked.WithinMs)
+	}
+	return encodeNote(&wire.Note{Due: due})
+}
+
+// deadlineSetBy is nil if a set fact left the deadline as it was.
+func deadlineSetBy(set *fact) *wire.Due {
+	if len(set.payload) == 0 {
+		return nil
+	}
+	var note wire.Note
+	decodeNote(set, &note)
+	return note.Due
+}
+
+// foldDue does nothing with nil.
+func (t folder) foldDue(due *wire.Due) {
+	switch {
+	case due == nil:
+	case due.Deadline == nil: // It says only how far the ledger has come.
+		due.Deadline, due.SetAtMs = t.due.GetDeadline(), t.due.GetSetAtMs()
+		t.due = due
+	case len(due.Deadline.Requires) == 0:
+		t.due = nil
+	default:
+		t.due = due
+	}
+}
+
+// dueTag begins the deadline in a summary.
+const dueTag = 0xe5
+
+func (t *totals) codeDue(c *codec) {
+	if t.due == nil && (!c.Reading || len(c.Buf) == 0 || c.Buf[0] != dueTag) {
+		return
+	}
+	c.Byte(new(uint8(dueTag)))
+	encoded := string(encodeNote(&wire.Note{Due: t.due}))
+	c.Text(&encoded)
+	if c.Reading {
+		t.due = deadlineSetBy(&fact{payload: []byte(encoded)})
+		if t.due.GetDeadline() == nil {
+			panic(history.Corrupt("a summary has a deadline that requires nothing"))
+		}
+	}
+}
+
+func (x *call) noteDue(missed, spared bool, effectsLeft uint64) {
+	if d := x.due; !d.Passed || d.Missed != missed || d.Spared != spared || d.EffectsLeft != effectsLeft {
+		x.note(0, 0, &wire.Note{Due: &wire.Due{Passed: true, Missed: missed, Spared: spared, EffectsLeft: effectsLeft}})
+	}
+}
+
+// passDeadline is part of an upkeep command. A cancellation cannot be undone, so only time that a node has seen pass
+// counts, as for retention. A held partition may have lost the very payment.
+func (x *call) passDeadline(seen *wire.SeenTime) {
+	at := x.dueAtMs()
+	if at != 0 && x.unixMs >= at && !x.env.Held && (seen == nil || clock.PassedMs(seen, x.due.SetAtMs) >= at-x.due.SetAtMs) {
+		x.noteDue(false, x.due.Deadline.Otherwise != v1.Overdue_OVERDUE_CANCEL, 0)
+	}
+}
+
+// overdue returns what the task lacks of what its deadline requires.
+func (t rulebook) overdue() []*v1.Intent {
+	lack := shortfall{rulebook: t, onlyFinal: true}
+	lack.addUncovered(t.due.Deadline.Requires)
+	return lack.missing
+}
+
+// deadlineNeedsUpkeep reports whether claims are left to list as overdue, or to take off the list.
+func (t *taskState) deadlineNeedsUpkeep() bool {
+	if t.missesDeadline() {
+		return t.due.EffectsLeft > 0
+	}
+	return t.overdueClaims() > 0
+}
+
+// followDeadline ends a command that has changed a task with a deadline.
+func (x *call) followDeadline() {
+	if x.due.GetPassed() && x.closure == nil {
+		if missing := x.overdue(); len(missing) > 0 {
+			x.missDeadline(missing)
+		} else {
+			x.noteDue(false, true, 0)
+		}
+	}
+	if x.overdueClaims() > 0 {
+		x.clearMootEnds()
+	}
+	if len(x.moved) > 0 {
+		x.followMoves()
+	}
+}
+
+func (t *taskState) overdueClaims() int {
+	if t.active.loose == nil {
+		return 0
+	}
+	return t.active.loose.overdue.len()
+}
+
+// missDeadline lists the newest effects that are left to list, and then closes the task if that is due.
+func (x *call) missDeadline(missing []*v1.Intent) {
+	left := x.due.EffectsLeft
+	if !x.due.Missed {
+		left = x.lastEffect
+	}
+	n := min(left, dependentsPerCommand)
+	for _, at := range x.effectsAfter(left-n, int(n)) {
+		if c := x.findClaim(x.claimAsOf(at).token); c.state == committed && !x.needsNoUndoing(c) {
+			x.setEnds(c, c.ends|endOverdue)
+		}
+	}
+	left -= n
+	anyStands := x.overdueClaims()+x.active.uncommitted > 0
+	x.noteDue(true, x.due.Spared || !anyStands && left == 0, left)
+	if !x.due.Spared && anyStands && !x.env.Held && !slices.ContainsFunc(missing, x.mayYetCome) {
+		x.actor = deadlineActor
+		x.close(&v1.CloseTaskRequest{Cancel: true, Note: "the task lacked " + intentWords(missing[0])})
+	}
+}
+
+// listIfOverdue follows the commit of an effect.
+func (x *call) listIfOverdue(c *claim) {
+	if x.missesDeadline() && !x.needsNoUndoing(c) && len(x.overdue()) > 0 {
+		x.setEnds(c, c.ends|endOverdue)
+	}
+}
+
+// mayYetCome reports whether a call for an intent has no result yet, or a live attempt is halfway through making it anew.
+func (t rulebook) mayYetCome(intent *v1.Intent) bool {
+	wanted := slotOf(intent)
+	undecided := func(c *claim) bool { return c.state.pending() || c.flags.has(flagPending) }
+	madeAnew := func(c *claim) bool { return c.cancelledBy != 0 && t.stepOf(c.cancelledBy).live() }
+	return slices.ContainsFunc(t.firstHolders(&wanted, MaxNeeds), undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew)
+}
+
+func deadlineWords(due *wire.Due) string {
+	d := due.Deadline
+	if len(d.Requires) == 0 {
+		return "no deadline"
+	}
+	words := intentWords(d.Requires[0])
+	if more := len(d.Requires) - 1; more > 0 {
+		words += fmt.Sprintf(" and %d more", more)
+	}
+	words += fmt.Sprintf(" due in %d ms", d.AtMs-due.SetAtMs)
+	if d.Otherwise == v1.Overdue_OVERDUE_CANCEL {
+		words += " or the task is cancelled"
+	}
+	return words
+}
+
+// showDeadline is part of GetTask.
+func (t presenter) showDeadline(r *v1.GetTaskResponse) {
+	r.Deadline = t.due.GetDeadline()
+	if t.missesDeadline() {
+		r.Overdue = rulebook{t}.overdue()
+	}
+}
+
+func (c *checker) deadline(d *v1.Deadline) {
+	if d == nil {
+		return
+	}
+	each(c, "deadline.requires", d.Requires, MaxRequires, func(intent *v1.Intent) { c.intent(": ", intent) })
+	d.Otherwise = cmp.Or(d.Otherwise, v1.Overdue_OVERDUE_LIST)
+	c.enum("deadline.otherwise", int32(d.Otherwise), v1.Overdue_name)
+	switch timed := count(d.AtMs != 0) + count(d.WithinMs != 0); {
+	case len(d.Requires) == 0 && timed > 0:
+		c.fail("deadline", "has a time and requires nothing; name the effects that are due, or leave all empty to remove the deadline")
+	case len(d.Requires) == 0:
+	case timed != 1:
+		c.fail("deadline", "needs one of at_ms and within_ms")
+	case d.WithinMs > MaxRetentionMs:
+		c.fail("deadline.within_ms", "is over 100 years")
+	case d.AtMs != 0 && (d.AtMs < earliestDeadlineMs || d.AtMs > latestDeadlineMs):
+		c.fail("deadline.at_ms", "is not between 2001 and 2286; give Unix time in milliseconds")
+	}
+}
+
+// A time in seconds or in microseconds falls outside these, so it cannot cancel a task at once, or never.
+const earliestDeadlineMs, latestDeadlineMs = 1e12, 1e13
