@@ -102,8 +102,8 @@ func (b *Batch) order() (order, error) {
 		switch {
 		case e.Call != nil || e.Before != nil || e.Price != nil || e.Finish != nil:
 			return order{}, invalidf("Batch.Effects[%d] has a Call, Before, Price or Finish of its own", i)
-		case e.follows() != nil || e.displaces():
-			return order{}, invalidf("Batch.Effects[%d] would replace, swap or amend an effect, which only Perform can", i)
+		case e.changes():
+			return order{}, invalidf("Batch.Effects[%d] would replace, swap, amend or follow up an effect, which only Perform can", i)
 		}
 		o.effects = append(o.effects, e)
 	}

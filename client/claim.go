@@ -110,7 +110,7 @@ func (a *Attempt) claimRequest(f *flight, id string, e *Effect) *v1.ClaimRequest
 		Intent: e.Intent, Provider: e.Provider, Request: e.Request, IfDiffers: policies[e.IfDiffers], Follows: e.follows(),
 		Budget: e.Budget, Amount: e.Amount, AmountIsZero: e.Amount == 0 && (e.AmountIsZero || e.Price != nil),
 		Needs: e.Needs, PricedOn: e.pricedOn, CancelOnLoss: e.CancelOnLoss, StartUnread: a.startUnread(e),
-		Turn: e.turn, Tool: a.toolOf(e), WorkerTimeMs: a.client.wallClock().UnixMilli(), TraceId: traceID(f.ctx),
+		Terms: e.terms(), Turn: e.turn, Tool: a.toolOf(e), WorkerTimeMs: a.client.wallClock().UnixMilli(), TraceId: traceID(f.ctx),
 	}
 	if req.Follows.GetHow() == replacing {
 		req.Follows.Seq = req.Seq

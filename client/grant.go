@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,17 +15,18 @@ import (
 // Grant is the right to make one provider call. ReadToken may be called from any goroutine.
 type Grant struct {
 	// Fence grows with every claim in the task.
-	Fence uint64
-	// Request and Amount are as claimed, which Effect.Price may have worked out.
-	Request []byte
-	Amount  int64
+	Fence   uint64
+	Request []byte // As claimed, which Effect.Price may have worked out.
+	// Amount is what to send to the provider. With a Purpose it may be less than was asked for, and even 0, because of
+	// earlier refunds. A check finds it in Claim.Part.
+	Amount   int64
+	Currency string
 	// Needs are the effects that Effect.Needs named, oldest first. In observe-only mode it has
 	// nil for a need that the ledger could not show.
 	Needs []*Claim
-	// Amended are, for an amendment, the effects that it changes, the original first.
+	// Amended are, for an amendment or a follow-up, the earlier calls of its sale, oldest first.
 	Amended []*v1.Amended
-	// Refunded is what amendments gave back of the effects that this one replaces or amends, for other
-	// reasons than a change of their needs. A new charge for the whole trip would take that back.
+	// Refunded is what was given back of the effects that this one replaces or amends.
 	Refunded int64
 
 	attempt    *Attempt
@@ -56,6 +58,9 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 	g := &Grant{
 		Fence: c.Fence, Request: e.Request, Amount: e.Amount, Needs: granted.Needs, Amended: c.Amended, Refunded: c.Refunded,
 		attempt: a, ctx: f.ctx, seen: f.seen, token: c.Token, provider: e.Provider,
+	}
+	if g.Currency = cmp.Or(c.Part.GetCurrency(), e.Currency); c.Part.GetStated() {
+		g.Amount = c.Part.Amount
 	}
 	g.needed = granted.Unread
 	if !g.needed {

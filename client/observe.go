@@ -158,9 +158,9 @@ func (o *observer) standing(ctx context.Context, task string, need *Need) (effec
 }
 
 // setTask sends a task's first settings in the background.
-func (o *observer) setTask(task string, s TaskSettings) {
+func (o *observer) setTask(task string, op *v1.Op) {
 	o.later(task, func(ctx context.Context) error {
-		_, err := o.ledger.SetTask(ctx, task, s)
+		_, err := o.ledger.Do(ctx, op)
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if errors.Is(err, ErrConflict) && len(o.refused) < maxBacklog {

@@ -94,13 +94,13 @@ func (o *outcomes) performed(e *Effect, done Performed, err error) {
 		kind := cmp.Or(strings.TrimSpace(e.Intent.GetKind()), "a call with no kind")
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: &Intent{Kind: kind}})
 	case err != nil, done.Claim == nil: // It has neither if its call panicked.
-		failure := &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, Token: cmp.Or(e.Amends, e.Replaces, e.displaced)}
+		failure := &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, Token: cmp.Or(e.displaced, e.Amends, e.Replaces, e.Of)}
 		for _, c := range InTheWay(err) {
 			failure.InTheWay = append(failure.InTheWay, c.Token)
 		}
 		o.add(failure)
 		// Code that catches such a refusal has been told what stands. A model may not have read it.
-		told := errors.Is(err, ErrDiffers) || errors.Is(err, ErrConflict) && failure.Token == "" && !e.displaces()
+		told := errors.Is(err, ErrDiffers) || errors.Is(err, ErrConflict) && !e.changes()
 		if told && !o.byModel.Load() {
 			for _, token := range failure.InTheWay {
 				o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_KEPT, Token: token})

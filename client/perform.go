@@ -20,6 +20,16 @@ type Effect struct {
 	Request []byte
 	Budget  string // Optional.
 	Amount  int64  // In minor units.
+	// Purpose says what the call does with money. Amount is then the call's own, never a total: 80 for a refund of 80.
+	// The ledger takes earlier refunds off a Charge or a first Capture that has Needs, so send Grant.Amount.
+	Purpose  Purpose
+	Currency string // Such as "usd". By default that of its sale or its budget.
+	// Key names a follow-up, as a return's id names its refund. Any step that asks again is handed the first call.
+	Key string
+	// Of is the token of any call of the sale that a follow-up acts on. By default it is the sale in the intent's slot.
+	Of           string
+	ReleasesRest bool // With Capture: the provider gives up the rest of the hold.
+	Net          bool // Amount already leaves out earlier refunds.
 	// AmountIsZero says that an Amount of 0 is meant. Otherwise an effect that needs priced ones counts as
 	// having an unknown amount until its call has answered, and no check repeats it.
 	AmountIsZero bool
@@ -95,6 +105,9 @@ var policies = map[Policy]v1.IfDiffers{
 
 // displaces reports whether an effect that differs may have to make way.
 func (e *Effect) displaces() bool { return e.IfDiffers != Refuse && e.IfDiffers != Keep }
+
+// changes reports whether the call may replace, swap, amend or follow up an effect.
+func (e *Effect) changes() bool { return e.follows() != nil || e.displaces() || isFollowUp(e.Purpose) }
 
 func (e *Effect) validate() error {
 	switch {

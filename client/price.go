@@ -10,18 +10,21 @@ import (
 // Basis is what an effect is priced from.
 type Basis struct {
 	Needs []*Claim // The effects that Effect.Needs names, oldest first.
-	// Refunded is as in Grant. Take it off a new charge for the whole, or the customer pays it again.
+	// Refunded is what the customer was given back earlier. Take it off a new charge for the whole, or it is paid again.
+	// It is 0 for an effect with a Purpose, unless that is Net: the ledger then takes it off.
 	Refunded int64
 }
 
 // Total adds up the amounts of the needs. It is ErrInvalid if one amount
-// is unknown, or if they are of different budgets, which may be in different currencies.
+// is unknown, or if they are in different currencies. With none named, each budget is taken to have its own.
 func (b Basis) Total() (total int64, err error) {
 	for _, c := range b.Needs {
-		switch {
+		switch currency := c.Part.GetCurrency(); {
 		case c.AmountUnknown:
 			return 0, invalidf("the amount of %s is unknown", describeClaim(c))
-		case c.Budget != b.Needs[0].Budget:
+		case currency != b.Needs[0].Part.GetCurrency():
+			return 0, invalidf("amounts in %q and in %q cannot be added", b.Needs[0].Part.GetCurrency(), currency)
+		case currency == "" && c.Budget != b.Needs[0].Budget:
 			return 0, invalidf("amounts of the budgets %q and %q cannot be added", b.Needs[0].Budget, c.Budget)
 		case c.Amount > math.MaxInt64-total:
 			return 0, invalidf("the total is too large")
@@ -29,6 +32,12 @@ func (b Basis) Total() (total int64, err error) {
 		total += c.Amount
 	}
 	return total, nil
+}
+
+// TotalOfNeeds is an Effect.Price for a call that has no request, and pays for just what it needs.
+func TotalOfNeeds(b Basis) (request []byte, amount int64, err error) {
+	total, err := b.Total()
+	return nil, total - min(b.Refunded, total), err
 }
 
 // price has Effect.Price fill in the request and the amount, and notes which needs it saw.
@@ -49,6 +58,10 @@ func (a *Attempt) price(f *flight, e *Effect) error {
 	for _, need := range needs {
 		e.pricedOn = append(e.pricedOn, &v1.Priced{Token: need.Token, Amount: need.Amount})
 	}
-	e.Request, e.Amount, err = e.Price(Basis{Needs: needs, Refunded: res.GetClaim().Refunded})
+	basis := Basis{Needs: needs}
+	if e.Purpose == 0 || e.Net {
+		basis.Refunded = res.GetClaim().Refunded
+	}
+	e.Request, e.Amount, err = e.Price(basis)
 	return err
 }

@@ -86,7 +86,11 @@ type Provider struct {
 	// Cancel undoes the claim's effect. It must be safe to repeat. While no worker of the provider
 	// has this or CancelBatch, a cancellation is ErrKept at once.
 	Cancel func(context.Context, *Claim) (Finding, error)
-	// CancelsAmendments says that the cancel function also undoes all that a claim's Amended lists. Without
+	// NothingToUndo says that its effects, such as mails, need no cancel function. Without either, a close that
+	// cancels a task lists them for a person.
+	NothingToUndo bool
+	// CancelsAmendments says that the cancel function also undoes all that a claim's Amended lists: for a sale,
+	// it refunds Part.Paid and releases Part.Held. Without
 	// it the function is not given an amended effect, whose cancellation is then ErrKept.
 	CancelsAmendments bool
 	// CheckBatch and CancelBatch replace Check and Cancel for a provider that takes
@@ -104,6 +108,9 @@ func (p *Provider) validate() error {
 		if d < 0 || d > maxDuration {
 			return invalidf("Provider.%s %v is out of range", name, d)
 		}
+	}
+	if p.NothingToUndo && (p.Cancel != nil || p.CancelBatch != nil) {
+		return invalidf("a Provider with NothingToUndo has no cancel function")
 	}
 	if p.MaxBatches < 0 {
 		return invalidf("Provider.MaxBatches %d is negative", p.MaxBatches)
@@ -143,7 +150,7 @@ func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 		Capacity: p.Capacity, StormControlOff: p.StormControlOff,
 		BatchSize: p.BatchSize, ChoreTimeoutMs: millis(p.ChoreTimeout),
 		NeedsToken: c.needsToken(p.Name), Version: p.Version,
-		KeysPerItem: p.KeysPerItem, PendingCheckMs: millis(p.PendingCheck),
+		KeysPerItem: p.KeysPerItem, PendingCheckMs: millis(p.PendingCheck), NothingToUndo: p.NothingToUndo,
 	}
 	if p.LateCallBound > 0 {
 		req.LateCallBoundMs = new(millis(p.LateCallBound))

@@ -17,7 +17,10 @@ func (a *Attempt) toolOf(e *Effect) string {
 	return "step " + a.step.Name
 }
 
-func (e *Effect) hasRequest() bool { return len(e.Request) > 0 || e.Price != nil }
+// hasRequest is also true of a follow-up, which its key names.
+func (e *Effect) hasRequest() bool {
+	return len(e.Request) > 0 || e.Price != nil || isFollowUp(e.Purpose)
+}
 
 // checkMaker notes the function by which the attempt got an effect, and refuses to hand that effect to another.
 func (a *Attempt) checkMaker(e *Effect, call any, token string) error {

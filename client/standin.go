@@ -16,7 +16,7 @@ import (
 
 const tokenLength = 20
 
-var errObservedChange = invalidf("observe-only mode cancels, replaces, swaps and amends nothing: make the change at the provider yourself, or switch the mode off")
+var errObservedChange = invalidf("observe-only mode cancels, replaces, swaps, amends, captures and refunds nothing: make the change at the provider yourself, or switch the mode off")
 
 // A standIn answers an attempt's operations in observe-only mode, in this process. It grants every claim
 // that changes no effect, and hands each call that was made to the observer.
@@ -86,7 +86,7 @@ func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimRespo
 	call := &v1.ImportRequest{
 		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: rand.Text()[:tokenLength], Observed: true, Note: "made in observe-only mode",
 		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs, CancelOnLoss: r.CancelOnLoss,
-		ClaimedAmount: new(r.Amount), Tool: r.Tool,
+		ClaimedAmount: new(r.Amount), Tool: r.Tool, Terms: r.Terms,
 	}
 	answer := &v1.ClaimResponse{Granted: true, Claim: &Claim{Token: call.Token}}
 	for _, need := range r.Needs {
@@ -112,7 +112,7 @@ func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimRespo
 
 // refuseChange stops a call that protection would pair with a cancellation. Alone, it would book twice.
 func (s *standIn) refuseChange(ctx context.Context, r *v1.ClaimRequest, call *v1.ImportRequest) error {
-	if r.Follows != nil {
+	if r.Follows != nil || isFollowUp(r.Terms.GetPurpose()) {
 		return errObservedChange
 	}
 	if r.IfDiffers == policies[Refuse] || r.IfDiffers == policies[Keep] {

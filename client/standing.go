@@ -12,10 +12,10 @@ import (
 type Standing struct {
 	// Effects were committed and still hold a slot. They are in the order of their commits.
 	Effects []*v1.StandingEffect
-	// Totals are of their actual amounts, by kind. A kind has none if its effects are of different
-	// budgets, which may be in different currencies, or if an amount is unknown.
-	Totals map[string]int64
-	// ByBudget has a total for each kind and budget, and counts the amounts that it lacks.
+	// Totals are what is paid, by kind, and Held what is only set aside. A kind has neither if its effects are
+	// of different budgets or currencies, or if an amount is unknown.
+	Totals, Held map[string]int64
+	// ByBudget has a total for each kind, budget and currency, and counts the amounts that it lacks.
 	ByBudget []*v1.Total
 	// Uncommitted counts the claims that are under way or in doubt. Their effects may exist too.
 	Uncommitted uint64
@@ -35,7 +35,7 @@ func (c *Client) Standing(ctx context.Context, task string) (*Standing, error) {
 
 // readStanding reads every page once. With an intent, it reads only the effects that overlap that.
 func (c *Client) readStanding(ctx context.Context, task string, overlapping *Intent) (all *Standing, oneMoment bool, err error) {
-	all, oneMoment = &Standing{Totals: map[string]int64{}}, true
+	all, oneMoment = &Standing{Totals: map[string]int64{}, Held: map[string]int64{}}, true
 	var last *v1.GetStandingResponse
 	for last == nil || last.NextSeq != 0 {
 		req := &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq(), Overlapping: overlapping}
@@ -55,16 +55,23 @@ func (c *Client) readStanding(ctx context.Context, task string, overlapping *Int
 	for _, total := range all.ByBudget {
 		_, again := all.Totals[total.Kind]
 		all.Totals[total.Kind], unclear[total.Kind] = total.Amount, again || total.Unknown > 0
+		if total.Held != 0 {
+			all.Held[total.Kind] = total.Held
+		}
 	}
-	maps.DeleteFunc(all.Totals, func(kind string, _ int64) bool { return unclear[kind] })
+	isUnclear := func(kind string, _ int64) bool { return unclear[kind] }
+	maps.DeleteFunc(all.Totals, isUnclear)
+	maps.DeleteFunc(all.Held, isUnclear)
 	return all, oneMoment, nil
 }
 
 // add takes in the total of one page.
 func (s *Standing) add(part *v1.Total) {
 	for _, total := range s.ByBudget {
-		if total.Kind == part.Kind && total.Budget == part.Budget {
+		if total.Kind == part.Kind && total.Budget == part.Budget && total.Currency == part.Currency {
 			total.Amount += min(part.Amount, math.MaxInt64-total.Amount)
+			total.Held += min(part.Held, math.MaxInt64-total.Held)
+			total.Refunded += min(part.Refunded, math.MaxInt64-total.Refunded)
 			total.Unknown += part.Unknown
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
@@ -17,29 +18,65 @@ const (
 	GateStep = v1.Gate_GATE_STEP
 )
 
-// TaskSettings are a task's optional budgets and gate.
+// TaskSettings are a task's optional budgets, gate and deadline.
 type TaskSettings struct {
 	Budgets map[string]int64 // Limits by name, in minor units: the whole set.
-	Gate    v1.Gate
+	// Currencies are by the name of a budget, which then refuses claims in any other.
+	Currencies map[string]string
+	Gate       v1.Gate
+	Deadline   *Deadline // Nil keeps the one that the task has.
 	// Version is that of the settings being replaced: 0 the first time. With any other,
 	// SetTask succeeds only if it would change nothing. So does a repeat of the task's first
 	// settings, so every agent of a task may send the same ones, even after they have been changed.
 	Version uint64
 }
 
+// Deadline names the effects that a task must have in time. A hold or a pending effect does not count. If one is
+// missing then, all that stands is listed for a person.
+type Deadline struct {
+	Requires []*Intent // None removes the task's deadline.
+	// Give one of At and Within, which counts from when this deadline was first set.
+	At     time.Time
+	Within time.Duration
+	Cancel bool // Close the task and cancel its effects, instead of only listing them.
+}
+
+func (d *Deadline) message() *v1.Deadline {
+	if d == nil {
+		return nil
+	}
+	m := &v1.Deadline{WithinMs: uint64(max(d.Within.Milliseconds(), 0))}
+	for _, intent := range d.Requires {
+		m.Requires = append(m.Requires, intent.CloneVT())
+	}
+	if !d.At.IsZero() {
+		m.AtMs = d.At.UnixMilli()
+	}
+	if d.Cancel {
+		m.Otherwise = v1.Overdue_OVERDUE_CANCEL
+	}
+	return m
+}
+
 // SetTask returns the version of the settings that now stand.
 func (c *Client) SetTask(ctx context.Context, task string, s TaskSettings) (version uint64, err error) {
+	req := &v1.SetTaskRequest{
+		Task: task, Budgets: maps.Clone(s.Budgets), Currencies: maps.Clone(s.Currencies),
+		Gate: s.Gate, Deadline: s.Deadline.message(), SettingsVersion: s.Version,
+	}
+	op := &v1.Op{Request: &v1.Op_SetTask{SetTask: req}}
 	if o := c.observer; o != nil && s.Version == 0 {
-		s.Budgets = maps.Clone(s.Budgets)
-		o.setTask(task, s)
+		if req.Deadline != nil { // This mode cancels nothing.
+			req.Deadline.Otherwise = v1.Overdue_OVERDUE_LIST
+		}
+		o.setTask(task, op)
 		return firstVersion, nil
 	} else if o != nil {
 		if refusal, err := o.awaitSettings(ctx, task); refusal != nil || err != nil {
 			return 0, cmp.Or(refusal, err)
 		}
 	}
-	req := &v1.SetTaskRequest{Task: task, Budgets: s.Budgets, Gate: s.Gate, SettingsVersion: s.Version}
-	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_SetTask{SetTask: req}})
+	res, err := c.Do(ctx, op)
 	return res.GetSetTask().GetSettingsVersion(), err
 }
 

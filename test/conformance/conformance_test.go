@@ -70,6 +70,7 @@ type scenario struct {
 	homes    map[string]string // The driver of each attempt.
 	requests map[string]*request
 	load     *load
+	approval string // What the last pause returned.
 }
 
 func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []string) {
@@ -124,10 +125,13 @@ func (s *scenario) complete(args fields) fields {
 	if args["request_bytes"] != nil {
 		args["request"] = strings.Repeat("x", args.number("request_bytes"))
 	}
-	for _, key := range []string{"token", "needs", "replaces", "amends"} {
+	for _, key := range []string{"token", "needs", "replaces", "amends", "of"} {
 		if args[key] != nil {
 			args[key] = s.world.tokenOf(args.text(key))
 		}
+	}
+	if args["approval"] == true {
+		args["approval"] = s.approval
 	}
 	return args
 }
@@ -222,6 +226,11 @@ func (s *scenario) do(l line) (problem string) {
 			s.homes[args.text("attempt")] = args.text("on")
 		}
 		r := s.driver(cmp.Or(args.text("on"), s.homes[args.text("attempt")], "main")).send(l.verb, args)
+		if l.verb == "pause" {
+			reply := replyTo(r)
+			s.approval = reply.text("approval")
+			return reply.mismatch(l.want)
+		}
 		if l.label == "" {
 			return judge(r, l.want)
 		}

@@ -65,6 +65,9 @@ func (w *providers) asked(p *process, r *request, q fields) {
 		if sent, ok := w.requests[token]; ok && sent != q.text("request") {
 			w.t.Errorf("a chore has the request %q, and its call had %q", q.text("request"), sent)
 		}
+		if sale, _, _ := strings.Cut(q.text("amended"), ","); q.text("ask") == "cancel" && sale != "" && w.requests[token] == "" {
+			token = sale // Its last part was made outside.
+		}
 		answer := w.chore(q.text("ask"), short(q.text("provider")), token)
 		if answer["outcome"] == "cancelled" {
 			w.cancelChain(q.text("amended"))
@@ -153,7 +156,9 @@ func (w *providers) chore(kind, provider, token string) fields {
 // cancelChain undoes the effects that a cancelled amendment had changed. It needs w.mu.
 func (w *providers) cancelChain(tokens string) {
 	for token := range strings.FieldsFuncSeq(tokens, func(r rune) bool { return r == ',' }) {
-		w.find(token).cancelled = true
+		if b := w.find(token); b != nil { // A part that was made outside has no booking.
+			b.cancelled = true
+		}
 	}
 }
 
@@ -199,5 +204,6 @@ func (w *providers) facts() fields {
 		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"], "cancels": w.counts["cancel"],
 		"repeats": w.counts["repeat"], "waits": w.counts["wait"], "interrupted": w.counts["interrupted"], "standing": standing,
 		"saw_needs": w.lastCall["needs"], "saw_amended": w.lastCall["amended"],
+		"saw_amount": w.lastCall["amount"], "saw_currency": w.lastCall["currency"], "saw_sale": w.lastCall["sale"],
 	}
 }

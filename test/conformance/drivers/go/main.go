@@ -28,8 +28,13 @@ type command struct {
 	Takeover, Revise, Declined, Wait, Reopen, Pending, Priced bool
 	Rank, Version                                             uint64
 	Amount, Charged                                           *int64
-	LeaveUnfounded                                            bool   `json:"leave_unfounded"`
-	AllowUndone                                               bool   `json:"allow_undone"`
+	LeaveUnfounded                                            bool `json:"leave_unfounded"`
+	AllowUndone                                               bool `json:"allow_undone"`
+	Purpose, Currency, Of, Input, Approval, Otherwise         string
+	Failed                                                    bool
+	WithinMs                                                  int64  `json:"within_ms"`
+	ReleasesRest                                              bool   `json:"releases_rest"`
+	NothingToUndo                                             bool   `json:"nothing_to_undo"`
 	LeaseMs                                                   int64  `json:"lease_ms"`
 	PatienceMs                                                int64  `json:"patience_ms"`
 	DeadlineMs                                                int64  `json:"deadline_ms"`
@@ -167,6 +172,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	if c.Requires != "" {
 		step.Requires = []*client.Intent{{Kind: c.Requires, Subject: c.RequiresSubject, Span: span(c.RequiresIn, c.RequiresOut)}}
 	}
+	step.Approval = c.Approval
 	if c.Reopen {
 		step.Reopen = d.undone.Load()
 	}
@@ -194,6 +200,14 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "report":
 		outcome := v1.Report(v1.Report_value["REPORT_"+strings.ToUpper(c.Outcome)])
 		_, err = d.ledger.Report(ctx, client.Report{Token: c.Token, Outcome: outcome, Amount: c.Amount})
+	case "record":
+		outside := client.Outside{Of: c.Token, Purpose: purposeOf(c.Purpose), Key: c.Key, Amount: c.amount(), Receipt: []byte(c.Receipt), Failed: c.Failed}
+		_, err = d.ledger.Record(ctx, outside)
+	case "entries":
+		return d.entries(ctx, c.Task)
+	case "pause":
+		approval, err := a.Pause(ctx, c.Key)
+		return object{"approval": approval}, err
 	case "run":
 		result, err := d.ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 			_, _ = d.ask(object{"ask": "work", "id": c.ID})
@@ -255,7 +269,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "cancel":
 		_, err = a.Cancel(ctx, c.Token)
 	case "set_task":
-		_, err = d.ledger.SetTask(ctx, c.Task, client.TaskSettings{Budgets: map[string]int64{c.Budget: c.Limit}, Version: c.Version})
+		_, err = d.ledger.SetTask(ctx, c.Task, c.settings())
 	case "set_provider":
 		err = d.ledger.SetProvider(ctx, d.provider(c))
 	case "serve":
@@ -289,6 +303,7 @@ func (d *driver) effect(c command) client.Effect {
 		Provider: c.Provider, Request: []byte(c.Request), Budget: c.Budget,
 		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace, "swap": client.Swap, "keep_or_swap": client.KeepOrSwap}[c.IfDiffers],
 		Replaces:  c.Replaces, Amends: c.Amends, CancelOnLoss: c.OnLoss == "cancel",
+		Amount: c.amount(), Purpose: purposeOf(c.Purpose), Currency: c.Currency, Key: c.Key, Of: c.Of, ReleasesRest: c.ReleasesRest,
 		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
 			if c.Fail == "unread" {
 				d.unread.Store(g)
@@ -309,7 +324,10 @@ func (d *driver) effect(c command) client.Effect {
 			for _, earlier := range g.Amended {
 				amended = append(amended, string(earlier.Receipt))
 			}
-			answer, err := d.ask(object{"ask": "call", "id": c.ID, "token": token, "needs": receipts(g.Needs), "amended": amended})
+			answer, err := d.ask(object{
+				"ask": "call", "id": c.ID, "token": token, "needs": receipts(g.Needs), "amended": amended,
+				"amount": g.Amount, "currency": g.Currency, "sale": string(g.SaleReceipt()),
+			})
 			if answer.Pending {
 				g.Pending()
 			}
@@ -336,9 +354,6 @@ func (d *driver) effect(c command) client.Effect {
 			_, err := d.ask(object{"ask": "wait", "id": c.ID})
 			return err
 		}
-	}
-	if c.Amount != nil {
-		e.Amount = *c.Amount
 	}
 	if c.Priced {
 		e.Request, e.Amount, e.Price = nil, 0, priceOfNeeds
@@ -389,17 +404,13 @@ func (d *driver) standing(ctx context.Context, task string) (object, error) {
 	for _, effect := range standing.Effects {
 		claims = append(claims, effect.Claim)
 	}
-	var total int64
-	for _, ofKind := range standing.Totals {
-		total += ofKind
-	}
-	return object{"receipts": receipts(claims), "total": total}, nil
+	return object{"receipts": receipts(claims), "total": sum(standing.Totals), "held": sum(standing.Held)}, nil
 }
 
 func (d *driver) provider(c command) client.Provider {
 	p := client.Provider{
 		Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), Version: c.Version, ChoreTimeout: ms(c.ChoreTimeoutMs), Check: d.check(c),
-		PendingCheck: ms(c.PendingCheckMs), CancelsAmendments: c.Cancel != "part",
+		PendingCheck: ms(c.PendingCheckMs), CancelsAmendments: c.Cancel != "part", NothingToUndo: c.NothingToUndo,
 	}
 	if c.Cancel != "none" {
 		p.Cancel = d.chore("cancel")
