@@ -2,10 +2,8 @@ package mcp
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -80,7 +78,7 @@ func (c *cards) byID(id string) *charge {
 	return c.charges[slices.IndexFunc(c.charges, func(one *charge) bool { return one.ID == id })]
 }
 
-// addCards adds the guide's payment tools to the upstream and the configuration.
+// addCards adds payment tools that state no purpose to the upstream and the configuration.
 func (w *world) addCards() *cards {
 	c := new(cards)
 	addTool(w, c, "pay", func(r cardRequest) (any, error) {
@@ -109,18 +107,9 @@ func (w *world) addCards() *cards {
 		}
 		return object{"status": "none"}, nil
 	})
-	guide, err := os.ReadFile("../../docs/mcp.md")
-	if err != nil {
-		w.Fatal(err)
-	}
-	var more map[string]object
-	err = json.Unmarshal(regexp.MustCompile("(?s)```json\n(\\{\\s*\"tools\".*?)```").FindSubmatch(guide)[1], &more)
-	if err != nil {
-		w.Fatal(err)
-	}
-	for key, entries := range more {
-		maps.Copy(w.config[key].(object), entries)
-	}
+	entries, err := os.ReadFile("testdata/cards.json")
+	w.must(err)
+	w.addEntries(entries)
 	return c
 }
 

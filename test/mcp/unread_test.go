@@ -34,6 +34,10 @@ func TestAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 		"each time, with a proxy for each server":            chargesThroughTheirOwnProxy,
 		"or came before the first booking":                   chargeAfterFirstFailure,
 		"or was held back":                                   chargeAfterHeldChange,
+		"or had bad arguments":                               chargeAfterFailureElsewhere(harbour("Palace", object{"check_in": "soon"}), "error: Not done"),
+		"with no needs, beside a refused booking":            chargeWithNoNeeds(harbour("Palace", object{"price": 900}), instead),
+		"with no needs, beside an amended repeat":            chargeWithNoNeeds(harbour("Quayside"), changedSince),
+		"with no needs, beside a declined one":               chargeWithNoBooking,
 		"but not if it is for just what stands":              chargeOfWhatStands,
 		"but not if it is another guest's, or was made good": chargeAfterOtherFailures,
 	})
@@ -281,6 +285,29 @@ func chargeAfterFailureElsewhere(booking *mcp.CallToolParams, answer string) fun
 		w.start().expect(pay(confirmed), "ok")
 		w.start().expect(pay(), "ok: .*already made")
 	}
+}
+
+const anotherCallFailed = `error: Not done: another call for this task did not go as asked.*"despite": "(\w+)"`
+
+func chargeWithNoNeeds(booking *mcp.CallToolParams, answer string) func(*world, *cards) {
+	return func(w *world, c *cards) {
+		w.set("tools.pay.needs", "")
+		w.addRegrade(c)
+		w.start().expect(harbour("Quayside"), "ok")
+		w.start().expect(regrade("B1", 30000), "ok")
+		w.start().expect(booking, answer)
+		w.start().expect(pay(object{"cents": 42050}), anotherCallFailed)
+		c.hold(w, 0)
+		w.start().expect(pay(object{"cents": 30000}), "ok")
+	}
+}
+
+func chargeWithNoBooking(w *world, c *cards) {
+	w.set("tools.pay.needs", "")
+	w.start().expect(harbour("Full"), "error: sold out")
+	confirmed := object{"despite": w.start().expect(pay(), anotherCallFailed)}
+	c.hold(w, 0)
+	w.start().expect(pay(confirmed), "ok")
 }
 
 func chargesThroughTheirOwnProxy(w *world, c *cards) {

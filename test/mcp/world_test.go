@@ -88,7 +88,7 @@ func (w *world) set(path, value string) {
 
 func (w *world) command(flags ...string) *exec.Cmd {
 	config, _ := json.Marshal(w.config)
-	for _, provider := range []string{"harbour", "summit", "cards"} {
+	for _, provider := range []string{"harbour", "summit", "cards", "bank"} {
 		config = bytes.ReplaceAll(config, []byte(`"`+provider+`"`), []byte(`"`+provider+w.trip+`"`))
 	}
 	file := filepath.Join(w.TempDir(), "config.json")
@@ -179,4 +179,13 @@ func harbour(hotel string, changes ...object) *mcp.CallToolParams {
 
 func summit(hotel string, changes ...object) *mcp.CallToolParams {
 	return tool("summit_reserve", append([]object{{"hotel": hotel, "traveller": "ANN", "first_night": "2027-03-03", "last_night": "2027-03-05", "cents": 39000}}, changes...)...)
+}
+
+// addEntries merges more tools and providers into the configuration.
+func (w *world) addEntries(text []byte) {
+	var more map[string]object
+	w.must(json.Unmarshal(text, &more))
+	for key, entries := range more {
+		maps.Copy(w.config[key].(object), entries)
+	}
 }

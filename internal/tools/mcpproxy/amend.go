@@ -61,6 +61,10 @@ func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Ef
 	e.Intent, e.Budget = intent, now.Budget
 	c.wish.intent, c.wish.aimed = intent, true
 	c.session.noteRetry(c.step.Task, c.wish)
+	if c.tool.isFollowUp() {
+		e.Of = now.Token
+		return keep(ctx, a, standing)
+	}
 	if c.missedLastChange() {
 		// The claim names a base that is amended already. The ledger replays it if it repeats
 		// an earlier call, and can never grant it.
@@ -76,7 +80,7 @@ func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Ef
 
 // missedLastChange reports that the target has been amended, and the model has not shown that it knows.
 func (c *call) missedLastChange() bool {
-	return len(c.target.Amended) > 0 && c.added[inAdditionTo] != c.target.Token
+	return !c.tool.isFollowUp() && len(c.target.Amended) > 0 && c.added[inAdditionTo] != c.target.Token
 }
 
 // names reports whether the call's arguments are those that its tool's amends gives for an effect.
@@ -131,6 +135,8 @@ func (c *call) refuseAmendment(ctx context.Context, err error) *mcp.CallToolResu
 		return nil
 	case now.Pending:
 		return notDone("it cannot be changed while its provider has yet to confirm it. Repeat this call later, or tell the user.")
+	case c.tool.isFollowUp() && !errors.Is(err, client.ErrDrift):
+		return advised(err)
 	case now.Unfounded && c.repeats(now) && c.missedLastChange():
 		return c.refuseUnfounded(ctx, now)
 	case c.missedLastChange():

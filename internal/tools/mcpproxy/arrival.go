@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -18,7 +17,8 @@ const maxCalls = 1024
 // arrival is a tool call as the transport read it. The MCP SDK runs its handlers concurrently, so
 // only the transport knows the order in which calls came.
 type arrival struct {
-	raw json.RawMessage // The arguments.
+	raw     json.RawMessage // The arguments.
+	allRead <-chan struct{} // Closed once the calls that came along with it have their places.
 	// The rest is set unless the call passes through.
 	lined   bool
 	place   *place // Nil if the line was full.
@@ -80,7 +80,10 @@ func (p *Proxy) inTurn(ctx context.Context, params *mcp.CallToolParamsRaw, in *a
 	}
 	succeeded := r.asAsked && ctx.Err() == nil // An agent that gave up is not told.
 	if !succeeded {
-		time.Sleep(stragglerWait)
+		select { // A call can fail before the next one of its turn has been parsed.
+		case <-in.allRead:
+		case <-ctx.Done():
+		}
 	}
 	p.line.leave(in.place, succeeded)
 	return r
@@ -106,6 +109,7 @@ func (p *Proxy) callProtected(ctx context.Context, params *mcp.CallToolParamsRaw
 		result = notAvailable(params.Name)
 	case in.badArgs != nil:
 		result = notDone("%v. Correct that and call again.", in.badArgs)
+		p.journalUnstarted(ctx, in.place.task, in.wish)
 	case t != nil:
 		return p.perform(ctx, t, params, in)
 	default:

@@ -20,6 +20,8 @@ type Config struct {
 	Upstream           upstreamConfig       `json:"upstream"`
 	Task               template             `json:"task"`
 	Budgets            map[string]int64     `json:"budgets"`
+	Currencies         map[string]string    `json:"currencies"`
+	Deadline           *deadline            `json:"deadline"`
 	Variables          map[string]string    `json:"variables"`
 	Tools              map[string]*tool     `json:"tools"`
 	Providers          map[string]*provider `json:"providers"`
@@ -61,6 +63,12 @@ type tool struct {
 	Needs  []slot `json:"needs"`
 	OnLoss string `json:"on_loss"`
 
+	Purpose      string    `json:"purpose"`
+	Currency     template  `json:"currency"`
+	Key          template  `json:"key"`
+	Of           arguments `json:"of"`
+	ReleasesRest bool      `json:"releases_rest"`
+
 	Amends    arguments `json:"amends"`
 	Adds      template  `json:"adds"`
 	Subtracts template  `json:"subtracts"`
@@ -89,6 +97,7 @@ type provider struct {
 	Throttled     matchers `json:"throttled"`
 	LateCallBound duration `json:"late_call_bound"`
 	PendingCheck  duration `json:"pending_check"`
+	NothingToUndo bool     `json:"nothing_to_undo"`
 	Capacity      uint32   `json:"capacity"`
 	MaxChecksPerS uint32   `json:"max_checks_per_s"`
 }
@@ -145,14 +154,15 @@ func sorted[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m))
 // validate checks all that can be checked without the upstream, and fills in defaults.
 func (c *Config) validate() error {
 	var m mistakes
+	for _, name := range sorted(c.Tools) {
+		c.Tools[name].validateMoney(&m, "tools."+name)
+	}
 	c.validateVariables(&m)
 	c.Upstream.validate(&m)
 	m.add(len(c.Tools) == 0, "tools", "name at least one tool to protect")
 	m.add(c.Task == nil, "task", `is needed, such as "trip-{env.TRIP_ID}"`)
 	m.only("task", c.Task, fromArgs)
-	for _, name := range sorted(c.Budgets) {
-		m.add(c.Budgets[name] < 0, "budgets."+name, "is negative")
-	}
+	c.validateSettings(&m)
 	for _, name := range sorted(c.Tools) {
 		c.Tools[name].validate(&m, "tools."+name, c)
 		m.add(slices.Contains(c.ReadOnly, name), "read_only", "%q is also under tools", name)
@@ -197,7 +207,7 @@ func (u *upstreamConfig) validate(m *mistakes) {
 }
 
 func (t *tool) templates() map[string]template {
-	all := map[string]template{"task": t.Task, "step": t.Step, "amount": t.Amount, "adds": t.Adds, "subtracts": t.Subtracts}
+	all := map[string]template{"task": t.Task, "step": t.Step, "amount": t.Amount, "adds": t.Adds, "subtracts": t.Subtracts, "currency": t.Currency, "key": t.Key}
 	t.slot().addTemplates(all, "")
 	for i, need := range t.Needs {
 		need.addTemplates(all, fmt.Sprintf("needs[%d].", i))
@@ -224,15 +234,24 @@ func (t *tool) validateNeeds(m *mistakes, key string) {
 	m.add(t.OnLoss != "" && t.Needs == nil, key+".needs", "is needed with on_loss")
 }
 
+// namingKey is the key of the file that Amends was read from.
+func (t *tool) namingKey() string {
+	if t.Of != nil {
+		return "of"
+	}
+	return "amends"
+}
+
 func (t *tool) validateAmends(m *mistakes, key string) {
 	if t.Amends == nil {
 		m.add(t.Adds != nil || t.Subtracts != nil, key+".amends", "is needed with adds or subtracts")
 		return
 	}
-	m.add(!t.Amends.uses(fromToken) && !t.Amends.uses(fromResult), key+".amends", "must name the effect, by {token} or {result.FIELD}")
-	m.add(t.Amends.uses(fromArgs), key+".amends", "{args.NAME} is not available here")
-	m.add(t.Amends[t.Token] != nil, key+".amends", "%q is the token's argument, which is new with every call", t.Token)
-	m.add(t.Step != nil || t.Budget != "", key, "a tool that amends has the step and the budget of the effect that it changes, so leave them out")
+	naming := key + "." + t.namingKey()
+	m.add(!t.Amends.uses(fromToken) && !t.Amends.uses(fromResult), naming, "must name the effect, by {token} or {result.FIELD}")
+	m.add(t.Amends.uses(fromArgs), naming, "{args.NAME} is not available here")
+	m.add(t.Amends[t.Token] != nil, naming, "%q is the token's argument, which is new with every call", t.Token)
+	m.add(t.Step != nil || t.Budget != "", key, "it has the step and the budget of the effect that it changes, so leave them out")
 	several := t.Amount != nil && (t.Adds != nil || t.Subtracts != nil) || t.Adds != nil && t.Subtracts != nil
 	m.add(several, key+".amount", "give only one of amount (the new total), adds and subtracts")
 }
@@ -279,6 +298,7 @@ func (p *provider) validate(m *mistakes, key string, c *Config) {
 	p.Throttled.validate(m, key+".throttled")
 	m.add(p.LateCallBound.Duration > 0 && (p.Check == nil || p.Check.Absent == nil || p.Check.KeyLifetime.Duration > 0),
 		key+".late_call_bound", "applies only to a check with absent, and without key_lifetime")
+	m.add(p.NothingToUndo && p.Cancel != nil, key+".nothing_to_undo", "does not go with a cancel")
 	if p.Check != nil {
 		p.Check.validate(m, key+".check")
 		m.add(c.Tools[p.Check.Tool] != nil, key+".check.tool", "%q is under tools; to check by repeating the call, give key_lifetime instead", p.Check.Tool)

@@ -30,6 +30,9 @@ func (p *Proxy) describe(claims []*client.Claim, taskArgs object) string {
 		if len(claim.Amended) > 0 {
 			line += fmt.Sprintf(", changed since it was made, to a total of %d in minor units", claim.Amount)
 		}
+		if held := claim.Part.GetHeld(); held > 0 && stands(claim) {
+			line += fmt.Sprintf(", with %d only held, not paid", held)
+		}
 		if claim.Pending {
 			line += ", still pending"
 		}

@@ -92,7 +92,7 @@ func (f *fitting) tool(name string) {
 		f.takes(key+".token", name, t.Token)
 	}
 	for _, arg := range sorted(t.Amends) {
-		f.takes(key+".amends", name, arg)
+		f.takes(key+"."+t.namingKey(), name, arg)
 	}
 	for _, arg := range t.addedArguments() {
 		f.add(at(f.tools[name].InputSchema, "properties."+arg) != nil, key, "has an argument %s of its own, which the proxy needs", arg)

@@ -24,9 +24,7 @@ func (t *tool) effect(args object) (client.Step, client.Effect, error) {
 	for _, need := range t.Needs {
 		e.Needs = append(e.Needs, client.NeedIntent(r.intent(need)))
 	}
-	if amount := r.text(t.statedAmount()); amount != "" && r.err == nil {
-		e.Amount, r.err = parseAmount(amount, *t.Decimals)
-	}
+	t.stateMoney(&r, &e)
 	return step, e, r.err
 }
 

@@ -10,11 +10,8 @@ import (
 
 // A model may ask for a booking and its payment at once. The proxy cannot see which calls belong to
 // one turn, so a task's calls go in the order of their arrival. When one fails, those that are
-// waiting behind it are withheld: the model asked for them without knowing of the failure.
-
-// stragglerWait is how long a failed call keeps its place, and its answer. A call can fail
-// before the host has written the next one of the same turn.
-const stragglerWait = 100 * time.Millisecond
+// waiting behind it are withheld: the model asked for them without knowing of the failure. One that comes
+// later is stopped by the session's record of failures.
 
 var (
 	errWithheld = errors.New("an earlier call did not succeed")

@@ -66,7 +66,7 @@ func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolPa
 	}
 	if _, ours := p.config.Budgets[effect.Budget]; ours {
 		// The client sends this in the background, and logs a failure.
-		_, _ = p.ledger.SetTask(ctx, step.Task, client.TaskSettings{Budgets: p.config.Budgets})
+		_, _ = p.ledger.SetTask(ctx, step.Task, p.config.taskSettings())
 	}
 	attempt, err := p.ledger.Begin(ctx, p.timed(step))
 	if err != nil {

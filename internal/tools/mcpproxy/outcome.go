@@ -58,7 +58,7 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 	}
 	if done.AmendedTo != nil {
 		withNote(result, "It has been changed since, and is now:\n"+c.describe(c.whole(ctx, []*client.Claim{now}), c.taskArguments()))
-		if c.tool.Amends != nil && c.tool.Adds == nil && c.tool.Subtracts == nil {
+		if c.tool.Amends != nil && !c.tool.isFollowUp() && c.tool.Adds == nil && c.tool.Subtracts == nil {
 			withNote(result, fmt.Sprintf("Only if you need to change it back, call again with %q: %q.", inAdditionTo, now.Token))
 		}
 	}
@@ -78,7 +78,7 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 // a new effect whose slot and stated amount have outlasted its amendments is known to be.
 func (c *call) isOvertaken(done client.Performed) bool {
 	now := done.AmendedTo
-	return now != nil && (c.tool.Amends != nil || !now.Intent.EqualVT(done.Intent) || !sameAmount(now.Amount, done.Amount))
+	return now != nil && !c.tool.isFollowUp() && (c.tool.Amends != nil || !now.Intent.EqualVT(done.Intent) || !sameAmount(now.Amount, done.Amount))
 }
 
 // sameAmount is false for 0, which is also the amount of an effect that has none on record.

@@ -54,6 +54,7 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	var err error
 	defer func() { c.noteOutcome(in.place.task, r, err) }()
 	if err = c.prepare(agent, in.args); err != nil {
+		c.journalUnstarted(agent, in.place.task, c.wish)
 		return refused(c.refusal(agent, err))
 	}
 	// The agent's cancellation counts only until the call is sent. After that, giving up
@@ -79,9 +80,9 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 	var done client.Performed
 	err = p.attempt(ctx, c.step, c.mayReopen, func(a *client.Attempt) (err error) {
 		done, err = c.run(ctx, a)
-		overtaken := done.AmendedTo != nil && done.AmendedTo.Amount != c.effect.Amount && c.tool.Amends != nil
-		if overtaken || err != nil && !errors.Is(err, client.ErrUndone) {
-			c.journalFailure(ctx, a)
+		overtaken := c.isOvertaken(done) && (c.tool.Amends == nil || done.AmendedTo.Amount != c.effect.Amount)
+		if (overtaken || err != nil && !errors.Is(err, client.ErrUndone)) && ctx.Err() == nil {
+			c.warnUnjournaled(c.step.Task, c.journalFailure(ctx, a, c.wish.intent))
 		}
 		return err
 	})
@@ -160,7 +161,10 @@ func (t *tool) withToken(args object, token any) object {
 
 func (c *call) run(ctx context.Context, a *client.Attempt) (client.Performed, error) {
 	e := c.effect
-	err := c.keepOnNewNeeds(ctx, a)
+	err := c.setDeadline(ctx)
+	if err == nil {
+		err = c.keepOnNewNeeds(ctx, a)
+	}
 	if err == nil && c.tool.Amends != nil {
 		err = c.aimAmendment(ctx, a, &e)
 	} else if err == nil {
@@ -192,8 +196,11 @@ func (c *call) mend(ctx context.Context, e *client.Effect, refusal error) bool {
 	}
 	if _, ours := c.config.Budgets[e.Budget]; ours && errors.Is(refusal, client.ErrNotFound) {
 		// The task's first call. Settings that someone else has made are a conflict, and stand.
-		_, err := c.ledger.SetTask(ctx, c.step.Task, client.TaskSettings{Budgets: c.config.Budgets})
+		_, err := c.ledger.SetTask(ctx, c.step.Task, c.config.taskSettings())
 		return err == nil
+	}
+	if c.tool.isFollowUp() { // Its key names it, whatever its request.
+		return false
 	}
 	// The same call may have been journaled with other variables, or with none. The ledger compares bytes.
 	effect := c.target

@@ -44,7 +44,7 @@ func (p *Proxy) providerNamed(name string) client.Provider {
 	return client.Provider{
 		Name: name, LateCallBound: conf.LateCallBound.Duration, Timeout: p.config.Timeout.Duration,
 		Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS, NeedsToken: conf.needsToken(),
-		PendingCheck: conf.PendingCheck.Duration,
+		PendingCheck: conf.PendingCheck.Duration, NothingToUndo: conf.NothingToUndo,
 	}
 }
 

@@ -7,6 +7,7 @@ package mcpproxy
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,6 +52,7 @@ type Proxy struct {
 // ctx bounds only that. The agent may be nil. The caller must Close the proxy.
 func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*Proxy, error) {
 	p := &Proxy{config: c, log: log, agent: agent, ready: make(chan struct{}), providersSet: make(chan struct{})}
+	p.session.id = rand.Text()
 	p.chooseFeatures(ctx)
 	var err error
 	newest := &mcp.ClientSessionOptions{ProtocolVersion: p.protocols()[0]}

@@ -19,6 +19,7 @@ const maxRemembered = 10_000
 
 // session is what this proxy's model knows, by task.
 type session struct {
+	id    string
 	mu    sync.Mutex
 	tasks map[string]*knowledge
 }
@@ -30,6 +31,7 @@ type knowledge struct {
 	given     map[string]bool // Those of the effects that its calls got as asked.
 	offered   map[string]bool // The keep_as_is tokens that it was given.
 	confirmed map[uint64]bool // The events of failed calls, from any session, that it has confirmed.
+	settings  bool            // The task has been sent the file's settings.
 	failed    []failedCall    // The calls that it has neither made good nor confirmed that it knows of, oldest first.
 }
 
@@ -98,6 +100,15 @@ func (s *session) noteGiven(task string, effect *client.Claim) {
 func (s *session) wasGiven(task string, effect *client.Claim) (given bool) {
 	s.update(task, func(k *knowledge) { given = k.given[effect.Token] })
 	return given
+}
+
+func (s *session) noteSettings(task string) {
+	s.update(task, func(k *knowledge) { k.settings = true })
+}
+
+func (s *session) hasSettings(task string) (has bool) {
+	s.update(task, func(k *knowledge) { has = k.settings })
+	return has
 }
 
 func (s *session) noteOffered(task, token string) {

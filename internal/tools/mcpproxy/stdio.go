@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -20,7 +21,7 @@ import (
 // Stdio is the agent's transport. It finds a message's end by its newline. The SDK's own
 // transport parses each message twice more, which costs 1.5 ms for every 100 KB.
 type Stdio struct {
-	lines     chan []byte
+	lines     chan inputLine
 	err       error       // Set before lines is closed.
 	firstLine chan []byte // Gets a copy of that, and is closed at the end of the input.
 
@@ -33,9 +34,14 @@ type Stdio struct {
 	arrivals sync.Map // By the key of its id, each request that the SDK has yet to answer.
 }
 
+type inputLine struct {
+	text []byte
+	more bool // Another message has been read along with it.
+}
+
 // NewStdio starts to read standard input. That cannot be interrupted, so it goes on until the input ends.
 func NewStdio() *Stdio {
-	s := &Stdio{lines: make(chan []byte), firstLine: make(chan []byte, 1)}
+	s := &Stdio{lines: make(chan inputLine), firstLine: make(chan []byte, 1)}
 	go s.readLines()
 	return s
 }
@@ -54,7 +60,8 @@ func (s *Stdio) readLines() {
 			s.firstLine <- line
 			first = false
 		}
-		s.lines <- line
+		rest, _ := in.Peek(in.Buffered())
+		s.lines <- inputLine{line, bytes.IndexByte(bytes.TrimLeftFunc(rest, unicode.IsSpace), '\n') >= 0}
 	}
 }
 
@@ -102,13 +109,14 @@ func (s *Stdio) owesToolCall() (owes bool) {
 
 type stdioConn struct {
 	*Stdio
-	closed chan struct{}
-	close  func()
+	closed  chan struct{}
+	close   func()
+	allRead chan struct{} // Closed, and then replaced, once every message that has come so far has been announced.
 }
 
 // Connect implements mcp.Transport.
 func (s *Stdio) Connect(context.Context) (mcp.Connection, error) {
-	c := &stdioConn{Stdio: s, closed: make(chan struct{})}
+	c := &stdioConn{Stdio: s, closed: make(chan struct{}), allRead: make(chan struct{})}
 	c.close = sync.OnceFunc(func() { close(c.closed) })
 	return c, nil
 }
@@ -122,11 +130,15 @@ func (c *stdioConn) Read(ctx context.Context) (jsonrpc.Message, error) {
 			if !ok {
 				return nil, c.err
 			}
-			msg, err := c.decode(line)
+			msg, err := c.decode(line.text)
+			if !line.more {
+				close(c.allRead)
+				c.allRead = make(chan struct{})
+			}
 			if err == nil {
 				return msg, nil
 			}
-			if err := c.refuse(line, err); err != nil {
+			if err := c.refuse(line.text, err); err != nil {
 				return nil, err
 			}
 		case <-c.closed:
@@ -147,7 +159,7 @@ func (c *stdioConn) decode(line []byte) (jsonrpc.Message, error) {
 			return nil, errors.New("the request's id is that of one in progress")
 		}
 		if req.Method == "tools/call" {
-			c.announce(req)
+			c.announce(req, c.allRead)
 		}
 		c.awaited.Store(req.ID, req.Method)
 	} else if ok && req.Method == "notifications/cancelled" {
@@ -166,13 +178,15 @@ func keyOf(id jsonrpc.ID) string { return string(encode(id.Raw())) }
 
 // announce takes the arguments out of a tool call. The SDK's server has no use for them, but would
 // scan them six times on its way to the other parameters.
-func (s *Stdio) announce(req *jsonrpc.Request) {
+func (s *Stdio) announce(req *jsonrpc.Request, allRead <-chan struct{}) {
 	var params map[string]json.RawMessage
 	var tool string
 	if parseJSON(req.Params, &params) == nil {
 		_ = parseJSON(params["name"], &tool) // The SDK refuses a call with no name.
 	}
-	s.arrivals.Store(keyOf(req.ID), s.arrive(tool, params["arguments"]))
+	in := s.arrive(tool, params["arguments"])
+	in.allRead = allRead
+	s.arrivals.Store(keyOf(req.ID), in)
 	req.Extra = &mcp.RequestExtra{Header: http.Header{arrivalKey: {keyOf(req.ID)}}}
 	if params["arguments"] != nil {
 		delete(params, "arguments")

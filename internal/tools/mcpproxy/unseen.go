@@ -1,6 +1,7 @@
 package mcpproxy
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
@@ -21,7 +22,7 @@ import (
 // readChanges notes the task's effects that were cancelled or amended, and its failed calls, if they can bear on the call.
 // It comes before the claim, so that a grant which is given back is held for no longer than need be.
 func (c *call) readChanges(ctx context.Context, a *client.Attempt) error {
-	if a.Epoch() == 1 && len(c.effect.Needs) == 0 {
+	if a.Epoch() == 1 && len(c.effect.Needs) == 0 && !c.paysForAll() {
 		return nil
 	}
 	log, err := c.ledger.Effects(ctx, c.step.Task, 0)
@@ -53,6 +54,11 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 		if len(gone) > 0 {
 			withNote(refusal, "Ask the user first, since someone else has cancelled this, perhaps on purpose:\n"+c.describe(gone, c.taskArguments()))
 		}
+	case c.paysForAll() && len(c.elsewhere) > 0 && !c.paysExactlyFor(c.standingFor()):
+		needs = c.standingFor()
+		token = c.needsToken(needs, nil)
+		refusal = notDone("another call for this task did not go as asked, so this one was not sent. What stands:\n%s\nOnly if this call is right even so, call again with %q: %q.",
+			cmp.Or(c.describe(needs, c.taskArguments()), "Nothing."), despite, token)
 	case len(gone) > 0:
 		token = gone[len(gone)-1].Token
 		refusal = c.refuseChanged(gone, "", token)

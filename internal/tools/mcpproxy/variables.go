@@ -41,7 +41,7 @@ func (c *Config) validateVariables(m *mistakes) {
 		}
 	}
 	for _, name := range sorted(c.Tools) {
-		key := "tools." + name + ".amends"
+		key := "tools." + name + "." + c.Tools[name].namingKey()
 		m.add(c.leaveToClaim(m, key, object(c.Tools[name].Amends)), key, "has a secret, which the model would have to give")
 	}
 }
