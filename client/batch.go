@@ -66,7 +66,9 @@ func (a *Attempt) PerformAll(ctx context.Context, b Batch) (results []BatchResul
 			a.outcomes.performed(e, results[i].Performed, cmp.Or(err, results[i].Err))
 		}
 	}(results)
-	answers, err := a.claimAll(f, o)
+	p := a.takePlace(f, o.effects...)
+	defer a.leavePlace(p)
+	answers, err := a.claimAll(f, p, o, b.Before)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +98,7 @@ func (b *Batch) order() (order, error) {
 	if b.Call == nil {
 		return order{}, invalidf("Batch.Call is nil")
 	}
-	o := order{grouped: true, before: b.Before}
+	o := order{grouped: true}
 	for i := range b.Effects {
 		e := &b.Effects[i]
 		switch {
@@ -111,11 +113,17 @@ func (b *Batch) order() (order, error) {
 }
 
 // claimAll returns the ledger's answers. After an error no grant is left.
-func (a *Attempt) claimAll(f *flight, o order) ([]*v1.ClaimResponse, error) {
+func (a *Attempt) claimAll(f *flight, p *place, o order, before func(context.Context) error) ([]*v1.ClaimResponse, error) {
 	if err := a.adoptInherited(f.ctx); err != nil {
 		return nil, err
 	}
-	answers, err := a.claimInOrder(f, o)
+	if err := approve(f.ctx, before); err != nil {
+		return nil, err
+	}
+	if err := a.awaitChanges(f.ctx, p); err != nil {
+		return nil, err
+	}
+	answers, err := a.claimAmongOthers(f, p, o)
 	if err != nil {
 		return nil, err
 	}
@@ -128,15 +136,6 @@ func (a *Attempt) claimAll(f *flight, o order) ([]*v1.ClaimResponse, error) {
 		return nil, err
 	}
 	return answers, nil
-}
-
-func (a *Attempt) claimInOrder(f *flight, o order) ([]*v1.ClaimResponse, error) {
-	p := a.takePlace(f, position{}, o.effects...)
-	defer a.leavePlace(p)
-	if err := a.inOrder(f, p, o); err != nil {
-		return nil, err
-	}
-	return a.claim(f, o)
 }
 
 // callAll makes the batch call, and sees each item's claim to its end. It fails only if a hook crashes the attempt.

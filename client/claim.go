@@ -15,7 +15,6 @@ import (
 type order struct {
 	effects []*Effect
 	grouped bool
-	before  func(context.Context) error // Its guard, or nil.
 }
 
 // claim returns, for each effect, a grant that f has taken or the committed effect in its place.
@@ -69,6 +68,10 @@ func (a *Attempt) patiently(ctx context.Context, send func(ctx context.Context, 
 			return res, err
 		}
 		a.loose.Store(true)
+		if look && refusal.Reason == v1.Reason_REASON_DRIFT { // The ledger holds it briefly, for a parallel call that has yet to start.
+			look = false
+			continue
+		}
 		mayPass := refusal.Reason == v1.Reason_REASON_UNRESOLVED || refusal.details.GetMayPass()
 		if refusal.Reason == v1.Reason_REASON_STALE || !mayPass && !errors.Is(err, ErrConflict) && !errors.Is(err, ErrUnmet) {
 			return nil, err

@@ -114,13 +114,6 @@ func (a *Attempt) tokenInSlot(ctx context.Context, intent *Intent) string {
 	return ""
 }
 
-// lookInSlot asks what a plain claim for the effect's slot would meet. It is dry and not strict, so it leaves no trace.
-func (a *Attempt) lookInSlot(ctx context.Context, f *flight, e *Effect) (*v1.ClaimResponse, error) {
-	req := &v1.ClaimRequest{Attempt: a.ref, ClaimId: "look", Intent: e.Intent, Provider: e.Provider, Dry: new(v1.DryRun), Seen: f.seen}
-	res, err := a.do(ctx, &v1.Op{Request: &v1.Op_Claim{Claim: req}})
-	return res.GetClaim(), err
-}
-
 // afterCancelling adds to a replacement's error that its base is gone, if it is.
 func afterCancelling(base *Claim, err error) error {
 	if err == nil || base.GetState() != compensated {

@@ -75,11 +75,6 @@ func pastAdopting(err error) bool {
 	return errors.Is(err, ErrKept) || errors.Is(err, ErrConflict) && slices.ContainsFunc(InTheWay(err), isAmendment)
 }
 
-// owesAny reports whether the attempt has yet to keep or cancel an inherited effect.
-func (a *Attempt) owesAny() bool {
-	return len(a.Earlier()) > 0 && len(a.inheritedWhere((*inheritance).owed)) > 0
-}
-
 // saw takes in a claim from an answer of the ledger's, which may be nil. If it has taken the place of an
 // inherited effect, that is no longer shown.
 func (a *Attempt) saw(c *Claim, kept bool) {

@@ -187,10 +187,9 @@ func (a *Attempt) Perform(ctx context.Context, e Effect) (done Performed, err er
 	}
 	defer a.leave(f)
 	defer func() { a.outcomes.performed(&e, done, err) }() // Before it leaves, since a Finish may be waiting for that.
-	p := a.takePlace(f, position{}, &e)
+	p := a.takePlace(f, &e)
 	defer a.leavePlace(p)
 	answer, err := a.ask(f, p, &e)
-	a.answered(p, answer)
 	if err != nil {
 		return Performed{}, err
 	}
@@ -221,8 +220,8 @@ func (a *Attempt) ask(f *flight, p *place, e *Effect) (*v1.ClaimResponse, error)
 	if err := a.adoptInherited(f.ctx); err != nil {
 		return nil, err
 	}
-	if e.Price != nil && !a.owesAny() { // What it needs may be booked by then. A retry's call must take its rank first.
-		if err := a.awaitPlacesBefore(f.ctx, p); err != nil {
+	if e.Price != nil { // What it needs may be another by then.
+		if err := a.awaitChanges(f.ctx, p); err != nil {
 			return nil, err
 		}
 	}
@@ -230,11 +229,13 @@ func (a *Attempt) ask(f *flight, p *place, e *Effect) (*v1.ClaimResponse, error)
 		if err := a.price(f, e); err != nil {
 			return nil, err
 		}
-		o := order{effects: []*Effect{e}, before: e.Before}
-		if err := a.inOrder(f, p, o); err != nil {
+		if err := approve(f.ctx, e.Before); err != nil {
 			return nil, err
 		}
-		answers, err := a.claim(f, o)
+		if err := a.awaitChanges(f.ctx, p); err != nil {
+			return nil, err
+		}
+		answers, err := a.claimAmongOthers(f, p, order{effects: []*Effect{e}})
 		if err == nil {
 			return answers[0], nil
 		}

@@ -56,7 +56,7 @@ func (a *Attempt) resolveNow(ctx context.Context, req *v1.ResolveRequest) (*Clai
 		return nil, err
 	}
 	defer a.leave(f)
-	defer a.leavePlace(a.takePlace(f, position{rank: accounting}))
+	defer a.leavePlace(a.takePlace(f))
 	req.Seen = f.seen
 	w := a.newWait(ctx)
 	claim, err := a.resolve(f.ctx, &w, req)

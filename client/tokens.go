@@ -29,7 +29,6 @@ type tokens struct {
 	disowned  []string // Declined unused, or about to be.
 	inherited []*inheritance
 	line      line
-	reordered chan struct{}   // Closed at the line's next change. It is nil if no call waits for that.
 	seq       uint64          // Of the last Resolve or Claim.
 	resolving sync.Map        // By token, a channel that is closed when its Resolve ends.
 	parked    map[string]bool // It was still in doubt after the whole patience.
