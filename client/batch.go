@@ -120,7 +120,7 @@ func (a *Attempt) claimAll(f *flight, p *place, o order, before func(context.Con
 	if err := approve(f.ctx, before); err != nil {
 		return nil, err
 	}
-	if err := a.awaitChanges(f.ctx, p); err != nil {
+	if err := a.awaitTurn(f.ctx, p); err != nil {
 		return nil, err
 	}
 	answers, err := a.claimAmongOthers(f, p, o)

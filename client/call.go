@@ -105,6 +105,9 @@ func (a *Attempt) conclude(s *sending) (*Claim, error) {
 	if held := InTheWay(err); errors.Is(err, ErrConflict) && len(held) == 1 && held[0].Token == s.grant.token {
 		claim, err = held[0], nil // A provider's report or a person came first.
 	}
+	if err == nil && isWholeRelease(claim) {
+		return claim, nil
+	}
 	if err == nil && a.isFinished() && (claim.State == cancelling || claim.State == compensated) {
 		return nil, a.undoneSinceFinish(claim)
 	}
@@ -115,7 +118,7 @@ func (a *Attempt) conclude(s *sending) (*Claim, error) {
 	case unclear, pendingSwap, lost:
 		w := a.newWait(s.grant.ctx)
 		claim, err = a.resolve(s.grant.ctx, &w, &v1.ResolveRequest{Token: s.grant.token, Resolution: v1.Resolution_RESOLUTION_ADOPT, Seen: s.grant.seen})
-		if claim.GetState() == committed {
+		if claim.GetState() == committed || isWholeRelease(claim) {
 			return claim, nil
 		}
 	case s.callErr == nil && s.ledgerErr == nil && claim.State != compensated:

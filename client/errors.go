@@ -15,7 +15,8 @@ var (
 	// ErrFenced means that the attempt was superseded or lost its lease. Stop: running
 	// the step again is the orchestrator's decision.
 	ErrFenced = errors.New("the attempt is fenced")
-	// ErrBusy means that another attempt at the step is alive.
+	// ErrBusy means that another attempt at the step is alive, or that a later step whose effect this one would
+	// change has yet to finish. Retry later.
 	ErrBusy = errors.New("the step has a live attempt")
 	// ErrUnresolved means that a claim's outcome must be settled first.
 	ErrUnresolved = errors.New("a claim is unresolved")

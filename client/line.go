@@ -4,17 +4,29 @@ import (
 	"slices"
 )
 
-// The ledger lets no money move while a retry owes a booking, so safety does not rest on the order of an attempt's
-// parallel calls. Two waits only spare a call a refusal that another is about to lift:
+// The ledger lets no payment through while a retry owes its booking, whichever request arrives first. Three waits
+// order an attempt's parallel calls besides. None has a timer, so each concerns only calls that have started.
 //
 //   - A call goes after the changes of what it needs that were started before it.
+//   - A call goes after those that bear more directly on what the retry owes. If one of those is refused, the
+//     ledger then stops this one too, even if it cannot tell that this one takes money.
 //   - A call that is refused as DRIFT asks again once another call of the attempt has ended.
+
+// bearing is how directly a call bears on the inherited effects that its attempt has yet to account for.
+type bearing int
+
+const (
+	unrelated bearing = iota
+	sameKind
+	sameSlot // Or it is a keep or a cancel.
+)
 
 // place is held by a call from its start to its end. It is under Attempt.mu.
 type place struct {
 	effects []*Effect
 	parent  *place   // The call whose guard or tool makes this one, if any.
 	after   []*place // The earlier calls that may change what it needs.
+	bearing bearing  // It is unrelated once the ledger has answered the call.
 	waiting bool     // It is waiting for other calls, so none waits for it after a DRIFT.
 }
 
@@ -36,9 +48,20 @@ func (p *place) mayChange(needers []*Effect) bool {
 	})
 }
 
+// raise gives a change the bearing of a call that waits for it. Otherwise each could wait for the other.
+func (p *place) raise(to bearing) {
+	if p.bearing < to {
+		p.bearing = to
+		for _, change := range p.after {
+			change.raise(to)
+		}
+	}
+}
+
 // line holds an attempt's places, oldest first.
 type line struct {
 	places []*place
+	owed   bool          // Some call has had a bearing.
 	ended  uint64        // How many calls have left it.
 	moved  chan struct{} // Closed at its next change. It is nil if no call waits for that.
 }
@@ -47,9 +70,13 @@ func (l *line) join(p *place) {
 	for _, other := range l.places {
 		if other.mayChange(p.effects) && !p.within(other) {
 			p.after = append(p.after, other)
+			other.raise(p.bearing)
 		}
 	}
-	l.places = append(l.places, p)
+	l.places, l.owed = append(l.places, p), l.owed || p.bearing > unrelated
+	if len(p.after) > 0 {
+		l.wake()
+	}
 }
 
 func (l *line) leave(p *place) {
@@ -58,9 +85,22 @@ func (l *line) leave(p *place) {
 	l.wake()
 }
 
-// isBehindChange reports whether a change of what p needs is still under way.
-func (l *line) isBehindChange(p *place) bool {
-	return slices.ContainsFunc(p.after, func(change *place) bool { return slices.Contains(l.places, change) })
+// isBehind reports whether p must let another call go first.
+func (l *line) isBehind(p *place) bool {
+	if len(p.after) == 0 && !l.owed {
+		return false
+	}
+	return slices.ContainsFunc(l.places, func(other *place) bool {
+		return slices.Contains(p.after, other) || other.bearing > p.bearing && !l.dependsOn(other, p)
+	})
+}
+
+// dependsOn reports whether a call may be unable to get its answer before p has: its guard, or that of a change
+// which it waits for, makes p or another call that is waiting.
+func (l *line) dependsOn(call, p *place) bool {
+	ofGuard := func(own *place) bool { return own != call && (own == p || own.waiting) && own.within(call) }
+	return slices.ContainsFunc(l.places, ofGuard) ||
+		slices.ContainsFunc(call.after, func(change *place) bool { return l.dependsOn(change, p) })
 }
 
 // hasOtherUnderWay reports whether some call can end before p does.

@@ -25,6 +25,11 @@ type Entry = v1.Entry
 
 func isFollowUp(p Purpose) bool { return p == Capture || p == Release || p == Add || p == Refund }
 
+// isWholeRelease reports whether a claim is a release that left nothing of its hold. It has succeeded, and its slot is free.
+func isWholeRelease(c *Claim) bool {
+	return c.GetPart().GetPurpose() == Release && c.State == compensated && !c.Ended
+}
+
 // terms is nil if the effect states nothing about money.
 func (e *Effect) terms() *v1.Terms {
 	terms := v1.Terms{Purpose: e.Purpose, Currency: e.Currency, Key: e.Key, Of: e.Of, ReleasesRest: e.ReleasesRest, Net: e.Net}
@@ -32,6 +37,15 @@ func (e *Effect) terms() *v1.Terms {
 		return nil
 	}
 	return terms.CloneVT()
+}
+
+// OwnAmount returns the amount that a report or a finding of a claim speaks of. If the claim has a stated
+// purpose that is its call's own, without a sign. Otherwise it is the effect's total.
+func OwnAmount(c *Claim) int64 {
+	if c.GetPart().GetStated() {
+		return max(c.Part.Amount, -c.Part.Amount)
+	}
+	return c.GetAmount()
 }
 
 // SaleReceipt returns the receipt of the sale that a follow-up or an amendment acts on, and otherwise nil.

@@ -106,6 +106,10 @@ func (o *outcomes) performed(e *Effect, done Performed, err error) {
 				o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_KEPT, Token: token})
 			}
 		}
+	case isWholeRelease(done.Claim): // Nothing stands by which the ledger could see that the earlier tries are made good.
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.ends = slices.DeleteFunc(o.ends, func(end *v1.CallOutcome) bool { return isFailure(end) && end.Intent.EqualVT(e.Intent) })
 	case done.Differs:
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, InTheWay: []string{done.Token}})
 		o.kept(done.Token)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -28,8 +29,37 @@ func (a *Attempt) takePlace(f *flight, effects ...*Effect) *place {
 	f.ctx = context.WithValue(f.ctx, placeKey{a}, p)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	p.bearing = a.bearingOf(effects)
 	a.tokens.line.join(p)
 	return p
+}
+
+// bearingOf needs a.mu.
+func (a *Attempt) bearingOf(effects []*Effect) (most bearing) {
+	for _, in := range a.tokens.inherited {
+		if in.accounted || in.succeeded || in.settled && !in.stands() {
+			continue
+		}
+		if len(effects) == 0 {
+			return sameSlot
+		}
+		for _, e := range effects {
+			if mayOverlap(e.Intent, in.claim.Intent) || e.follows().GetToken() == in.claim.Token {
+				return sameSlot
+			} else if strings.EqualFold(e.Intent.GetKind(), in.claim.Intent.GetKind()) {
+				most = sameKind
+			}
+		}
+	}
+	return most
+}
+
+// answered lets the calls go that were waiting only for the ledger's answer to p.
+func (a *Attempt) answered(p *place) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	p.bearing = unrelated
+	a.tokens.line.wake()
 }
 
 func (a *Attempt) leavePlace(p *place) {
@@ -61,9 +91,9 @@ func (a *Attempt) awaitLine(ctx context.Context, p *place, blocked func(*line) b
 	return context.Cause(ctx)
 }
 
-// awaitChanges returns once the earlier calls that change what p needs have ended.
-func (a *Attempt) awaitChanges(ctx context.Context, p *place) error {
-	return a.awaitLine(ctx, p, func(l *line) bool { return l.isBehindChange(p) })
+// awaitTurn returns once no other call must go before p.
+func (a *Attempt) awaitTurn(ctx context.Context, p *place) error {
+	return a.awaitLine(ctx, p, func(l *line) bool { return l.isBehind(p) })
 }
 
 // claimAmongOthers asks again after a DRIFT, if another call of the attempt may have accounted for what was owed.
@@ -71,6 +101,9 @@ func (a *Attempt) claimAmongOthers(f *flight, p *place, o order) ([]*v1.ClaimRes
 	for {
 		before := a.callsEnded()
 		answers, err := a.claim(f, o)
+		if err == nil {
+			a.answered(p)
+		}
 		if !errors.Is(err, ErrDrift) {
 			return answers, err
 		}

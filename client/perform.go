@@ -221,7 +221,7 @@ func (a *Attempt) ask(f *flight, p *place, e *Effect) (*v1.ClaimResponse, error)
 		return nil, err
 	}
 	if e.Price != nil { // What it needs may be another by then.
-		if err := a.awaitChanges(f.ctx, p); err != nil {
+		if err := a.awaitTurn(f.ctx, p); err != nil {
 			return nil, err
 		}
 	}
@@ -232,7 +232,7 @@ func (a *Attempt) ask(f *flight, p *place, e *Effect) (*v1.ClaimResponse, error)
 		if err := approve(f.ctx, e.Before); err != nil {
 			return nil, err
 		}
-		if err := a.awaitChanges(f.ctx, p); err != nil {
+		if err := a.awaitTurn(f.ctx, p); err != nil {
 			return nil, err
 		}
 		answers, err := a.claimAmongOthers(f, p, order{effects: []*Effect{e}})

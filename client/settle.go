@@ -53,7 +53,7 @@ func (c *Client) settleByHand(ctx context.Context, f *v1.Finding, note string) (
 	}
 	claim := res.GetSettle().GetClaims()[0]
 	otherReceipt := len(f.Receipt) > 0 && !bytes.Equal(f.Receipt, claim.Receipt)
-	otherAmount := f.Amount != nil && *f.Amount != claim.Amount
+	otherAmount := f.Amount != nil && *f.Amount != OwnAmount(claim)
 	// Kept about an effect that has gone and is listed for that accepts the loss. Of any other that has gone, it contradicts the record.
 	acceptsLoss := listed.GetState() == compensated || listed.GetState() == void
 	switch {

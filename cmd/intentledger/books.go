@@ -80,7 +80,8 @@ func (b *books) writtenOff() *v1.GetStandingResponse {
 		total := totalOf(c)
 		base := b.byToken[c.Follows.GetToken()]
 		if c.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND && !c.AmountUnknown && base.claim.State != v1.ClaimState_CLAIM_STATE_COMPENSATED {
-			total.Amount -= base.claim.Amount
+			counted := totalOf(base.claim)
+			total.Amount, total.Held = total.Amount-counted.Amount, max(total.Held-counted.Held, 0)
 		}
 		page.Effects = append(page.Effects, &v1.StandingEffect{Claim: c})
 		page.TotalsByBudget = ledger.AddTotal(page.TotalsByBudget, total)
@@ -100,7 +101,7 @@ func (b *books) printCancelled() error {
 		fmt.Fprintf(w, "%s%s\t%s\t%d\n", heading, e.claim.Token, claimCells(e.claim), e.fee)
 		heading = ""
 		if e.fee != 0 {
-			fees = ledger.AddTotal(fees, &v1.Total{Kind: e.claim.Intent.GetKind(), Budget: e.claim.Budget, Amount: e.fee})
+			fees = ledger.AddTotal(fees, &v1.Total{Kind: e.claim.Intent.GetKind(), Budget: e.claim.Budget, Currency: e.claim.Part.GetCurrency(), Amount: e.fee})
 		}
 	}
 	if fees != nil {

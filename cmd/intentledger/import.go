@@ -27,8 +27,8 @@ others are recorded, and the command exits with 1.
 Examples:
   intentledger import --task trip-9 --step hotel --kind lodging --subject traveller-17 \
     --from 2027-03-03 --to 2027-03-06 --provider hotel --receipt '"H-1234"' --amount 30000
-  intentledger import --task trip-9 --step return-1 --kind payment --provider bank \
-    --amends 7KSH32G7V4TH57TC4R2R --amount 22000 --receipt '"re_81"'
+  intentledger import --task trip-9 --kind payment --provider bank \
+    --purpose refund --of 7KSH32G7V4TH57TC4R2R --id re_81 --amount 8000
   intentledger import --file bookings.csv --provider hotel --note 'from the daily statement'`
 
 var importUsage = map[string]string{
@@ -43,12 +43,16 @@ var importUsage = map[string]string{
 	"request":  "the call's request, as `TEXT` in the form that the agents store; without it, no claim for its slot swaps it",
 	"receipt":  "the receipt, as `TEXT` in the form that the agents store",
 	"budget":   "the `BUDGET` that it counts against",
-	"amount":   "in minor units, `N`; for an amendment the new total. Without it, the effect is listed for a person",
+	"amount":   "in minor units, `N`: the call's own, or for an amendment the new total. Without it, the effect is listed for a person",
 	"needs":    "the effects that it was made for: a `LIST` such as 'flight + lodging/ann', of tokens and KIND[/SUBJECT[/FROM/TO]]",
 	"on-loss":  "`WHAT` to do once one of those has gone: list (the default) or cancel",
 	"amends":   "the `TOKEN` of the effect that it changed in place",
 	"replaces": "the `TOKEN` of the effect whose place it took, which is cancelled if it still stands",
 	"pending":  "`yes` if its provider has yet to give the result",
+	"purpose":  "its `PURPOSE`: book, charge, hold, capture, release, add or refund",
+	"currency": "its `CURRENCY`, such as eur",
+	"of":       "for a capture, release, add or refund: the `TOKEN` of any call of its sale",
+	"id":       "for the same: the provider's `ID` for it, which becomes its key",
 	"note":     "`TEXT` for the history: how you know",
 }
 

@@ -79,6 +79,8 @@ func runProviderSet(ctx context.Context, args []string) error {
 		func(s *v1.SetProviderRequest) *bool { return &s.NeedsToken })
 	toggle("keys-per-item", "a batch call takes a token for each item, so a check may repeat one alone",
 		func(s *v1.SetProviderRequest) *bool { return &s.KeysPerItem })
+	toggle("nothing-to-undo", "its effects, such as mails, need no undoing, so a close that cancels lists none of them",
+		func(s *v1.SetProviderRequest) *bool { return &s.NothingToUndo })
 	asJSON := f.Bool("json", false, "print JSON")
 	name, err := f.parseName(args, "provider")
 	if err != nil {
@@ -182,12 +184,12 @@ func runProviderList(ctx context.Context, args []string) error {
 func printProviders(providers ...*v1.SetProviderRequest) error {
 	limit := func(n uint32) string { return either(n == 0, "-", fmt.Sprint(n)) }
 	w := newTable()
-	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL\tNEEDS TOKEN\tKEYS PER ITEM\tPENDING CHECK\tVERSION")
+	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL\tNEEDS TOKEN\tKEYS PER ITEM\tPENDING CHECK\tNOTHING TO UNDO\tVERSION")
 	for _, p := range providers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\t%s\t%s\t%s\t%d\n", plain(p.Name), boundWords(p),
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\t%s\t%s\t%s\t%s\t%d\n", plain(p.Name), boundWords(p),
 			limit(p.MaxChecks), limit(p.MaxChecksPerS), p.BatchSize, limit(p.Capacity), periodOf(uint64(p.ChoreTimeoutMs)),
 			either(p.StormControlOff, "off", "on"), either(p.NeedsToken, "yes", "no"), either(p.KeysPerItem, "yes", "no"),
-			either(p.PendingCheckMs == 0, "default", periodOf(uint64(p.PendingCheckMs)).String()), p.Version)
+			either(p.PendingCheckMs == 0, "default", periodOf(uint64(p.PendingCheckMs)).String()), either(p.NothingToUndo, "yes", "no"), p.Version)
 	}
 	return w.Flush()
 }

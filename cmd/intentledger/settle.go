@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2/connectproto"
 
 	v1 "intentledger/api/intentledger/v1"
+	sdk "intentledger/client"
 	"intentledger/internal/tools/apiclient"
 	"intentledger/internal/tools/backup"
 )
@@ -58,7 +59,7 @@ func runSettle(ctx context.Context, args []string) error {
 	outcome := f.String("outcome", "", "`OUTCOME`: exists, barred, ended, cancelled or kept")
 	f.StringVar(&finding.Note, "note", "", "`TEXT` for the history: how you know")
 	receipt := f.String("receipt", "", "the provider's receipt, as `TEXT`")
-	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists (for an amendment the new total), or the fee if it is cancelled")
+	amount := f.Int64("amount", 0, "in minor units, `N`: the actual amount if it exists (the call's own, or for an amendment the new total), or the fee if it is cancelled")
 	wrongReceipt := f.String("correct", "", "the receipt on record, as `TEXT`, which --receipt and --amount replace")
 	wrongAmount := f.Int64("correct-amount", 0, "with --correct: the amount on record, `N`, which --amount replaces")
 	seen := f.String("state", "", "the `STATE` in which you saw the claim, such as found or duplicate")
@@ -133,7 +134,7 @@ func runSettle(ctx context.Context, args []string) error {
 			return printJSON(c)
 		}
 		_, err = fmt.Printf("%s is %s%s.%s\n", c.Token, stateWords(c),
-			either(stated == "EXISTS" && finding.Amount != nil, fmt.Sprint(", with the amount ", c.Amount), ""),
+			either(stated == "EXISTS" && finding.Amount != nil, ", with the amount "+amountWords(c), ""),
 			either(c.State == v1.ClaimState_CLAIM_STATE_FOUND, " Retry its step, or settle it as kept or cancelled.", ""))
 		return err
 	})
@@ -177,7 +178,7 @@ func isRecorded(ctx context.Context, client *apiclient.Client, f *v1.Finding, af
 func records(e *v1.Event, f *v1.Finding) bool {
 	amount := e.Fee
 	if f.Outcome == v1.Outcome_OUTCOME_EXISTS {
-		amount = e.GetClaim().GetAmount()
+		amount = sdk.OwnAmount(e.GetClaim())
 	}
 	sameAmount := f.Amount == nil || *f.Amount == amount
 	sameWords := e.Manual && e.Note == f.Note && bytes.Equal(e.Payload, f.Receipt)

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	sdk "intentledger/client"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/tools/apiclient"
 )
@@ -50,11 +51,11 @@ func acceptedLoss(c *v1.Claim, outcome v1.Outcome) string {
 // guardAmount ties the correction of an amount to the claim as it is now. The receipt that a correction names does
 // not show that its author has seen a later correction of the amount alone, so the author must then name the amount.
 func guardAmount(ctx context.Context, client *apiclient.Client, finding *v1.Finding, c *v1.Claim, seen *int64) error {
-	if c == nil || finding.Corrects == nil || finding.Amount == nil || *finding.Amount == c.Amount {
+	if c == nil || finding.Corrects == nil || finding.Amount == nil || *finding.Amount == sdk.OwnAmount(c) {
 		return nil
 	}
 	if seen != nil {
-		if *seen != c.Amount {
+		if *seen != sdk.OwnAmount(c) {
 			return fmt.Errorf("%s has the amount %s, not %d, so nothing was corrected", c.Token, amountWords(c), *seen)
 		}
 		finding.Version = c.Version
@@ -78,7 +79,7 @@ func guardAmount(ctx context.Context, client *apiclient.Client, finding *v1.Find
 	}
 	if unseen != nil {
 		return fmt.Errorf("%s has corrected its amount to %d (%s), so nothing was corrected. If you mean to replace the amount of %s, add --correct-amount %d",
-			plain(unseen.Actor), unseen.Claim.Amount, plain(unseen.Note), c.Token, c.Amount)
+			plain(unseen.Actor), sdk.OwnAmount(unseen.Claim), plain(unseen.Note), c.Token, sdk.OwnAmount(c))
 	}
 	if !repeat { // The ledger ignores a repeat only if it has no version.
 		finding.Version = c.Version
@@ -89,7 +90,7 @@ func guardAmount(ctx context.Context, client *apiclient.Client, finding *v1.Find
 // correctsAmount reports whether a person has replaced a claim's known amount, and not moved it.
 func correctsAmount(e *v1.Event, before *v1.Claim) bool {
 	unmoved := before.GetState() == e.Claim.State && before.GetPending() == e.Claim.Pending
-	return e.Manual && unmoved && !before.AmountUnknown && before.Amount != e.Claim.Amount
+	return e.Manual && unmoved && !before.AmountUnknown && sdk.OwnAmount(before) != sdk.OwnAmount(e.Claim)
 }
 
 // readClaim returns a claim with its version, or nil if it is neither listed nor stands.
@@ -120,8 +121,8 @@ func readClaim(ctx context.Context, client *apiclient.Client, task, token string
 	if err == nil && found.Claim.GetTask() == task {
 		return found.Claim, nil
 	}
-	if code := connect.CodeOf(err); code == connect.CodeInvalidArgument || code == connect.CodeUnimplemented {
-		return nil, nil // The token was imported, or the cluster is being upgraded.
+	if connect.CodeOf(err) == connect.CodeInvalidArgument {
+		return nil, nil // The token was imported.
 	}
 	return nil, err
 }

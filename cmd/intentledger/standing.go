@@ -16,8 +16,8 @@ const taskStandingHelp = `Usage: intentledger task standing TASK [--json]
 
 Lists the effects that are in force, as they are now, with their totals by kind in minor units.
 Use this to add up money: a task's log of effects counts an amended or cancelled one as well.
-Amounts of different budgets are shown apart, since they may be in different currencies. So are
-pending ones. The effects that were cancelled or have ended follow, with the fees that providers kept.
+Amounts of different budgets or currencies are shown apart. So are pending ones, and what is only
+held. The effects that were cancelled or have ended follow, with the fees that providers kept.
 
 It prints as it reads, 500 effects at a time, and exits with 1 if the task changed in between.
 Duplicates that were written off and never committed come last, and an amendment among them adds
@@ -126,10 +126,13 @@ func (t *standingTotals) add(effects []*v1.StandingEffect) {
 }
 
 func totalOf(c *v1.Claim) *v1.Total {
+	total := &v1.Total{Kind: c.Intent.GetKind(), Budget: c.Budget, Currency: c.Part.GetCurrency()}
 	if c.AmountUnknown {
-		return &v1.Total{Kind: c.Intent.GetKind(), Budget: c.Budget, Unknown: 1}
+		total.Unknown = 1
+	} else {
+		total.Amount, total.Held = c.Amount-c.Part.GetHeld(), c.Part.GetHeld()
 	}
-	return &v1.Total{Kind: c.Intent.GetKind(), Budget: c.Budget, Amount: c.Amount}
+	return total
 }
 
 // addWrittenOff takes a page of books.writtenOff.
@@ -156,7 +159,7 @@ func (t *standingTotals) words(uncommitted uint64) string {
 func totalWords(totals []*v1.Total) string {
 	var parts []string
 	for i, total := range totals {
-		part := fmt.Sprint(plain(total.Kind), " ", total.Amount)
+		part := plain(total.Kind) + " " + moneyWords(total.Amount, total.Held, total.Currency)
 		if i > 0 && totals[i-1].Kind == total.Kind || i+1 < len(totals) && totals[i+1].Kind == total.Kind {
 			part += either(total.Budget == "", " in no budget", " in budget "+plain(total.Budget))
 		}

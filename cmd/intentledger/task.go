@@ -25,6 +25,8 @@ func runTask(ctx context.Context, args []string) error {
 		{"list", "find tasks by a part of their names", runTaskList},
 		{"show", "show a task's budgets, open claims and effects", runTaskShow},
 		{"standing", "list the effects in force, with their totals", runTaskStanding},
+		{"entries", "list every move of money in a task", runTaskEntries},
+		{"set", "set a task's budgets or its deadline", runTaskSet},
 		{"history", "list all that happened in a task", runTaskHistory},
 		{"close", "end a task for good, keeping or cancelling its effects", runTaskClose},
 	}, args)
@@ -106,11 +108,14 @@ func describeTask(w io.Writer, name string, about *v1.DescribeTaskResponse, task
 		fmt.Fprintf(w, "Closed %s by %s, %s its effects. %s\n%s\n",
 			clock(cl.ClosedAtMs), plain(cl.Actor), either(cl.Cancel, "cancelling", "keeping"), plain(cl.Note), closureWords(cl))
 	}
+	if len(task.GetDeadline().GetRequires()) > 0 {
+		fmt.Fprintln(w, deadlineWords(task))
+	}
 	if len(task.GetBudgets()) > 0 {
-		fmt.Fprintln(w, "\nBUDGET\tLIMIT\tRESERVED\tSPENT")
+		fmt.Fprintln(w, "\nBUDGET\tLIMIT\tRESERVED\tSPENT\tCURRENCY")
 	}
 	for _, b := range task.GetBudgets() {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", plain(b.Name), b.Limit, b.Reserved, b.Spent)
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%s\n", plain(b.Name), b.Limit, b.Reserved, b.Spent, plain(b.Currency))
 	}
 	if len(task.GetOpen()) > 0 {
 		fmt.Fprintln(w, "\nOPEN CLAIM\t"+claimColumns)
@@ -132,7 +137,26 @@ func claimCells(c *v1.Claim) string {
 	return fmt.Sprintf("%s\t%s/%d\t%s\t%s\t%s", stateWords(c), plain(c.Step), c.Epoch, intentWords(c.Intent), plain(c.Provider), amountWords(c))
 }
 
-func amountWords(c *v1.Claim) string { return either(c.AmountUnknown, "unknown", fmt.Sprint(c.Amount)) }
+// amountWords is the effect's total, and for a follow-up its own amount too: "220 eur after a refund of 80".
+func amountWords(c *v1.Claim) string {
+	if c.AmountUnknown {
+		return "unknown"
+	}
+	p := c.Part
+	text := moneyWords(c.Amount-p.GetHeld(), p.GetHeld(), p.GetCurrency())
+	if p.GetStated() && p.Sale != c.Token {
+		text += fmt.Sprintf(" after the %s of %d", purposeWord(p.Purpose), p.Amount)
+	}
+	return text
+}
+
+func moneyWords(paid, held int64, currency string) string {
+	text := strings.TrimSpace(fmt.Sprint(paid, " ", plain(currency)))
+	if held != 0 {
+		text += fmt.Sprintf(" (and %d held)", held)
+	}
+	return text
+}
 
 // stateWords is a claim's state, and in brackets what else is known of it.
 func stateWords(c *v1.Claim) string {

@@ -18,7 +18,7 @@ import (
 // Fields describe an effect to import. They are a file's columns, and the command's flags.
 var Fields = []string{
 	"task", "step", "kind", "subject", "from", "to", "provider", "token", "request", "receipt", "budget", "amount",
-	"needs", "on-loss", "amends", "replaces", "pending", "note",
+	"needs", "on-loss", "amends", "replaces", "pending", "note", "purpose", "currency", "of", "id",
 }
 
 // NeededFields are those that every effect has.
@@ -67,6 +67,10 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 	if err != nil {
 		return nil, err
 	}
+	terms, err := parseTerms(values)
+	if err != nil {
+		return nil, err
+	}
 	effect := &v1.ImportRequest{
 		Task: values["task"], Step: values["step"], Provider: values["provider"], Token: values["token"],
 		Intent:  &v1.Intent{Kind: values["kind"], Subject: values["subject"], Span: span},
@@ -74,7 +78,7 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 		Budget: values["budget"], Amount: amount, Note: values["note"],
 		AmountUnknown: values["amount"] == "", RequestUnknown: values["request"] == "",
 		Needs: needs, CancelOnLoss: values["on-loss"] == "cancel", Follows: follows,
-		Pending: pending == "yes" || pending == "true",
+		Pending: pending == "yes" || pending == "true", Terms: terms,
 	}
 	return effect, cmp.Or(
 		checkIDs(effect, floated, "looks like an id that a spreadsheet has rounded; format the column as text, and fill it in again"),
@@ -85,7 +89,7 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 func checkIDs(effect *v1.ImportRequest, pattern *regexp.Regexp, problem string) error {
 	ids := [][2]string{
 		{"task", effect.Task}, {"step", effect.Step}, {"kind", effect.Intent.Kind}, {"subject", effect.Intent.Subject},
-		{"budget", effect.Budget}, {"request", string(effect.Request)}, {"receipt", string(effect.Receipt)},
+		{"budget", effect.Budget}, {"request", string(effect.Request)}, {"receipt", string(effect.Receipt)}, {"id", effect.Terms.GetKey()},
 	}
 	for _, need := range effect.Needs {
 		ids = append(ids, [2]string{"needs", need.Intent.GetSubject()})
@@ -116,6 +120,44 @@ func CheckReceipt(typed string, asTyped bool) error {
 		return nil
 	}
 	return fmt.Errorf(`receipt: %s may be text or a JSON value; put it in double quotes if a Python or TypeScript tool returns text, or else add --as-typed`, typed)
+}
+
+// ParsePurpose returns PURPOSE_UNSPECIFIED for a word that is no purpose.
+func ParsePurpose(word string) v1.Purpose {
+	return v1.Purpose(v1.Purpose_value["PURPOSE_"+strings.ToUpper(word)])
+}
+
+// IsFollowUp reports whether some terms, which may be nil, act on a sale.
+func IsFollowUp(terms *v1.Terms) bool {
+	return terms.GetPurpose() >= v1.Purpose_PURPOSE_CAPTURE && terms.GetPurpose() <= v1.Purpose_PURPOSE_REFUND
+}
+
+// parseTerms returns nil if the values state nothing about money.
+func parseTerms(values map[string]string) (*v1.Terms, error) {
+	terms := &v1.Terms{Purpose: ParsePurpose(values["purpose"]), Currency: values["currency"], Of: values["of"], Key: values["id"]}
+	switch known := terms.Purpose != v1.Purpose_PURPOSE_UNSPECIFIED && terms.Purpose != v1.Purpose_PURPOSE_CANCEL; {
+	case values["purpose"] != "" && !known:
+		return nil, fmt.Errorf("purpose: %q is none of book, charge, hold, capture, release, add and refund", values["purpose"])
+	case terms.SizeVT() == 0:
+		return nil, nil
+	case !IsFollowUp(terms) && terms.Of+terms.Key != "":
+		return nil, errors.New("purpose: of and id go only with capture, release, add and refund")
+	case !IsFollowUp(terms):
+		return terms, nil
+	case terms.Of == "" || terms.Key == "":
+		return nil, fmt.Errorf("purpose: a %s needs of, its sale's token, and id, the provider's name for it", values["purpose"])
+	case values["amount"] == "" && terms.Purpose != v1.Purpose_PURPOSE_RELEASE:
+		return nil, fmt.Errorf("amount: a %s needs its own amount", values["purpose"])
+	}
+	for _, name := range []string{"token", "needs", "on-loss", "amends", "replaces"} {
+		if values[name] != "" {
+			return nil, fmt.Errorf("%s: it does not go with a %s", name, values["purpose"])
+		}
+	}
+	if slices.Contains([]string{"yes", "true"}, strings.ToLower(values["pending"])) {
+		return nil, fmt.Errorf("pending: import a %s once it is final", values["purpose"])
+	}
+	return terms, nil
 }
 
 func parseFollows(amends, replaces string) (*v1.Follows, error) {

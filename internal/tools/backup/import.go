@@ -44,7 +44,11 @@ func importRow(ctx context.Context, o Options, row *Row) error {
 	defer cancel()
 	var result *v1.ImportResponse
 	err := apiclient.Retry(ctx, func() (err error) {
-		result, err = o.Client.Review.Import(ctx, row.Effect)
+		if IsFollowUp(row.Effect.Terms) {
+			result, err = recordFollowUp(ctx, o.Client, row.Effect)
+		} else {
+			result, err = o.Client.Review.Import(ctx, row.Effect)
+		}
 		return err
 	})
 	badKey := connect.CodeOf(err) == connect.CodeUnauthenticated || connect.CodeOf(err) == connect.CodePermissionDenied
@@ -57,4 +61,23 @@ func importRow(ctx context.Context, o Options, row *Row) error {
 		return err
 	}
 	return nil
+}
+
+// recordFollowUp reports a capture, a refund or the like, which the ledger records once for its key.
+func recordFollowUp(ctx context.Context, client *apiclient.Client, row *v1.ImportRequest) (*v1.ImportResponse, error) {
+	before, err := client.Entries(ctx, row.Task, 0)
+	if err != nil {
+		return nil, err
+	}
+	terms := &v1.Terms{Purpose: row.Terms.Purpose, Key: row.Terms.Key, Currency: row.Terms.Currency}
+	report := &v1.ReportRequest{Task: row.Task, Token: row.Terms.Of, Outcome: v1.Report_REPORT_CONFIRMED, Receipt: row.Receipt, Terms: terms}
+	if !row.AmountUnknown {
+		report.Amount = &row.Amount
+	}
+	reported, err := client.Ledger.Report(ctx, report)
+	if err != nil {
+		return nil, err
+	}
+	known := slices.ContainsFunc(before, func(e *v1.Entry) bool { return e.Token == reported.Claim.Token })
+	return &v1.ImportResponse{Claim: reported.Claim, Imported: !known}, nil
 }

@@ -44,7 +44,8 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 	if done.AmendedTo != nil {
 		now = done.AmendedTo
 	}
-	if !stands(now) { // A commit that had to be resent shows the claim as it is by then.
+	released := c.tool.Purpose == "release" && !now.Ended // One that leaves nothing frees its slot.
+	if !stands(now) && !released {                        // A commit that had to be resent shows the claim as it is by then.
 		return refused(failure("The call took effect, but another caller has since asked to cancel or change it. Repeat this exact call if you still want it."))
 	}
 	result := stored(done.Receipt).result

@@ -98,7 +98,7 @@ func (a *attempt) stop(err error, reopen *client.Undone) {
 		a.overhead, a.longest.To = report.Forever, a.f.Now()
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied):
 		a.f.fail(fmt.Errorf("step %s of %s: %w", a.step.id, a.step.trip.task.name, err))
-	case errors.Is(err, client.ErrStale), errors.Is(err, client.ErrUndone): // The retry looks at the task afresh.
+	case errors.Is(err, client.ErrStale), errors.Is(err, client.ErrUndone), errors.Is(err, client.ErrBusy): // The retry looks at the task afresh.
 		a.retryReopening(reopen)
 	case !errors.Is(err, client.ErrFenced):
 		a.f.surprise(fmt.Errorf("step %s of %s: %w", a.step.id, a.step.trip.task.name, err))
