@@ -23,6 +23,9 @@ type cluster struct {
 	// grant the same slot, and other processes may have settled on the other.
 	mixed atomic.Pointer[error]
 
+	// generation counts the cluster's recoveries, as far as this client has seen. A node that missed one turns it away.
+	generation atomic.Uint64
+
 	live atomic.Pointer[[]*link] // All links, the home first and then by age. The slice is never changed.
 	// crowded is set once a node has said that it has many clients.
 	crowded atomic.Bool
@@ -166,6 +169,12 @@ func (c *cluster) install(from *node, source *v1.GetRoutesResponse) bool {
 	}
 	c.table.Store(newTable(source, c))
 	return true
+}
+
+func (c *cluster) sawGeneration(generation uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.generation.Store(max(c.generation.Load(), generation))
 }
 
 // links returns those that are connected, or have only just failed. The first is the home.

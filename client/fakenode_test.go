@@ -33,6 +33,7 @@ type fakeNode struct {
 	quietMs     atomic.Uint32          // If not 0, it falls silent after a keep-alive that says so.
 	ops         atomic.Int64
 	streams     atomic.Int64
+	generation  atomic.Uint64 // That of the last message on a stream.
 }
 
 // fakeCluster starts one node in each given rack. Node i has id i+1 and leads partition i,
@@ -116,6 +117,7 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 		if err != nil {
 			return nil
 		}
+		n.generation.Store(msg.Generation)
 		allowsQuiet.CompareAndSwap(false, msg.AllowsQuiet)
 		for n.stalled.Load() && ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)

@@ -36,6 +36,14 @@ func aCaughtDeclineDoesNotFinishTheStep(t *trip) {
 	must(t, err)
 }
 
+func aModelThatNeverCallsDoesNotFinishItsStep(t *trip) {
+	step := t.step("hotel")
+	step.ByModel = true
+	wantErr(t, t.begin(step).Finish(t.ctx, []byte("I have booked it")), client.ErrUnmet)
+	step.Requires = []*client.Intent{}
+	must(t, t.begin(step).Finish(t.ctx, []byte("There is nothing to book")))
+}
+
 func aStepOfThousandsOfCallsIsJudgedByItsFailures(t *trip) {
 	seat := func(n int, call func(context.Context, *client.Grant) ([]byte, error)) client.Effect {
 		return client.Effect{Intent: &client.Intent{Kind: "seat", Subject: fmt.Sprint(n)}, Provider: t.a.name, Request: []byte("seat"), Call: call}

@@ -46,7 +46,8 @@ func TestOnACluster(t *testing.T) {
 		aDepositInAChargesGuardDoesNotOvertakeTheHotel, norDoesOneInTheGuardOfARepeatedCharge, aHugeBatchIsInvalid,
 		aCaughtDeclineDoesNotFinishTheStep, aStepOfThousandsOfCallsIsJudgedByItsFailures, aProxyThatPassesNoUpgradeIsUsedWithUnaryCalls,
 		aResentCommitWhoseEffectHasFailedIsNotToldToTryAgain, callsWithNoRequestDoNotPassForEachOther, aLongChainHasAllOfItsReceipts,
-		aReadThatWasAcceptedBeforeAFenceHandsOutItsToken, anApprovalHoldsOnlyForTheRoomThatItWasAskedOn)
+		aReadThatWasAcceptedBeforeAFenceHandsOutItsToken, anApprovalHoldsOnlyForTheRoomThatItWasAskedOn,
+		aModelThatNeverCallsDoesNotFinishItsStep)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -128,20 +128,24 @@ func (l *link) probe() error {
 	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout+c.dialer.silence)
 	defer cancel()
 	req := &v1.GetRoutesRequest{}
-	if t := c.table.Load(); t != nil && l.namesLeader {
-		req.KnownCluster, req.KnownVersion = t.source.Cluster, t.source.Version
+	if t := c.table.Load(); t != nil {
+		req.KnownCluster, req.Generation = t.source.Cluster, c.generation.Load()
+		if l.namesLeader {
+			req.KnownVersion = t.source.Version
+		}
 	}
 	res, err := ledgerv1connect.NewStreamClient(l.rpc).GetRoutes(ctx, req)
 	switch {
 	case err != nil:
 		return err
 	case len(res.Routes) == 0 && res.Version != 0 && res.Version == req.KnownVersion && res.Cluster == req.KnownCluster:
-		return nil // The routes have not changed, and the leaders that this client has learnt are kept.
+		// The routes have not changed, and the leaders that this client has learnt are kept.
 	case len(res.Routes) == 0 || res.Routes[0].FirstHash != 0:
 		return errors.New("it has no partitions; has the cluster been created with init?")
 	case !c.install(l.node, res):
 		return errors.New("it belongs to another cluster")
 	}
+	c.sawGeneration(res.Generation)
 	return nil
 }
 

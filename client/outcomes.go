@@ -21,11 +21,18 @@ var errMissedCancel = &Error{
 	details: &v1.Refusal{Advice: "Not finished: a cancel named no effect. Cancel the one that you meant, or keep it."},
 }
 
+var errNoCall = &Error{
+	Code: connect.CodeFailedPrecondition, Reason: v1.Reason_REASON_UNMET,
+	Message: "UNMET: the model made no protected call; give the step its Requires, or an empty list if it may only talk",
+	details: &v1.Refusal{Advice: "Not finished: nothing has been done yet."},
+}
+
 // outcomes records how an attempt's calls ended, from its first failure on. They go with the Finish, and
 // the ledger judges whether each failure has been made good.
 type outcomes struct {
-	off     bool        // The step may end with its calls undone.
-	byModel atomic.Bool // Being shown what is in the way does not count as keeping it.
+	off      bool        // The step may end with its calls undone.
+	byModel  atomic.Bool // Being shown what is in the way does not count as keeping it.
+	anyEnded atomic.Bool // Some call, keep or cancel has ended.
 	// missedCancel: the last cancel named no effect, so the ledger cannot judge it. Another cancel or a keep makes it good.
 	missedCancel atomic.Bool
 
@@ -38,6 +45,7 @@ func isFailure(end *v1.CallOutcome) bool {
 }
 
 func (o *outcomes) add(end *v1.CallOutcome) {
+	o.anyEnded.Store(true)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.off && (isFailure(end) || len(o.ends) > 0) {
@@ -107,6 +115,7 @@ func (o *outcomes) performed(e *Effect, done Performed, err error) {
 			}
 		}
 	case isWholeRelease(done.Claim): // Nothing stands by which the ledger could see that the earlier tries are made good.
+		o.anyEnded.Store(true)
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		o.ends = slices.DeleteFunc(o.ends, func(end *v1.CallOutcome) bool { return isFailure(end) && end.Intent.EqualVT(e.Intent) })
@@ -124,9 +133,16 @@ func (o *outcomes) kept(token string) {
 }
 
 func (o *outcomes) cancelled(token string, err error) {
+	o.anyEnded.Store(true)
 	missed := errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid)
 	o.missedCancel.Store(missed && !o.off)
 	if err != nil && !missed {
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_CANCEL_FAILED, Token: token})
 	}
+}
+
+// neverCalled reports that a model's step would finish with nothing done, and nobody has said that it may.
+func (a *Attempt) neverCalled() bool {
+	didNothing := !a.outcomes.anyEnded.Load() && len(a.Earlier())+len(a.Cancelled()) == 0
+	return a.step.ByModel && a.step.Requires == nil && !a.outcomes.off && didNothing
 }

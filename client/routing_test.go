@@ -268,3 +268,19 @@ func TestAddressesOfTwoClustersAreRefused(t *testing.T) {
 		return errors.Is(err, client.ErrDenied) && strings.Contains(err.Error(), "another cluster")
 	})
 }
+
+func TestAClientTellsEachNodeTheLatestRecoveryThatItKnowsOf(t *testing.T) {
+	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result { return granting(op) }, "a", "b")
+	recovered := nodes[0].routes.Load().CloneVT()
+	recovered.Generation = 3
+	nodes[0].routes.Store(recovered)
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes[:1])})
+	_, err := c.GetTask(t.Context(), "trip")
+	must(t, err)
+	behind, err := c.At(nodes[1].addr)
+	must(t, err)
+	eventually(t, "the node that missed the recovery is told of it", func() bool {
+		_, err := behind.GetTask(t.Context(), "trip")
+		return err == nil && nodes[1].generation.Load() == 3
+	})
+}

@@ -46,7 +46,7 @@ type Step struct {
 	// until each failure is made good, so that an error which was caught cannot end the step for good.
 	AllowUndone bool
 	// ByModel says that a model chooses the step's calls, and may overlook a refusal. An effect that is in a
-	// call's way then makes that call good only once it is kept.
+	// call's way then makes that call good only once it is kept. With nil Requires, it must make some call.
 	ByModel bool
 	// LeaveUnfounded lets the step finish although it has changed bookings that a charge needs. The
 	// charge is listed for a person until another step puts it right.
@@ -210,6 +210,9 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	}
 	if a.outcomes.missedCancel.Load() {
 		return errMissedCancel
+	}
+	if a.neverCalled() {
+		return errNoCall
 	}
 	if err := a.sendNotes(ctx, 0, 0); err != nil {
 		return err

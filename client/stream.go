@@ -37,7 +37,7 @@ const (
 	largeHeldFor = 500 * time.Millisecond
 
 	// Field numbers in ExchangeRequest and Op.
-	fieldOps, fieldAbandon, fieldAllowsQuiet, fieldID = 1, 2, 3, 1
+	fieldOps, fieldAbandon, fieldAllowsQuiet, fieldGeneration, fieldID = 1, 2, 3, 80, 1
 )
 
 // stream carries a link's operations on one Exchange stream.
@@ -252,6 +252,9 @@ func (s *stream) send(rpc *duplex.Stream) {
 		taken, s.queue, s.queued = s.queue, taken[:0], 0
 		s.mu.Unlock()
 		for _, f := range taken {
+			if generation := s.link.node.cluster.generation.Load(); generation > 0 {
+				*f = protowire.AppendVarint(protowire.AppendTag(*f, fieldGeneration, protowire.VarintType), generation)
+			}
 			if rpc.Send(*f) != nil {
 				return // Receive has the reason.
 			}

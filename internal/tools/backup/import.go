@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
