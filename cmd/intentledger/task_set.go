@@ -129,7 +129,10 @@ func (d *deadlineFlags) deadline() (*v1.Deadline, error) {
 			return nil, errors.New("--by must be a time with its zone, such as 2027-03-31T18:00:00Z")
 		}
 	}
-	deadline := &v1.Deadline{AtMs: at.UnixMilli(), Otherwise: either(d.otherwise == "cancel", v1.Overdue_OVERDUE_CANCEL, v1.Overdue_OVERDUE_LIST)}
+	deadline := &v1.Deadline{AtMs: at.UnixMilli()}
+	if d.otherwise == "cancel" {
+		deadline.Otherwise = v1.Overdue_OVERDUE_CANCEL
+	}
 	for _, kind := range d.kinds {
 		deadline.Requires = append(deadline.Requires, &v1.Intent{Kind: kind})
 	}

@@ -141,6 +141,15 @@ func TestWholeTrips(t *testing.T) {
 	}
 }
 
+func TestHoldsCapturesAndRefunds(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/stated.json", "--random-faults", "2s")
+	o.mustBeClean(t)
+	if d := o.Drawn; min(d.Holds, d.Captures, d.Refunds, d.Unfounded, d.Ended) == 0 {
+		t.Error(o.output)
+	}
+}
+
 // It is crashes that cost unprotected trips their money, and not the way in which the stub is written.
 func TestUnprotectedTripsPayWronglyOnlyAfterFaults(t *testing.T) {
 	t.Parallel()

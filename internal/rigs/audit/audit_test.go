@@ -32,12 +32,13 @@ func options() audit.Options {
 // scene writes a task's events one after another, with no two requests overlapping.
 type scene struct {
 	*audit.Auditor
-	task  uint32
-	now   time.Duration
-	step  audit.Step
-	epoch uint64
-	open  []audit.OpenClaim
-	list  []audit.Entry // what a correct ledger would list
+	task    uint32
+	now     time.Duration
+	step    audit.Step
+	epoch   uint64
+	open    []audit.OpenClaim
+	entries []audit.MoneyEntry
+	list    []audit.Entry // what a correct ledger would list
 }
 
 func sum(token string) uint64 { return xxhash.Sum64String(token) }
@@ -103,7 +104,7 @@ func (s *scene) park(token string, provider int, state audit.State) {
 }
 
 func (s *scene) final() *audit.Final {
-	return &audit.Final{Since: s.tick(), At: s.tick(), List: s.list, Open: s.open}
+	return &audit.Final{Since: s.tick(), At: s.tick(), List: s.list, Open: s.open, Entries: s.entries}
 }
 
 // late has A act at a provider after a retry has booked the same nights as B.
@@ -453,7 +454,7 @@ func TestOneStaleReadInAHugeTask(t *testing.T) {
 	s.read(s.list...)
 	s.read(s.list[:len(s.list)-1]...)
 	s.Close(0, s.final())
-	if result := s.Result(); result.Violations != [...]int64{audit.NonlinearizableReads: 1, audit.WrongMoney: 0} {
+	if result := s.Result(); result.Violations != [...]int64{audit.NonlinearizableReads: 1, audit.WrongEntries: 0} {
 		t.Error(result.Violations, result.Examples)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	isPending     = 4
 	hasBase       = 8
 	isAmendment   = 16
+	hasHeld       = 32
+	isRefund      = 64
 )
 
 func (d *diary) add(e *Event) {
@@ -43,6 +45,12 @@ func (d *diary) add(e *Event) {
 	if e.Follows.Amends {
 		flags |= isAmendment
 	}
+	if e.Money.Held != 0 {
+		flags |= hasHeld
+	}
+	if e.Money.Refund {
+		flags |= isRefund
+	}
 	b := append(d.page, byte(e.What), byte(e.Outcome), byte(e.State), flags)
 	if flags&hasToken != 0 {
 		b = append(b, e.Token[:]...)
@@ -52,6 +60,9 @@ func (d *diary) add(e *Event) {
 		e.Seq, uint64(e.Provider), uint64(e.Intent.First), uint64(e.Intent.Nights), uint64(e.Amount), e.Booking, e.Sum,
 	} {
 		b = binary.AppendUvarint(b, n)
+	}
+	if flags&hasHeld != 0 {
+		b = binary.AppendUvarint(b, uint64(e.Money.Held))
 	}
 	if flags&hasBase != 0 {
 		b = append(binary.AppendUvarint(b, uint64(e.Follows.Was)), e.Follows.Base[:]...)
@@ -89,6 +100,9 @@ func unpack(b []byte, e *Event) (rest []byte) {
 	e.Seq, e.Provider = next(), int(next())
 	e.Intent, e.Amount = Intent{int64(next()), int64(next())}, int64(next())
 	e.Booking, e.Sum = next(), next()
+	if e.Money.Refund = flags&isRefund != 0; flags&hasHeld != 0 {
+		e.Money.Held = int64(next())
+	}
 	if flags&hasBase != 0 {
 		e.Follows.Amends, e.Follows.Was = flags&isAmendment != 0, int64(next())
 		b = b[copy(e.Follows.Base[:], b):]

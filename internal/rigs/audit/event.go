@@ -80,7 +80,7 @@ const (
 	read      // Seq: the length of the list
 
 	// From a provider's own records: Provider.
-	Booked    // Token, Booking, Intent, Amount, Sum, Zombie, Pending, Follows
+	Booked    // Token, Booking, Intent, Amount, Sum, Zombie, Pending, Follows, Money
 	Undone    // Booking
 	Confirmed // Token, Booking: a pending effect is final
 	Failed    // Token, Booking: a pending effect has ended
@@ -144,6 +144,12 @@ type Follows struct {
 	Was    int64 `json:"was,omitzero"`
 }
 
+// Money is how a call that states its purpose moved money. It is zero for any other, all of whose amount is paid.
+type Money struct {
+	Held   int64 `json:"held,omitzero"` // the part of what it added that is only held; a capture's is below 0
+	Refund bool  `json:"refund,omitzero"`
+}
+
 // Event is one thing that a client sent and saw, or that a provider did. All times come
 // from one monotonic clock: Since is read before a request leaves, At after its answer.
 type Event struct {
@@ -153,6 +159,7 @@ type Event struct {
 	Zombie    bool // the call came from an attempt that had woken from a pause
 	Pending   bool
 	Follows   Follows
+	Money     Money
 	Since, At time.Duration
 	Step      Step
 	Epoch     uint64
@@ -193,4 +200,14 @@ type Final struct {
 	Since, At time.Duration
 	List      []Entry
 	Open      []OpenClaim // needed only for a task with a parked step, a payment or a change
+	// Entries are the ledger's moves of money. They are nil unless they were read.
+	Entries []MoneyEntry
+}
+
+// MoneyEntry is one move of money, as the ledger has it.
+type MoneyEntry struct {
+	Token    Token `json:"token"`
+	Provider int   `json:"provider"`
+	Paid     int64 `json:"paid"`
+	Held     int64 `json:"held"`
 }

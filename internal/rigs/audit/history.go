@@ -14,27 +14,29 @@ type history struct {
 }
 
 type line struct {
-	Task     string      `json:"task"`
-	What     string      `json:"what"`
-	SinceNs  int64       `json:"since_ns,omitzero"`
-	AtNs     int64       `json:"at_ns,omitzero"`
-	Step     *Step       `json:"step,omitzero"`
-	Epoch    uint64      `json:"epoch,omitzero"`
-	Outcome  string      `json:"outcome,omitzero"`
-	Token    Token       `json:"token,omitzero"`
-	State    State       `json:"state,omitzero"`
-	Seq      uint64      `json:"seq,omitzero"`
-	Provider string      `json:"provider,omitzero"`
-	Intent   *Intent     `json:"intent,omitzero"`
-	Amount   int64       `json:"amount,omitzero"`
-	Booking  uint64      `json:"booking,omitzero"`
-	Sum      uint64      `json:"sum,omitzero,string"`
-	Zombie   bool        `json:"zombie,omitzero"`
-	Pending  bool        `json:"pending,omitzero"`
-	Follows  Follows     `json:"follows,omitzero"`
-	Budget   int64       `json:"budget,omitzero"`
-	List     []Entry     `json:"list,omitzero"`
-	Open     []OpenClaim `json:"open,omitzero"`
+	Task     string       `json:"task"`
+	What     string       `json:"what"`
+	SinceNs  int64        `json:"since_ns,omitzero"`
+	AtNs     int64        `json:"at_ns,omitzero"`
+	Step     *Step        `json:"step,omitzero"`
+	Epoch    uint64       `json:"epoch,omitzero"`
+	Outcome  string       `json:"outcome,omitzero"`
+	Token    Token        `json:"token,omitzero"`
+	State    State        `json:"state,omitzero"`
+	Seq      uint64       `json:"seq,omitzero"`
+	Provider string       `json:"provider,omitzero"`
+	Intent   *Intent      `json:"intent,omitzero"`
+	Amount   int64        `json:"amount,omitzero"`
+	Booking  uint64       `json:"booking,omitzero"`
+	Sum      uint64       `json:"sum,omitzero,string"`
+	Zombie   bool         `json:"zombie,omitzero"`
+	Pending  bool         `json:"pending,omitzero"`
+	Follows  Follows      `json:"follows,omitzero"`
+	Money    Money        `json:"money,omitzero"`
+	Entries  []MoneyEntry `json:"entries,omitzero"`
+	Budget   int64        `json:"budget,omitzero"`
+	List     []Entry      `json:"list,omitzero"`
+	Open     []OpenClaim  `json:"open,omitzero"`
 }
 
 // MarshalText writes the step in a history.
@@ -52,7 +54,7 @@ func (h *history) open(task uint32, budget int64) {
 
 func (h *history) final(task uint32, f *Final) {
 	if h != nil {
-		h.write(task, line{What: "close", AtNs: int64(f.At), Open: f.Open})
+		h.write(task, line{What: "close", AtNs: int64(f.At), Open: f.Open, Entries: f.Entries})
 	}
 }
 
@@ -65,7 +67,7 @@ func (h *history) event(task uint32, e *Event, list []Entry) {
 func (h *history) writeEvent(task uint32, e *Event, list []Entry) {
 	l := line{
 		What: e.What.String(), SinceNs: int64(e.Since), AtNs: int64(e.At), Epoch: e.Epoch, Token: e.Token, State: e.State,
-		Seq: e.Seq, Amount: e.Amount, Booking: e.Booking, Sum: e.Sum, Zombie: e.Zombie, Pending: e.Pending, Follows: e.Follows,
+		Seq: e.Seq, Amount: e.Amount, Booking: e.Booking, Sum: e.Sum, Zombie: e.Zombie, Pending: e.Pending, Follows: e.Follows, Money: e.Money,
 	}
 	asks := e.What == Claim || e.What == Wanted
 	if e.What <= Inherited || e.Epoch > 0 {

@@ -76,6 +76,7 @@ type booking struct {
 	provider int
 	intent   Intent
 	amount   int64 // for an amendment, what it added
+	money    Money
 	sum      uint64
 	zombie   bool
 	late     bool
@@ -138,7 +139,7 @@ func (e *Event) bookingID() [2]uint64 { return [2]uint64{uint64(e.Provider), e.B
 func (j *judge) book(e *Event, place int) *booking {
 	c := j.claim(e.Token)
 	b := &booking{
-		claim: c, provider: e.Provider, intent: e.Intent, amount: e.added(), sum: e.Sum, zombie: e.Zombie,
+		claim: c, provider: e.Provider, intent: e.Intent, amount: e.added(), money: e.Money, sum: e.Sum, zombie: e.Zombie,
 		from: place, until: math.MaxInt, at: e.At, finalAt: e.At, undoneAt: never,
 	}
 	if e.Pending {
@@ -249,6 +250,8 @@ func (j *judge) decide(f *Final) *judge {
 	j.checkLost(f)
 	j.checkSwaps()
 	j.checkMoney(open, parked)
+	j.checkRefunds()
+	j.checkEntries(f, open)
 	j.count(open)
 	return j
 }
@@ -263,6 +266,7 @@ func (j *judge) count(open map[Token]OpenClaim) {
 		if !b.standing() {
 			j.tally.Compensated++
 		}
+		j.tally.countPurpose(b)
 		if b.failed && b.claim.compensated() {
 			j.tally.Ended++
 		}

@@ -20,11 +20,14 @@ const (
 	NonlinearizableReads
 	UnfinishedSteps
 	WrongMoney
+	WrongEntries
 	items
 )
 
 func (i Item) String() string {
-	return [items]string{"duplicates", "strays", "lost", "overspend", "fenced_commits_accepted", "nonlinearizable_reads", "unfinished_steps", "wrong_money"}[i]
+	return [items]string{
+		"duplicates", "strays", "lost", "overspend", "fenced_commits_accepted", "nonlinearizable_reads", "unfinished_steps", "wrong_money", "wrong_entries",
+	}[i]
 }
 
 // Tally counts what happened, right or wrong.
@@ -35,6 +38,7 @@ type Tally struct {
 	Booked, Adopted, Compensated, Voided, FencedCommits, ParkedSteps int64
 	Kept                                                             int64 // committed between From and To, and never cancelled
 	Swapped, Amended, Ended                                          int64
+	Holds, Captures, Refunds                                         int64
 	// ListedTrips are those of PaidTrips whose money is wrong, as the ledger openly says.
 	PaidTrips, ListedTrips int64
 	// LateEffects holds how long each one stood.
@@ -56,6 +60,9 @@ func (t *Tally) add(u *Tally) {
 	t.Swapped += u.Swapped
 	t.Amended += u.Amended
 	t.Ended += u.Ended
+	t.Holds += u.Holds
+	t.Captures += u.Captures
+	t.Refunds += u.Refunds
 	t.PaidTrips += u.PaidTrips
 	t.ListedTrips += u.ListedTrips
 	t.LateEffects = append(t.LateEffects, u.LateEffects...)

@@ -65,7 +65,60 @@ func (s *scene) reopen() {
 	s.begin(2)
 }
 
+// followUp makes a part of the payment, and has the ledger enter it rightly.
+func (s *scene) followUp(token, base string, was, total int64, money audit.Money) {
+	s.order(token, audit.Event{Intent: audit.Charge, Amount: total, Money: money, Follows: audit.Follows{Base: audit.TokenOf(base), Amends: true, Was: was}})
+	s.giveWay(base, audit.Amended)
+	s.commit(audit.Commit, token)
+	s.entries = append(s.entries, audit.MoneyEntry{Provider: air, Paid: total - was - money.Held, Held: money.Held})
+}
+
+// holdAndCapture books A for 100, holds 150 as H, and captures 100 as C.
+func (s *scene) holdAndCapture() {
+	s.effect("A", stay)
+	s.add("", audit.Event{What: audit.Due, Intent: audit.Charge})
+	s.order("H", audit.Event{Intent: audit.Charge, Amount: 150, Money: audit.Money{Held: 150}})
+	s.commit(audit.Commit, "H")
+	s.entries = []audit.MoneyEntry{{Provider: air, Paid: 100}, {Provider: air, Held: 150}}
+	s.followUp("C", "H", 150, 150, audit.Money{Held: -100})
+}
+
+// payAndRefund goes on to release the rest as L, and to refund 20 as F.
+func (s *scene) payAndRefund() {
+	s.holdAndCapture()
+	s.followUp("L", "C", 150, 100, audit.Money{Held: -50})
+	s.followUp("F", "L", 100, 80, audit.Money{Refund: true})
+}
+
 var tripScenes = map[string]verdict{
+	"hold, capture, release and refund": {play: func(s *scene) {
+		s.payAndRefund()
+		s.finish()
+	}},
+	"a hold whose rest stays held": {want: counts{audit.WrongMoney: 1}, play: func(s *scene) {
+		s.holdAndCapture()
+		s.finish()
+	}},
+	"a refund that is made twice": {want: counts{audit.Duplicates: 1}, play: func(s *scene) {
+		s.payAndRefund()
+		s.followUp("G", "F", 80, 60, audit.Money{Refund: true})
+		s.finish()
+	}},
+	"a refund that is charged again": {want: counts{audit.WrongMoney: 1}, play: func(s *scene) {
+		s.payAndRefund()
+		s.followUp("G", "F", 80, 100, audit.Money{})
+		s.finish()
+	}},
+	"a refund with no entry": {want: counts{audit.WrongEntries: 1}, play: func(s *scene) {
+		s.payAndRefund()
+		s.entries = s.entries[:len(s.entries)-1]
+		s.finish()
+	}},
+	"a capture that is entered as still held": {want: counts{audit.WrongEntries: 1}, play: func(s *scene) {
+		s.payAndRefund()
+		s.entries[2].Held = 0
+		s.finish()
+	}},
 	"book, pay, swap and put the charge right": {budget: 250, play: func(s *scene) {
 		s.effect("A", stay)
 		s.charge("P", 100)

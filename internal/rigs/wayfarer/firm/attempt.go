@@ -273,12 +273,12 @@ func (a *attempt) pass(p workload.Point, at spot) error {
 
 // call makes one provider call, between its two points. It heeds no context: a stub that is
 // past after_claim has already decided to send.
-func (a *attempt) call(index int, token string, request []byte, at spot, sample *report.Sample) (provider.Effect, error) {
+func (a *attempt) call(index int, token string, request []byte, g granted, at spot, sample *report.Sample) (provider.Effect, error) {
 	if err := a.pass(workload.AfterClaim, at); err != nil {
 		return provider.Effect{}, err
 	}
 	sent := a.f.Now()
-	effect, queued, err := a.f.place(index, token, request, a.woken, a.dice.Fork(forCall, uint64(at.want), uint64(at.call)))
+	effect, queued, err := a.f.place(index, token, request, g, a.woken, a.dice.Fork(forCall, uint64(at.want), uint64(at.call)))
 	if !sample.Called {
 		sample.Called, sample.Provider.From = true, sent
 	}

@@ -33,6 +33,13 @@ func billOf(standing []*client.Claim) (b bill) {
 	return b
 }
 
+func (b bill) needs() (needs []*client.Need) {
+	for _, c := range b.bookings {
+		needs = append(needs, client.NeedToken(c.Token))
+	}
+	return needs
+}
+
 // readBill waits while the orchestrator has a booking step running again. The ledger cannot know that
 // a failed booking will be made anew, so a charge at that moment would leave it out.
 //
@@ -81,7 +88,7 @@ func (a *attempt) standing(ctx context.Context) (claims []*client.Claim, err err
 // swapOf orders a booking in the place of one that stands.
 func swapOf(base *client.Claim, w plan.Want) order {
 	w.Intent = intentOf(base.Intent)
-	return order{w, audit.Follows{Base: audit.TokenOf(base.Token)}}
+	return order{Want: w, follows: audit.Follows{Base: audit.TokenOf(base.Token)}}
 }
 
 // amendmentOf orders that an effect's total become w's amount.

@@ -19,10 +19,11 @@ const (
 	rechargeKey = "recharge" // it has begun to put the charge right
 )
 
-// The spots of a closing step's two kinds of call.
+// The spots of a closing step's kinds of call.
 const (
 	changeSpot = iota
 	chargeSpot
+	refundSpot
 )
 
 // closeTrip is the work of a payment or a change. A change looks at the charge only when the ledger
@@ -30,6 +31,11 @@ const (
 func (a *attempt) closeTrip(ctx context.Context) error {
 	if a.closing.Change != plan.NoChange {
 		if err := a.change(ctx); err != nil {
+			return err
+		}
+	}
+	if a.closing.Refund > 0 {
+		if err := a.refund(ctx); err != nil {
 			return err
 		}
 	}
@@ -102,11 +108,17 @@ func (a *attempt) charge(ctx context.Context, at *spot) error {
 		if err != nil {
 			return err
 		}
-		err = a.chargeFor(ctx, b, at)
-		if !overtaken(err) {
+		done := true
+		if a.closing.Stated && b.total > 0 {
+			done, err = a.payStated(ctx, b, b.needs(), at)
+		} else {
+			err = a.chargeFor(ctx, b, at)
+		}
+		if overtaken(err) {
+			time.Sleep(billPoll)
+		} else if done || err != nil {
 			return err
 		}
-		time.Sleep(billPoll)
 	}
 }
 
@@ -118,10 +130,7 @@ func overtaken(err error) bool {
 }
 
 func (a *attempt) chargeFor(ctx context.Context, b bill, at *spot) error {
-	var needs []*client.Need
-	for _, c := range b.bookings {
-		needs = append(needs, client.NeedToken(c.Token))
-	}
+	needs := b.needs()
 	old, o := b.charge, order{Want: a.closing.Charge}
 	o.Amount = b.total
 	var amends, replaces string

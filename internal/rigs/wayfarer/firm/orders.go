@@ -19,6 +19,7 @@ import (
 type order struct {
 	plan.Want
 	follows audit.Follows
+	purpose client.Purpose // 0 unless its trip states them
 }
 
 // request makes a call's arguments: about a dozen bytes that say what is ordered, then
@@ -32,6 +33,9 @@ func (f *Firm) request(s *step, w *order) []byte {
 	if f.wholeTrips {
 		ref, _ := binary.Append(nil, binary.LittleEndian, reference{s.id, w.follows}) // It fails only for a type of no fixed size.
 		b = append(b, ref...)
+	}
+	if f.statesPurposes {
+		b = append(b, byte(w.purpose))
 	}
 	d := dice.Dice(f.w.Seed).Fork(forRequests, xxhash.Sum64(b))
 	return d.Pad(b, w.RequestBytes)
@@ -47,8 +51,10 @@ type reference struct {
 type received struct {
 	provider.Order
 	reference
-	intent audit.Intent
-	amount int64
+	intent  audit.Intent
+	amount  int64
+	Purpose client.Purpose
+	money   audit.Money
 }
 
 // receive reads the order from a request and from nothing else.
@@ -70,24 +76,29 @@ func (f *Firm) receive(token string, request []byte) (*received, error) {
 		intent: audit.Intent{First: fields[1], Nights: fields[2]}, amount: fields[3],
 	}
 	if f.wholeTrips {
-		if _, err := binary.Decode(rest, binary.LittleEndian, &r.reference); err != nil {
+		size, err := binary.Decode(rest, binary.LittleEndian, &r.reference)
+		if err != nil || f.statesPurposes && size == len(rest) {
 			return nil, unreadable()
+		}
+		if f.statesPurposes {
+			r.Purpose = client.Purpose(rest[size])
 		}
 	}
 	return r, nil
 }
 
 // place sends a request to a provider.
-func (f *Firm) place(index int, token string, request []byte, zombie bool, luck dice.Dice) (provider.Effect, time.Duration, error) {
+func (f *Firm) place(index int, token string, request []byte, g granted, zombie bool, luck dice.Dice) (provider.Effect, time.Duration, error) {
 	r, err := f.receive(token, request)
 	if err != nil {
 		return provider.Effect{}, 0, err
 	}
+	r.apply(g)
 	r.Acted = func(e provider.Effect) {
 		f.audit.Record(r.Account, audit.Event{
 			What: audit.Booked, At: f.Now(), Token: audit.TokenOf(token), Provider: index, Booking: uint64(e.ID),
 			Intent: r.intent, Amount: r.amount, Zombie: zombie, Sum: sum(f.names[index], r.intent, r.amount, request, e.Receipt),
-			Pending: e.Status == provider.Pending, Follows: r.Follows,
+			Pending: e.Status == provider.Pending, Follows: r.Follows, Money: r.money,
 		})
 	}
 	// An amendment is answered at once: one that failed late would go to a person, and the firm has none.

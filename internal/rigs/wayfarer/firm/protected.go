@@ -245,14 +245,14 @@ func (a *attempt) perform(ctx context.Context, e client.Effect, sample *report.S
 func (a *attempt) effect(w order, at *spot, sample *report.Sample) client.Effect {
 	request := a.f.request(a.step, &w)
 	e := client.Effect{
-		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, IfDiffers: client.Keep,
+		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, Purpose: w.purpose, IfDiffers: client.Keep,
 		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 			token, err := g.ReadToken()
 			if err != nil {
 				return nil, err
 			}
 			began := a.f.Now()
-			made, err := a.call(w.Provider, token, request, *at, sample)
+			made, err := a.call(w.Provider, token, request, granted{g.Amount, g.Amended}, *at, sample)
 			a.excused += a.f.Now() - began
 			at.call++
 			if errors.Is(err, provider.ErrBusy) || errors.Is(err, provider.ErrBarred) {

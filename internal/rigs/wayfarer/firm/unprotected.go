@@ -71,7 +71,7 @@ func (u *unprotected) dropKnownWants() {
 
 func (u *unprotected) closeTrip() error {
 	b, err := u.readBill(u)
-	if err != nil {
+	if err != nil || u.closing.Refund > 0 { // It makes no holds or refunds.
 		return err
 	}
 	if u.closing.Change != plan.NoChange && len(b.bookings) > 0 {
@@ -135,7 +135,7 @@ func (u *unprotected) send(o *order, index int) error {
 	u.samples = append(u.samples, report.Sample{})
 	sample := &u.samples[len(u.samples)-1]
 	for at := (spot{want: index}); !u.f.stopped.Load(); at.call++ {
-		effect, err := u.call(o.Provider, key, request, at, sample)
+		effect, err := u.call(o.Provider, key, request, granted{}, at, sample)
 		if errors.Is(err, client.ErrCrashed) {
 			return err
 		} else if err == nil {

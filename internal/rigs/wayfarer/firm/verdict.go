@@ -91,6 +91,11 @@ func (f *Firm) final(ctx context.Context, task uint32, withOpen bool, progress f
 	if final.At = f.Now(); !withOpen {
 		return final
 	}
+	if f.wholeTrips {
+		if final.Entries, err = f.entries(ctx, task); err != nil {
+			return nil
+		}
+	}
 	state, err := f.others.GetTask(ctx, f.taskName(task))
 	if err != nil {
 		return nil
@@ -171,6 +176,7 @@ func (f *Firm) fill(r *report.Report, result audit.Result) {
 		Crashes: f.counts.crashes.Load(), Pauses: f.counts.pauses.Load(), Redelivered: f.counts.redelivered.Load(), OverBudget: f.counts.overBudget.Load(),
 		Adopted: result.Adopted, Compensated: result.Compensated, Voided: result.Voided, FencedCommits: result.FencedCommits,
 		Swapped: result.Swapped, Amended: result.Amended, Unfounded: f.counts.unfounded.Load(), Ended: result.Ended,
+		Holds: result.Holds, Captures: result.Captures, Refunds: result.Refunds,
 	}
 
 	var providers, shapes, gates []string

@@ -45,7 +45,7 @@ func (f *Firm) describe(index int) client.Provider {
 	case workload.Idempotent:
 		d.Check = func(_ context.Context, c *client.Claim) (client.Finding, error) {
 			f.orphans.checked(c.Token)
-			effect, _, err := f.place(index, c.Token, c.Request, false, f.luck())
+			effect, _, err := f.place(index, c.Token, c.Request, granted{c.Part.GetAmount(), c.Amended}, false, f.luck())
 			return finding(findingOf(effect), err)
 		}
 	case workload.Lookup:

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"intentledger/internal/rigs/audit"
 	"intentledger/internal/rigs/wayfarer/dice"
 	"intentledger/internal/rigs/wayfarer/workload"
@@ -17,7 +19,7 @@ const (
 	Cancel
 )
 
-// Closing is a step that works on what the trip's agents have booked: its payment, or its change.
+// Closing is a step that works on what the trip's agents have booked: its payment, its change or its refund.
 type Closing struct {
 	Pays   bool
 	Change Change
@@ -30,6 +32,12 @@ type Closing struct {
 	Charge Want
 	// AmendsCharge: a wrong charge is amended if it is final. Otherwise it is replaced.
 	AmendsCharge bool
+	// Stated: the trip's payments state their purposes.
+	Stated bool
+	// Margin, if above 0, has a first payment hold that much more than its sum, capture the sum, and release the rest.
+	Margin int64
+	// Refund is what the step gives back, or 0. All of a trip's refunds are one, under one key.
+	Refund int64
 }
 
 func (p *Planner) closing(number uint32, shape *workload.Shape) (steps []Closing) {
@@ -44,6 +52,30 @@ func (p *Planner) closing(number uint32, shape *workload.Shape) (steps []Closing
 			Charge: p.want(shape, audit.Charge, &d), AmendsCharge: d.Chance(0.5),
 		})
 	}
+	if pays && shape.Hold+shape.Refund > 0 {
+		return withPurposes(steps, shape, d.Fork(forPurposes))
+	}
+	return steps
+}
+
+// forPurposes keeps those draws apart, so that a workload without them is the same run as before they existed.
+const forPurposes = 1
+
+// withPurposes may turn a payment into a hold, and add two steps that each ask for the same refund.
+func withPurposes(steps []Closing, shape *workload.Shape, d dice.Dice) []Closing {
+	holds, refunds := d.Chance(shape.Hold), d.Chance(shape.Refund)
+	if holds {
+		steps[0].Margin = int64(d.Between(1, 100))
+	}
+	if refunds {
+		refund := Closing{Refund: int64(d.Between(1, 20)), Charge: steps[0].Charge}
+		for range 2 {
+			steps = slices.Insert(steps, d.Between(1, len(steps)), refund)
+		}
+	}
+	for i := range steps {
+		steps[i].Stated = holds || refunds
+	}
 	return steps
 }
 
@@ -53,7 +85,7 @@ func drawChange(d *dice.Dice) Change { return Change(d.Between(int(Swap), int(Ca
 func (p *Planner) DivergeClosing(c Closing, d dice.Dice) Closing {
 	p.reconsider(&c.Charge, &d)
 	c.AmendsCharge = d.Chance(0.5)
-	if c.Pays {
+	if c.Pays || c.Refund > 0 {
 		return c
 	}
 	p.reconsider(&c.Booking, &d)

@@ -125,6 +125,9 @@ func (r *Report) add(s *Report) {
 func (d *Drawn) add(s Drawn) {
 	d.Crashes += s.Crashes
 	d.Pauses += s.Pauses
+	d.Holds += s.Holds
+	d.Captures += s.Captures
+	d.Refunds += s.Refunds
 	d.Swapped += s.Swapped
 	d.Amended += s.Amended
 	d.Unfounded += s.Unfounded

@@ -121,6 +121,9 @@ type Drawn struct {
 	FencedCommits int64 `json:"fenced_commits"`
 	Redelivered   int64 `json:"redelivered"`
 	OverBudget    int64 `json:"over_budget"`
+	Holds         int64 `json:"holds"`
+	Captures      int64 `json:"captures"`
+	Refunds       int64 `json:"refunds"`
 	Swapped       int64 `json:"swapped"`
 	Amended       int64 `json:"amended"`
 	Unfounded     int64 `json:"unfounded"`

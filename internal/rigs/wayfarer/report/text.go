@@ -50,6 +50,9 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(out, "trips: %d paid, %d openly listed; %d swapped, %d amended, %d unfounded, %d ended\n",
 			r.PaidTrips, r.ListedTrips, d.Swapped, d.Amended, d.Unfounded, d.Ended)
 	}
+	if d.Holds+d.Refunds > 0 {
+		fmt.Fprintf(out, "money: %d holds, %d captures, %d refunds\n", d.Holds, d.Captures, d.Refunds)
+	}
 	var items []string
 	for _, name := range slices.Sorted(maps.Keys(r.Audit)) {
 		items = append(items, fmt.Sprintf("%s %d", name, r.Audit[name]))

@@ -120,6 +120,8 @@ func (w *Workload) readShape(o *object) {
 		Budget:        o.number("budget", 0, bounds{high: maxParts}),
 		Contend:       o.chance("contend", 0),
 		Pay:           o.chance("pay", 0),
+		Hold:          o.chance("hold", 0),
+		Refund:        o.chance("refund", 0),
 		Change:        o.chance("change", 0),
 		SharedTasks:   o.count("shared_tasks", 0, 0, maxParts),
 		DecisionBytes: o.counts("decision_bytes", 256, 0, maxPayload),
@@ -136,6 +138,9 @@ func (w *Workload) readShape(o *object) {
 	}
 	if s.SharedTasks > 0 && s.Budget > 0 {
 		o.reject("shared_tasks", "it cannot go with a budget (%v)", s.Budget)
+	}
+	if s.Pay == 0 && s.Hold+s.Refund > 0 {
+		o.reject("pay", "it must be above 0 for hold (%v) or refund (%v) to have a payment", s.Hold, s.Refund)
 	}
 	if s.SharedTasks > 0 && s.Pay+s.Change > 0 {
 		o.reject("shared_tasks", "it cannot go with pay (%v) or change (%v), which take a task to be one trip", s.Pay, s.Change)

@@ -59,6 +59,7 @@ type Shape struct {
 	Fanout, Steps, Effects                   Counts
 	Think, Gap                               Times
 	Nights, Budget, Contend                  float64
+	Hold, Refund                             float64
 	Pay, Change                              float64
 	SharedTasks                              int
 	DecisionBytes, RequestBytes, ResultBytes Counts
