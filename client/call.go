@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -93,7 +95,17 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 		g.seal()
 	}
 	s.unsent, s.recorded = !s.refused && g.sealIfUnused(), true
-	s.claim, s.ledgerErr = a.fail(g.ctx, g.token, s.refused || s.unsent)
+	op := a.failOp(g.token, s.refused || s.unsent)
+	// A search by token cannot find a call that left without it. A tool's own refusal must not need a person, though.
+	op.GetFail().TokenUnread = g.state.Load() == tokenUnread && mayHaveLeft(s.callErr)
+	res, err := a.report(g.ctx, op)
+	s.claim, s.ledgerErr = res.GetFail().GetClaim(), err
+}
+
+// mayHaveLeft reports whether an error is a timeout or a broken connection.
+func mayHaveLeft(err error) bool {
+	_, ofNetwork := errors.AsType[net.Error](err) // So is context.DeadlineExceeded.
+	return ofNetwork || errors.Is(err, context.Canceled) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // conclude returns the effect, and waits for its provider's word if the ledger needs that first.

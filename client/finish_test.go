@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
@@ -137,6 +138,28 @@ func callsWithNoRequestDoNotPassForEachOther(t *trip) {
 	equal(t, "a retry is a repeat", t.perform(t.begin(t.step("hotel")), suite).Existed, true)
 	_, err = t.begin(t.step("upgrade")).Perform(t.ctx, suite)
 	wantErr(t, err, client.ErrDiffers)
+}
+
+func aCallThatTimedOutWithoutItsTokenIsNotFreedByAMiss(t *trip) {
+	var misses atomic.Int32
+	inn := client.Provider{Name: t.task + "/inn", LateCallBound: time.Millisecond, Check: func(context.Context, *client.Claim) (client.Finding, error) {
+		misses.Add(1)
+		return client.Finding{Outcome: client.Absent}, nil
+	}}
+	must(t, t.client.SetProvider(t.ctx, inn))
+	serve(t, t.client, inn)
+	failing := func(err error) client.Effect {
+		return client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: inn.Name, Call: func(context.Context, *client.Grant) ([]byte, error) { return nil, err }}
+	}
+	_, err := t.begin(t.step("hotel")).Perform(t.ctx, failing(errors.New("the guest has no name")))
+	wantErr(t, err, client.ErrNotPerformed)
+	step := t.step("hotel")
+	step.Patience = client.NoWait
+	_, err = t.begin(step).Perform(t.ctx, failing(fmt.Errorf("book: %w", context.DeadlineExceeded)))
+	wantErr(t, err, client.ErrUnresolved)
+	before := misses.Load()
+	eventually(t, "it is missed twice, or freed", func() bool { return misses.Load() >= before+2 || len(t.open()) == 0 })
+	equal(t, "claims in doubt", len(t.open()), 1)
 }
 
 func aLongChainHasAllOfItsReceipts(t *trip) {

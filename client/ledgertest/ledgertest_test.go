@@ -307,6 +307,25 @@ func TestAStepThatIsNeverRetriedIsListedAsDead(t *testing.T) {
 	})
 }
 
+func TestARankedStepThatIsNeverRetriedIsListedAsDead(t *testing.T) {
+	eachFault(t, func(t *testing.T, local *ledgertest.Ledger, fault ledgertest.Fault) {
+		hotels := local.FakeProvider("hotels")
+		fault.At = ledgertest.AfterCommit
+		err := ledgertest.Retry(local, fault, func(ctx context.Context, c *client.Client, task string) error {
+			_, err := c.Run(ctx, client.Step{Task: task, Name: "hotel", Rank: 1}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+				_, err := a.Perform(ctx, room("hotels", hotels, "lodging", "Harbour"))
+				return nil, err
+			})
+			return err
+		}, "first", "second")
+		expect(t, hotels, err, nil, "Harbour", "Harbour")
+		task, err := local.Client.GetTask(t.Context(), "first")
+		if open := task.GetOpen(); len(open) != 1 || !slices.Equal(open[0].LooseEnds, []v1.LooseEnd{v1.LooseEnd_LOOSE_END_STEP_DIED}) {
+			t.Errorf("listed %v, with error %v", open, err)
+		}
+	})
+}
+
 func TestARetryWithALowerRankIsFenced(t *testing.T) {
 	eachFault(t, func(t *testing.T, local *ledgertest.Ledger, fault ledgertest.Fault) {
 		hotels := local.FakeProvider("hotels")

@@ -54,15 +54,9 @@ func Retry[Choice any](l *Ledger, f Fault, agent func(context.Context, *client.C
 }
 
 // endLease fences an attempt, which does what the end of its lease would, and spares the test that wait.
-// But a fence would forget a rank, so such an attempt is released, which does not list its step as dead.
 func (l *Ledger) endLease(a attempt) {
 	l.t.Helper()
-	var err error
-	if a.ranked {
-		_, err = l.Client.Do(l.t.Context(), &v1.Op{Request: &v1.Op_Release{Release: &v1.ReleaseRequest{Attempt: a.ref}}})
-	} else {
-		_, err = l.operator.Review.FenceAttempt(l.t.Context(), &v1.FenceAttemptRequest{Attempt: a.ref, Note: "the test has halted its run"})
-	}
+	_, err := l.operator.Review.FenceAttempt(l.t.Context(), &v1.FenceAttemptRequest{Attempt: a.ref, Note: "the test has halted its run", KeepsRank: true})
 	if err != nil && !errors.Is(err, client.ErrFenced) && !errors.Is(err, client.ErrTaskClosed) {
 		l.t.Fatalf("end the lease of %s/%s: %v", a.ref.Task, a.ref.Step, err)
 	}
@@ -85,8 +79,7 @@ type run struct {
 
 type attempt struct {
 	*client.Attempt
-	ref    *v1.Attempt
-	ranked bool
+	ref *v1.Attempt
 }
 
 func (l *Ledger) start(f Fault, agent func(context.Context, *client.Client) error) *run {
@@ -111,7 +104,7 @@ func (r *run) begun() []attempt {
 func (r *run) onBegin(s client.Step, a *client.Attempt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.attempts = append(r.attempts, attempt{a, &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: a.Epoch()}, s.Rank != 0})
+	r.attempts = append(r.attempts, attempt{a, &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: a.Epoch()}})
 	if r.silent {
 		a.Freeze()
 	}
