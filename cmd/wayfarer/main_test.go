@@ -52,7 +52,7 @@ func run(t *testing.T, workload string, args ...string) *outcome {
 // mustBeClean forgives only a busy machine's late arrivals.
 func (o *outcome) mustBeClean(t *testing.T) {
 	t.Helper()
-	if n := len(o.Failures); n > 1 || n == 1 && o.Generator.KeptUp || len(o.Audit) != 8 || o.EffectsBooked == 0 {
+	if n := len(o.Failures); n > 1 || n == 1 && o.Generator.KeptUp || len(o.Audit) != 9 || o.EffectsBooked == 0 {
 		t.Fatal(o.output)
 	}
 }

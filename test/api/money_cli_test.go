@@ -25,7 +25,7 @@ func TestMoneyIsFollowedFromTheCommandLine(t *testing.T) {
 	hold := regexp.MustCompile(`[A-Z0-9]{20}`).FindString(s.want(0, "Imported", payment+"--purpose hold --budget card --amount 500 %s", at))
 	s.want(0, "in total: payment 0 eur (and 500 held).", "task standing trip-9 %s", at)
 	file := filepath.Join(t.TempDir(), "statement.csv")
-	if err := os.WriteFile(file, []byte("purpose,id,amount\ncapture,ch_1,300\nrelease,rl_1,\nrefund,re_1,80\n"), 0o600); err != nil {
+	if err := os.WriteFile(file, []byte("task,purpose,id,amount\ntrip-9,capture,ch_1,300\ntrip-9,release,rl_1,\ntrip-9,refund,re_1,80\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	s.want(0, "3 imported, 0 on record already", payment+"--of %s --file %s %s", hold, file, at)

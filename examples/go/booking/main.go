@@ -70,6 +70,7 @@ func bookStay(ctx context.Context, ledger *client.Client, trip string, h *hotel,
 		stay, err := a.Perform(ctx, client.Effect{
 			Intent:    &client.Intent{Kind: "lodging", Span: client.Nights(checkIn, checkIn.AddDate(0, 0, 3))},
 			Provider:  h.name,
+			Request:   []byte("a double room"),
 			IfDiffers: client.KeepOrSwap,
 			Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 				if crash {

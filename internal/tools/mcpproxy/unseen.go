@@ -55,6 +55,9 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 			withNote(refusal, "Ask the user first, since someone else has cancelled this, perhaps on purpose:\n"+c.describe(gone, c.taskArguments()))
 		}
 	case c.paysForAll() && len(c.elsewhere) > 0 && !c.paysExactlyFor(c.standingFor()):
+		if own := c.refuseAfterFailure(); own != nil { // That names the call which failed.
+			return own
+		}
 		needs = c.standingFor()
 		token = c.needsToken(needs, nil)
 		refusal = notDone("another call for this task did not go as asked, so this one was not sent. What stands:\n%s\nOnly if this call is right even so, call again with %q: %q.",
