@@ -11,7 +11,7 @@ The proxy sees no turns, so it goes by arrival. The MCP SDK starts each handler 
 order has to be taken in the transport, as each line is read.
 
 A call with bad arguments fails in microseconds, possibly before the host has written the turn's next call. Nothing would be waiting
-then, so a failure keeps its place for 100 ms. I did not measure hosts to choose that number. I also thought of refusing the next call after
+then, so a failure first kept its place for 100 ms, a number that I did not measure hosts for. [That window has gone](parallel-calls-in-go.md). I also thought of refusing the next call after
 any failure, which would cover a host that sends a turn's calls one by one. It would equally refuse a model that has read the
 failure and pays for what stands, which is the common case, so that host is a stated limit.
 
@@ -44,7 +44,7 @@ never grant it, so the proxy needs no total for it. Working one out would fail f
 | Check every call that has no `done` | It doubles the provider's requests, and an opaque provider's calls would all wait for a person. |
 | Want the fields that the cancel reads, or fields at all where a search can decide, and no usual sign of failure | Chosen. |
 
-An opaque provider with no cancel and no `done` is still believed if it words a failure in an unusual way.
+That still believed `sold_out`. [GT1](bugs/GT1-sold-out-counts-as-booked.md) has the rule that replaced it.
 
 ## A server that changes
 
@@ -61,7 +61,7 @@ The earlier figure, 0.6 ms on 3.3 ms, was from a calmer one, so the two do not c
 | --- | --- |
 | Refuse `{env.NAME}` in a check or cancel | It breaks files that use it rightly. |
 | Store a hash, and leave the chore to a proxy with the same value | An order whose proxy has ended would never be cancelled. |
-| Store the values in the claim | Chosen, except for names that look like credentials. |
+| Store the values in the claim | Chosen, at first except for names that look like credentials. The file now [says which are secret](bugs/GT2-proxy-stores-a-checks-key.md). |
 
 The ledger tells a repeat by its request's bytes, and those now include the variables. I first sent a refused repeat again with the stored bytes only if the effect
 itself matched. A run against the released binary showed that an amended effect was missed, so the proxy looks at every part.

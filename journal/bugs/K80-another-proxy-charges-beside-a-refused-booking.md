@@ -10,7 +10,8 @@ reads the task's history. It wants `despite` if a call for that kind and subject
 
 The first form of the fix also refused a model that had read the refusal, kept its room and paid that price, as the MCP example's test showed. A charge for exactly what stands now goes.
 
-Cost: one write for each failed call, and a read of the history for such a charge. A call that never begins an attempt, as with bad arguments, leaves no note, nor does one that cannot reach the ledger.
-Those still stop only their own process's calls. Older proxies write and read no notes.
+Two ways round it were left, and are closed. A payment with no `needs` now counts as for every booking of its task. A call with bad arguments leaves its note in a step of its own, `failed-calls`.
+
+Cost: one write for each failed call, or three with bad arguments, and a read of the history for such a charge. A call that cannot reach the ledger leaves no note.
 
 Test: `TestAChargeKnowsOfAnotherProxysFailedBooking` in `test/mcp/unread_test.go`.
