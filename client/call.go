@@ -57,7 +57,7 @@ func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim,
 // decline gives back a grant under which nothing was sent.
 func (a *Attempt) decline(ctx context.Context, granted *v1.ClaimResponse) {
 	if !a.over.Load() { // Otherwise the ledger would ignore it.
-		_, _ = a.fail(ctx, granted.Claim.Token, true)
+		_ = a.fail(ctx, granted.Claim.Token, true)
 	}
 }
 
@@ -65,7 +65,7 @@ func (a *Attempt) decline(ctx context.Context, granted *v1.ClaimResponse) {
 func (a *Attempt) recordAbandoned(s *sending) {
 	if !s.recorded {
 		a.loose.Store(true)
-		_, _ = a.fail(s.grant.ctx, s.grant.token, s.grant.sealIfUnused())
+		_ = a.fail(s.grant.ctx, s.grant.token, s.grant.sealIfUnused())
 	}
 }
 
