@@ -15,3 +15,5 @@ Two ways round it were left, and are closed. A payment with no `needs` now count
 Cost: one write for each failed call, or three with bad arguments, and a read of the history for such a charge. A call that cannot reach the ledger leaves no note.
 
 Test: `TestAChargeKnowsOfAnotherProxysFailedBooking` in `test/mcp/unread_test.go`.
+
+The same note closes [K81](K81-turn-pays-the-price-of-an-amended-repeat.md)'s leftover in the proxy: the replay of a booking that has since been amended counts as a failed call.

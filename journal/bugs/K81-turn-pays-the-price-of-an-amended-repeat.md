@@ -10,6 +10,4 @@ of which the turn repeats only an earlier part, with another amount or slot. The
 
 Cost: such a turn is refused once even if its charge is right. In a retry the amendment is still [owed](../owed-bookings.md), so the charge is DRIFT, with `needs` or without.
 
-Through the MCP proxy such a replay counts as a failed call, so a payment with no `needs` is refused too, from any process, unless it is for just what stands.
-
-Tests: "with no needs, beside an amended repeat" in `test/mcp/unread_test.go`, and `internal/server/ledger/testdata/scenarios/overtaken_repeat.txt`.
+Test: `internal/server/ledger/testdata/scenarios/overtaken_repeat.txt`.
