@@ -11,7 +11,7 @@ from langgraph.prebuilt import ToolNode, tools_condition
 
 from examples.python import hotels
 from examples.python.kill_and_retry import book_unprotected
-from intentledger import Ledger
+from intentledger import Intent, Ledger
 from intentledger.langgraph import run_graph, tool_node
 
 
@@ -37,7 +37,7 @@ def main(hotel: str, mode: str, trip: str) -> None:
             ledger.set_provider(provider)
             ledger.serve(provider)
         graph = build(tool_node([hotels.book_hotel]), hotels.book_hotel, hotel)
-        run_graph(ledger, graph, ask, task=trip, step="hotel", lease=2)
+        run_graph(ledger, graph, ask, task=trip, step="hotel", requires=[Intent("lodging")], lease=2)
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ from langgraph.types import Command, interrupt
 
 from examples.python import approved_trip
 from examples.python.hotels import book_hotel
-from intentledger import Ledger
+from intentledger import Intent, Ledger
 from intentledger.langgraph import run_graph, tool_node
 
 
@@ -42,7 +42,7 @@ def main(hotel: str, trip: str, saved: str) -> None:
         config = {"configurable": {"thread_id": hotel}}  # So the retry starts a conversation of its own.
         is_paused = bool(graph.get_state(config).interrupts)
         given = Command(resume=True) if is_paused else {"messages": [("user", approved_trip.ASK)]}
-        run_graph(ledger, graph, given, config, task=trip, step="hotel", lease=2)
+        run_graph(ledger, graph, given, config, task=trip, step="hotel", requires=[Intent("payment")], lease=2)
 
 
 if __name__ == "__main__":

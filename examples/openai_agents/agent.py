@@ -12,7 +12,7 @@ from agents.testing import ModelCall, ModelStep, ScriptedModel, assistant_messag
 
 from examples.python.approved_trip import ASK, PROVIDERS, next_call, pay
 from examples.python.hotels import book_hotel
-from intentledger import AsyncLedger
+from intentledger import AsyncLedger, Intent
 from intentledger.openai_agents import agent_tools, run_agent
 
 
@@ -37,7 +37,7 @@ async def main(hotel: str, trip: str, saved: Path) -> None:
         for provider in PROVIDERS:
             await ledger.set_provider(provider)
             await ledger.serve(provider)
-        run = await run_agent(ledger, agent, given, task=trip, step="hotel", lease=2)
+        run = await run_agent(ledger, agent, given, task=trip, step="hotel", requires=[Intent("payment")], lease=2)
     if run.paused:
         saved.write_text(run.native.to_state().to_string())
 

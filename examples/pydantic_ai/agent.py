@@ -14,7 +14,7 @@ from pydantic_ai.models.function import AgentInfo, FunctionModel
 
 from examples.python.approved_trip import ASK, PROVIDERS, next_call, pay
 from examples.python.hotels import book_hotel
-from intentledger import AsyncLedger
+from intentledger import AsyncLedger, Intent
 from intentledger.pydantic_ai import run_agent
 
 
@@ -39,7 +39,7 @@ async def main(hotel: str, trip: str, saved: Path) -> None:
         for provider in PROVIDERS:
             await ledger.set_provider(provider)
             await ledger.serve(provider)
-        run = await run_agent(ledger, agent, **given, task=trip, step="hotel", lease=2)
+        run = await run_agent(ledger, agent, **given, task=trip, step="hotel", requires=[Intent("payment")], lease=2)
     if run.paused:
         saved.write_bytes(run.native.all_messages_json())
 

@@ -24,11 +24,11 @@ ledger = Ledger()
 
 
 @activity.defn
-@as_step(ledger, task=lambda trip: trip, step="hotel")
-def book_and_pay(trip: str, approved: bool) -> str:
+@as_step(ledger, task=lambda trip: trip, step="hotel", approval=lambda approval: approval)
+def book_and_pay(trip: str, approval: str | None) -> str:
     chosen = sys.argv[1]  # By a scripted model.
     booked = hotels.book_hotel(chosen, **hotels.STAY)["hotel"]
-    if not approved:
+    if approval is None:
         raise Pause(f"Pay for the {booked}?")
     return pay(booked)
 

@@ -6,7 +6,7 @@ from temporalio import workflow
 from temporalio.exceptions import ActivityError, ApplicationError
 
 with workflow.unsafe.imports_passed_through():
-    from intentledger.temporal import is_pause
+    from intentledger.temporal import approval_for, is_pause
 
 
 @workflow.defn
@@ -16,21 +16,21 @@ class ApprovedTrip:
 
     @workflow.run
     async def run(self, trip: str) -> None:
+        approval = None
         while True:
             try:
                 limit = timedelta(seconds=5)
-                await workflow.execute_activity(
-                    "book_and_pay", args=[trip, self.approved], start_to_close_timeout=limit
-                )
+                await workflow.execute_activity("book_and_pay", args=[trip, approval], start_to_close_timeout=limit)
                 return
             except ActivityError as error:
-                if isinstance(error.cause, ApplicationError) and error.cause.type == "Stale":
-                    self.approved = False  # The trip changed while the person thought, so they are asked again.
-                    continue
-                if not is_pause(error):
+                if is_pause(error):
+                    self.waiting, self.approved = True, False
+                    await workflow.wait_condition(lambda: self.approved)
+                    self.waiting, approval = False, approval_for(error)
+                elif isinstance(error.cause, ApplicationError) and error.cause.type == "Stale":
+                    approval = None  # The trip changed while the person thought, so they are asked again.
+                else:
                     raise
-            self.waiting = True
-            await workflow.wait_condition(lambda: self.approved)
 
     @workflow.query
     def is_waiting(self) -> bool:

@@ -17,6 +17,7 @@ var headlines = map[v1.Reason]string{
 	v1.Reason_REASON_KEPT:       "Not cancelled: the provider will not undo what is below. Plan around it.",
 	v1.Reason_REASON_CLOSED:     "This task has been closed. Do nothing more for it.",
 	v1.Reason_REASON_UNFOUNDED:  "Not finished: what is below was for something that has now gone. " + mendUnfounded,
+	v1.Reason_REASON_WITHHELD:   "Not done: another action of this turn was refused. Deal with that first, then ask again if need be.",
 	v1.Reason_REASON_STALE:      "Not done: what is below has changed since you last looked. Check that your plan still fits, then ask again.",
 }
 

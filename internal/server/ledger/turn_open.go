@@ -62,15 +62,19 @@ func (o *opening) dryRun() *v1.CheckTurnRequest {
 // That happens when its tool works a price out anew.
 func (o *opening) isNotAsApproved(asked *v1.TurnCall) bool {
 	now := o.termsOf([]*v1.TurnCall{asked})
-	if o.question == nil || len(now) == 0 || asked.Edited || callNamed(o.turn.Calls, asked.Id).OpenEnded {
+	if o.question == nil || len(now) == 0 || asked.Edited {
 		return false
 	}
-	then := firstThat(o.question.Calls, func(terms *wire.CallTerms) bool { return terms.Id == asked.Id })
-	if then == nil {
-		return false
+	wasAsked := false
+	for _, then := range o.question.Calls {
+		if then.Id == asked.Id {
+			wasAsked, now[0].Since = true, then.Since
+			if now[0].EqualVT(then) {
+				return false
+			}
+		}
 	}
-	now[0].Since = then.Since
-	return !now[0].EqualVT(then)
+	return wasAsked
 }
 
 func (t rulebook) openTurnWaits(r *v1.OpenTurnRequest) bool {

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/advice"
 	"intentledger/internal/server/wire"
 )
 
@@ -111,12 +112,13 @@ func (u stepTurns) placeOf(ref *v1.TurnRef) (p turnPlace) {
 
 // refuseWithheld takes nil for a call that is not stored.
 func (x *call) refuseWithheld(id string, c *wire.CallProgress) *v1.Result {
-	why, advice := "another call of its turn failed or was refused", "Not done: another action of this turn was refused. Deal with that first, then ask again if need be."
-	if c.GetEnd() == callRejected {
-		why, advice = "a person rejected it", "Not done: a person said no to this."
+	if c.GetEnd() != callRejected {
+		result := x.refuse(v1.Reason_REASON_WITHHELD, nil, "call %s is not sent, because another call of its turn failed or was refused", id)
+		advice.Complete(result.GetError(), false)
+		return result
 	}
-	result := x.refuse(v1.Reason_REASON_WITHHELD, nil, "call %s is not sent, because %s", id, why)
-	result.GetError().Refusal.Advice = advice
+	result := x.refuse(v1.Reason_REASON_WITHHELD, nil, "call %s is not sent, because a person rejected it", id)
+	result.GetError().Refusal.Advice = "Not done: a person said no to this."
 	return result
 }
 
@@ -132,7 +134,7 @@ type inTurn[R interface{ GetAttempt() *v1.Attempt }] struct {
 	// onlyHanded, which may be nil, reports whether the request would be handed an effect, and change nothing.
 	onlyHanded func(rulebook, R) bool
 	// note, given an answer that is no refusal, says how far the call has come.
-	note func(t rulebook, r R, result *v1.Result, c *wire.CallProgress)
+	note func(u stepTurns, r R, result *v1.Result, c *wire.CallProgress)
 }
 
 // admitted returns the request as it is judged, and the call as it is once it has started.
@@ -202,7 +204,7 @@ func (k *inTurn[R]) applyInOrder(x *call, r R, ref *v1.TurnRef) *v1.Result {
 	case result.GetError() != nil:
 		c.End = cmp.Or(c.End, callFailed)
 	default:
-		k.note(x.rulebook, r, result, c)
+		k.note(u, r, result, c)
 	}
 	if c.Started && !c.EqualVT(p.call) {
 		x.recordTurn(u.step, callsMoved(p.turn.At, c))
@@ -217,9 +219,9 @@ func (x *call) unknownTurnCall(ref *v1.TurnRef) *v1.Result {
 var claimInTurn = &inTurn[*v1.ClaimRequest]{
 	ref: (*v1.ClaimRequest).GetTurn, rule: (*call).claim, waits: rulebook.claimWaits, seq: stepTurns.seqForClaim, with: claimWith,
 	onlyHanded: func(t rulebook, r *v1.ClaimRequest) bool { return t.judgeClaim(r).ruling == claimExists },
-	note: func(t rulebook, r *v1.ClaimRequest, result *v1.Result, c *wire.CallProgress) {
+	note: func(u stepTurns, r *v1.ClaimRequest, result *v1.Result, c *wire.CallProgress) {
 		if r.Dry == nil {
-			t.noteTurnClaim(result.GetClaim(), c)
+			u.noteClaim(result.GetClaim(), c)
 		} else {
 			c.Started = false // It was only priced, so nothing is recorded.
 		}
@@ -237,10 +239,10 @@ var groupInTurn = &inTurn[*v1.ClaimAllRequest]{
 		}
 		return own
 	},
-	note: func(t rulebook, r *v1.ClaimAllRequest, result *v1.Result, c *wire.CallProgress) {
+	note: func(u stepTurns, r *v1.ClaimAllRequest, result *v1.Result, c *wire.CallProgress) {
 		c.OpenEnded = c.OpenEnded || len(r.Claims) > 1
 		for _, answer := range result.GetClaimAll().Claims {
-			t.noteTurnClaim(answer, c)
+			u.noteClaim(answer, c)
 		}
 	},
 }
@@ -253,10 +255,10 @@ var resolveInTurn = &inTurn[*v1.ResolveRequest]{
 		own.Seq, own.Seen = max(r.Seq, seq), cmp.Or(view, r.Seen)
 		return own
 	},
-	note: func(_ rulebook, r *v1.ResolveRequest, result *v1.Result, c *wire.CallProgress) {
+	note: func(_ stepTurns, r *v1.ResolveRequest, result *v1.Result, c *wire.CallProgress) {
 		if stands := result.GetResolve().Claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED; !cancels(r) && !stands {
 			c.End = cmp.Or(c.End, callFailed)
-		} else if !c.OpenEnded {
+		} else if !c.OpenEnded && c.Claim == 0 {
 			c.End = cmp.Or(c.End, callDone)
 		}
 	},
@@ -270,7 +272,7 @@ var subTurnInTurn = &inTurn[*v1.OpenTurnRequest]{
 	},
 	seq:  func(stepTurns, *v1.OpenTurnRequest) uint64 { return 0 },
 	with: func(r *v1.OpenTurnRequest, _ uint64, _ string) *v1.OpenTurnRequest { return r }, // It finds the view itself.
-	note: func(_ rulebook, _ *v1.OpenTurnRequest, result *v1.Result, c *wire.CallProgress) {
+	note: func(_ stepTurns, _ *v1.OpenTurnRequest, result *v1.Result, c *wire.CallProgress) {
 		c.OpenEnded = true
 		if !result.GetOpenTurn().Passes {
 			c.End = cmp.Or(c.End, callFailed)
@@ -301,8 +303,11 @@ func (u stepTurns) seqFor(effects ...*claim) (highest uint64) {
 	return highest
 }
 
-func (t rulebook) noteTurnClaim(answer *v1.ClaimResponse, c *wire.CallProgress) {
-	c.Claim = uint64(t.findClaimByText(cmp.Or(answer.AmendedTo, answer.Claim).Token).at)
+// noteClaim keeps the call's own claim, if its tool makes another from within the provider call.
+func (u stepTurns) noteClaim(answer *v1.ClaimResponse, c *wire.CallProgress) {
+	if c.Claim == 0 || c.OpenEnded || u.endOf(c) != callUnderWay {
+		c.Claim = uint64(u.findClaimByText(cmp.Or(answer.AmendedTo, answer.Claim).Token).at)
+	}
 	if answer.Differs {
 		c.End = cmp.Or(c.End, callFailed)
 	}

@@ -315,7 +315,7 @@ def test_openai_keeps_the_caller_s_hooks_filter_and_error_handling(task, ledger)
     trip = OpenAI(task, False, [], [[("broken", {})], "Done."])
     tool = agents.function_tool(broken, failure_error_function=lambda _, error: f"Mine: {error!r}")
     trip.agent.tools = OpenAI.adapter.agent_tools([tool])
-    assert trip(hooks=Hooks(), run_config={"call_model_input_filter": own_filter}).result
+    assert trip(requires=[], hooks=Hooks(), run_config={"call_model_input_filter": own_filter}).result
     assert seen == ["filter", "model", "tool", "filter", "model"]
     assert trip.heard[1] == ["Mine: Crash()"] and "Oslo" in trip.prompts[0][0]
 
@@ -427,7 +427,7 @@ def test_pydantic_ai_does_not_finish_a_stream_that_was_left_early(task, hotel):
 
     with pytest.raises(il.Invalid, match="before the run had ended"):
         asyncio.run(leave())
-    assert trip().result == "Nothing yet."
+    assert trip(requires=[]).result == "Nothing yet."
 
 
 def test_an_approved_charge_does_not_go_if_the_booking_before_it_is_sold_out(agent, hotel, bank):
@@ -548,3 +548,34 @@ def test_a_call_that_a_later_request_has_overruled_ends_the_run(agent, ledger, t
     with pytest.raises(il.Undone):
         trip()
     assert trip.script == ["Sorry."] and hotel.standing() == []
+
+
+def test_a_model_that_only_talks_finishes_a_step_only_if_it_may(agent):
+    with pytest.raises(il.Unmet, match="no protected call"):
+        agent("Your room is booked.")()
+    assert agent("Check-in is at three.")(requires=[]).result == "Check-in is at three."
+
+
+def test_a_late_copy_of_an_approval_does_not_overturn_a_rejection(agent, bank):
+    trip = agent([pay(300)], "Sorry.", "Sorry.", approved=["pay"])
+    paused = trip()
+    for answer in (False, True):
+        with pytest.raises(il.Unmet):
+            trip(paused, [answer])
+    assert bank.total() == 0
+
+
+def test_a_briefed_retry_that_only_pays_keeps_its_room(crashed, agent, hotel, bank):
+    assert agent([pay(250)], "Done.")().result == "Done."
+    assert (hotel.standing(), bank.total()) == (["Harbour"], 250)
+
+
+def test_the_model_is_shown_only_the_arguments_that_it_could_have_written(agent, ledger, task, hotel):
+    """P31: the rest of a request may hold a secret under any name."""
+    request = {"name": "Harbour", **MAY, "gate_word": "sesame"}
+    with ledger.begin(task, "plan") as first:
+        first.perform(stay(**MAY), lambda grant: hotel.book(grant, "Harbour"), provider=hotel.provider, request=request)
+    retry = agent([book("Quay")], "Done.")
+    retry()
+    for text in retry.prompts[0][0], retry.heard[1][0]:
+        assert '"name":"Harbour"' in text and "sesame" not in text

@@ -1,16 +1,20 @@
 """LangChain's `create_agent`, which builds its own tool node, and what a graph's messages show of its end."""
 
 import asyncio
+import itertools
 import uuid
 from contextlib import nullcontext
 
 import pytest
 from langchain.agents import create_agent
 from langchain.agents.middleware import (
+    AgentMiddleware,
     HumanInTheLoopMiddleware,
     ModelCallLimitMiddleware,
     ModelRetryMiddleware,
+    SummarizationMiddleware,
     ToolCallLimitMiddleware,
+    ToolRetryMiddleware,
     before_model,
 )
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
@@ -182,7 +186,7 @@ def test_only_a_plain_yes_approves(run, bank, answer):
 )
 def test_only_an_answer_that_ended_normally_finishes_the_step(run, metadata, finishes):
     with nullcontext() if finishes else pytest.raises(il.Unmet, match="not finished"):
-        assert run(agent([], AIMessage("So", response_metadata=metadata))).result == "So"
+        assert run(agent([], AIMessage("So", response_metadata=metadata)), requires=[]).result == "So"
 
 
 def test_an_approval_is_asked_again_if_what_it_needs_has_changed(run, ledger, task, book, bank):
@@ -290,3 +294,115 @@ def test_a_run_that_a_middleware_gives_up_does_not_finish_the_step(run, tools, m
 
     with pytest.raises(il.Unmet, match=r"limit|failed after"):
         run(agent([*tools, look], [HARBOUR], last, middleware=[middleware]))
+
+
+def search() -> str:
+    """Looks for sights."""
+    return "a castle"
+
+
+@pytest.mark.parametrize("crashes", [False, True], ids=["in one run", "across a crash"])
+@pytest.mark.parametrize("pays_later", [False, True])
+def test_a_summary_does_not_erase_a_rejection(run, tools, bank, pays_later, crashes):
+    summaries = Model(messages=itertools.repeat("A summary."))
+    forgets = SummarizationMiddleware(summaries, trigger=("messages", 6), keep=("messages", 2))
+    later = [[("search", {})]] * 3 + [Crash] * crashes + [[PAY]] * pays_later
+    graph = agent([*tools, search], [HARBOUR], [PAY], *later, "Done.", middleware=[*reviewing("pay"), forgets])
+    run(graph)
+    given = decide("reject")
+    if crashes:
+        with pytest.raises(Crash):
+            run(graph, given)
+        given = None
+    if pays_later:
+        assert run(graph, given).interrupts
+        assert run(graph, decide("approve")).result == "Done." and bank.total() == 300
+    else:
+        with pytest.raises(il.Unmet) as unmet:
+            run(graph, given)
+        assert unmet.value.intents == [il.Intent("payment")]
+
+
+@pytest.mark.parametrize("recovers", [False, True])
+def test_an_apology_in_a_middlewares_own_words_is_no_result(run, tools, recovers):
+    apologizes = ModelRetryMiddleware(max_retries=1, initial_delay=0, on_failure=lambda _: "Please try later.")
+    graph = agent(tools, [HARBOUR], Crash, "Done." if recovers else Crash, middleware=[apologizes])
+    with nullcontext() if recovers else pytest.raises(il.Unmet, match="'error'"):
+        assert run(graph).result == "Done."
+
+
+@pytest.mark.skipif(not hasattr(AgentMiddleware, "tool_call_dependencies"), reason="needs langchain 1.7.2")
+@pytest.mark.parametrize(("booking", "paid"), [(HARBOUR, 300), (FULL, 0)])
+def test_calls_that_a_middleware_orders_are_not_waited_for(run, tools, bank, booking, paid):
+    class InOrder(AgentMiddleware):
+        def tool_call_dependencies(self, state, runtime, pending):
+            return {later["id"]: [earlier["id"]] for earlier, later in itertools.pairwise(pending)}
+
+    graph = agent(tools, [booking, PAY], "Done.", middleware=[InOrder(), ToolRetryMiddleware(max_retries=0)])
+    with nullcontext() if paid else pytest.raises(il.Unmet):
+        run(graph)
+    assert bank.total() == paid
+
+
+def test_a_middleware_that_retries_tools_does_not_ask_again_after_a_no(run, bank):
+    pay = payment(bank, before=lambda cents: interrupt(cents))
+    graph = agent([pay], [PAY], "Sorry.", middleware=[ToolRetryMiddleware(initial_delay=0)])
+    run(graph)
+    with pytest.raises(il.Unmet):
+        run(graph, Command(resume=False))
+    assert bank.total() == 0
+
+
+@pytest.mark.parametrize("reviewed", [False, True])
+def test_a_middleware_that_retries_tools_does_not_pay_for_a_room_that_has_changed(
+    run, ledger, task, book, bank, reviewed
+):
+    @before_model
+    def changes(state, runtime):
+        if len(state["messages"]) == 1 and not reviewed:
+            ledger.run(task, "change", lambda _: book("Station"))
+
+    ledger.run(task, "book", lambda _: book("Harbour"))
+    middleware = [changes, ToolRetryMiddleware(initial_delay=0), *(reviewing("pay") if reviewed else ())]
+    graph, given = agent([payment(bank, needs=[ROOM])], [PAY], "Sorry.", middleware=middleware), ASK
+    if reviewed:
+        run(graph)
+        ledger.run(task, "change", lambda _: book("Station"))
+        given = decide("approve")
+    with pytest.raises(il.Unmet):
+        run(graph, given)
+    assert bank.total() == 0
+
+
+def test_a_price_that_has_risen_since_its_approval_is_asked_about_again(run, bank):
+    prices = [300]
+
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        amount=lambda: prices[-1],
+        before=lambda: interrupt(prices[-1]),
+    )
+    def pay(grant) -> str:
+        """Charges today's price."""
+        return bank.charge(grant.token, grant.amount)
+
+    graph = agent([pay], [("pay", {})], [("pay", {})], "Done.")
+    assert [i.value for i in run(graph).interrupts] == [300]
+    prices.append(900)
+    assert [i.value for i in run(graph, Command(resume=True)).interrupts] == [900] and bank.total() == 0
+    assert run(graph, Command(resume=True)).result == "Done." and bank.total() == 900
+
+
+def test_a_person_may_edit_what_they_approve(run, tools, bank):
+    graph = agent(tools, [PAY], "Done.", middleware=reviewing("pay"))
+    run(graph)
+    assert run(graph, decide("edit", edited_action={"name": "pay", "args": {"cents": 250}})).result == "Done."
+    assert bank.total() == 250
+
+
+def test_a_model_that_only_talks_finishes_a_step_only_if_it_may(run, tools):
+    with pytest.raises(il.Unmet, match="no protected call") as unmet:
+        run(agent(tools, "Your room is booked."))
+    assert unmet.value.result == "Your room is booked."
+    assert run(agent(tools, "Check-in is at three."), requires=[]).result == "Check-in is at three."

@@ -255,18 +255,17 @@ def test_a_wrapped_graph_does_not_pay_on_an_approval_from_before_a_change(run, b
 
 @pytest.mark.parametrize("gone", [None, "cancelled by the run", "cancelled by another step", "ended"])
 def test_a_graph_that_was_paused_with_no_view_goes_on_only_if_its_room_stands(run, ledger, task, book, hotel, gone):
-    def as_version_0_1_saved_it():
-        attempt, place = il.Attempt.current(), _memory._place()
+    def books():
+        attempt = il.Attempt.current()
         book()
         tokens.append(token := next(iter(hotel.rooms)))
-        attempt.decide("intentledger/call/1/1", {"place": place, "token": token, "undone": None})
         if gone == "cancelled by the run":
-            attempt.decide(f"intentledger/cancelled/{token}", None)
             attempt.cancel(token)
 
     tokens, went_on = [], []
-    graph = saved(as_version_0_1_saved_it, ask, lambda: went_on.append(True))
-    with ledger.begin(task, "trip"):
+    graph = saved(books, ask, lambda: went_on.append(True))
+    with ledger.begin(task, "trip") as attempt:  # Its calls are on record, but no pause and no view.
+        attempt._state.calls.locate = _memory._place
         graph.invoke({"log": []}, THREAD)
     (token,) = tokens
     if gone == "cancelled by another step":
@@ -277,20 +276,3 @@ def test_a_graph_that_was_paused_with_no_view_goes_on_only_if_its_room_stands(ru
     with pytest.raises(il.Undone) if is_refused else nullcontext():
         run(graph, Command(resume=1))
     assert bool(went_on) != is_refused
-
-
-def test_a_graph_that_version_0_1_paused_remembers_its_calls(run, ledger, task, book, hotel):
-    def as_it_was_saved():
-        """That version saved each call's end in this form."""
-        attempt, place = il.Attempt.current(), _memory._place()
-        missed = {"intent": {"kind": "car", "subject": "", "span": [1, 3]}, "blockers": [], "rivals": []}
-        book()
-        attempt.decide("intentledger/call/1/1", {"place": place, "token": next(iter(hotel.rooms)), "undone": None})
-        attempt.decide("intentledger/call/1/2", {"place": place, "token": None, "undone": missed})
-
-    graph = saved(as_it_was_saved, ask, lambda: book("Quay"))
-    with ledger.begin(task, "trip"):
-        graph.invoke({"log": []}, THREAD)
-    with pytest.raises(il.Unmet) as unmet:
-        run(graph, Command(resume=1))
-    assert unmet.value.intents == [il.Intent("car", span=il.Span(1, 3))] and hotel.standing() == ["Larch", "Quay"]

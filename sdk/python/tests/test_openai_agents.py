@@ -174,4 +174,4 @@ def test_the_finish_reason_of_chat_completions_counts(task, reason, streamed):
     trip = OpenAI(task, streamed, [], [])
     trip.agent.model = agents.OpenAIChatCompletionsModel("m", client)
     with nullcontext() if reason == "stop" else pytest.raises(il.Unmet, match="cut off"):
-        assert trip().result == "Now I will"
+        assert trip(requires=[]).result == "Now I will"

@@ -42,7 +42,7 @@ def test_an_answer_that_was_cut_off_does_not_finish_the_step(task, reason):
     with pytest.raises(il.Unmet, match=reason) as unmet:
         trip(model=cut_off)
     assert unmet.value.result == "Now I will"
-    assert Pydantic(task, False, [], ["Done."])().result == "Done."
+    assert Pydantic(task, False, [], ["Done."])(requires=[]).result == "Done."
 
 
 def test_nor_does_one_whose_reason_the_framework_does_not_know(task):

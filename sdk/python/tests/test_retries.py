@@ -53,7 +53,9 @@ def test_a_retry_at_odds_with_the_record_starts_nothing_else(ledger, task, hotel
 @pytest.mark.parametrize(
     ("again", "standing"), [("Larch", ["Larch", "a car", "a suite"]), ("Quay", ["Larch"])], ids=["same", "differs"]
 )
-def test_parallel_calls_of_a_retry_fare_alike_in_any_order(ledger, task, hotel, book, order, again, standing):
+def test_parallel_calls_of_a_retry_are_refused_only_over_a_room_that_differs(
+    ledger, task, hotel, book, order, again, standing
+):
     with ledger.begin(task, "trip") as attempt:
         book(attempt, Intent("lodging", "guest-1"), "Larch")
 
@@ -69,7 +71,8 @@ def test_parallel_calls_of_a_retry_fare_alike_in_any_order(ledger, task, hotel, 
             await asyncio.gather(*(abook(*call) for call in calls[::order]), return_exceptions=True)
 
     asyncio.run(main())
-    assert hotel.standing() == standing
+    # A car that was started first is booked, as it is if the calls run one by one.
+    assert hotel.standing() == sorted({*standing, "a car"} if order == 1 else standing)
 
 
 @pytest.mark.parametrize(
@@ -344,22 +347,3 @@ def test_a_charge_is_priced_after_the_change_that_it_waits_for(ledger, task, boo
         book(attempt, ROOM, amount=300)
     asyncio.run(retry())
     assert bank.total() == 900
-
-
-def test_the_change_of_a_room_does_not_wait_for_parallel_calls(ledger, task, book, hotel, monkeypatch):
-    """Or a charge that needs the room could overtake it."""
-
-    async def room(grant):
-        return hotel.book(grant)
-
-    async def retry():
-        async with il.AsyncLedger() as client, await client.begin(task, "book") as attempt:
-            await asyncio.wait_for(
-                attempt.perform(ROOM, room, provider=hotel.provider, amount=900, if_differs="replace"), 30
-            )
-
-    with ledger.begin(task, "book") as attempt:
-        book(attempt, ROOM, amount=300)
-    monkeypatch.setattr("intentledger._core.drift._GATHER", 3600)
-    asyncio.run(retry())
-    assert [effect.amount for effect in ledger.standing(task).effects] == [900]

@@ -11,7 +11,6 @@ from datetime import timedelta
 import pydantic
 import pytest
 from conftest import eventually
-from google.protobuf.wrappers_pb2 import BoolValue
 from temporalio import activity, workflow
 from temporalio.common import RetryPolicy
 from temporalio.contrib.pydantic import pydantic_data_converter
@@ -21,7 +20,7 @@ from temporalio.worker import UnsandboxedWorkflowRunner, Worker
 
 import intentledger as il
 from examples.temporal.demo import dev_server
-from intentledger.temporal import Pause, as_step, is_pause
+from intentledger.temporal import Pause, approval_for, as_step, is_pause
 
 
 @workflow.defn
@@ -128,6 +127,21 @@ def test_a_try_fences_no_activity_that_would_come_back_to_fence_it(ledger, task,
     with pytest.raises(il.Fenced) if takes_over else nullcontext():
         environment().run(plan, "first")
     assert rival.run(plan, "again") == ("rival" if takes_over else "first")
+
+
+def test_standalone_activities_take_turns(ledger, task):
+    first, rival = environment(), environment()
+    for name, activities in ("first", first), ("rival", rival):
+        activities.info = dataclasses.replace(activities.info, workflow_id=None, workflow_run_id=None, activity_id=name)
+
+    @as_step(ledger, task=task, step="plan", patience=0)
+    def plan(who):
+        if who == "first":
+            with pytest.raises(il.Busy):
+                rival.run(plan, "rival")
+        return who
+
+    assert first.run(plan, "first") == rival.run(plan, "again") == "first"
 
 
 def test_a_closed_task_is_not_retried(cluster, ledger, task):
@@ -259,8 +273,8 @@ def test_a_step_that_is_undone_is_not_retried_and_can_be_reopened(ledger, task, 
     assert environment().run(plan, "Quay", *failure.value.details) == "Quay"
 
 
-def approved_payment(ledger, task, hotel, bank, insists=False):
-    """Returns what books or swaps the room, and what runs a try of the activity that pays for it."""
+def approved_payment(ledger, task, hotel, bank, insists=False, named=True):
+    """Returns what books or swaps the room, what runs a try of the activity that pays for it, and what has that ask."""
 
     @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
     def book(grant, name):
@@ -270,37 +284,132 @@ def approved_payment(ledger, task, hotel, bank, insists=False):
     def charge(grant):
         return bank.charge(grant.token, 300)
 
-    @as_step(ledger, task=task, step="pay")
-    def pay(approved):
-        if not getattr(approved, "value", approved):
+    @as_step(ledger, task=task, step="pay", approval=(lambda approval: approval) if named else None)
+    def pay(approval, asks=True):
+        if not approval and asks:
             raise Pause("May I?")
+        for effect in (attempt := il.Attempt.current()).inherited():  # Or the charge would be Drift before it is Stale.
+            attempt.keep(effect.token)
         if insists:
             with suppress(il.Stale):
                 charge()
         return charge()
 
-    def run(approved, job, attempt=1, **names):
+    def run(approval, job="1", attempt=1, asks=True, **names):
         activities = environment()
         activities.info = dataclasses.replace(activities.info, activity_id=job, attempt=attempt, **names)
-        return activities.run(pay, approved)
+        return activities.run(pay, approval, asks)
 
-    return lambda name: ledger.run(task, f"book {name}", lambda _: book(name)), run
+    def ask(*args, **names):
+        with pytest.raises(Pause) as pause:
+            run(None, *args, **names)
+        return approval_for(pause.value)
+
+    return lambda name: ledger.run(task, f"book {name}", lambda _: book(name)), run, ask
+
+
+def refusal_of(run, *args, **names):
+    with pytest.raises(ApplicationError, match="out of date") as failure:
+        run(*args, **names)
+    assert failure.value.non_retryable
+    return failure.value.type
+
+
+def in_run(workflow, run):
+    return {"workflow_id": workflow, "workflow_run_id": f"{workflow}{run}"}
 
 
 @pytest.mark.parametrize("insists", [False, True], ids=["fails", "calls again"])
 def test_an_approval_does_not_pay_for_a_room_that_was_swapped_during_the_pause(ledger, task, hotel, bank, insists):
-    book, run = approved_payment(ledger, task, hotel, bank, insists)
+    book, run, ask = approved_payment(ledger, task, hotel, bank, insists)
     book("Harbour")
-    with pytest.raises(Pause):
-        run(False, "1")
+    approval = ask("1")
     book("Station")
     for attempt in (1, 2):  # The second is as if Temporal had not heard of the first one's failure.
-        with pytest.raises(ApplicationError) as failure:
-            run(True, "2", attempt)
-        assert (failure.value.type, failure.value.non_retryable, bank.total()) == ("Stale", True, 0)
-    with pytest.raises(Pause):
-        run(False, "3", 3)
-    assert run(True, "4", 4) == "charged" and bank.total() == 300
+        assert (refusal_of(run, approval, "2", attempt), bank.total()) == ("Stale", 0)
+    assert run(ask("3", 3), "4", 4) == "charged" and bank.total() == 300
+
+
+@pytest.mark.parametrize("named", [True, False], ids=["by its id", "unnamed"])
+def test_an_approval_that_is_out_of_date_stays_so_however_it_comes_back(ledger, task, hotel, bank, named):
+    """P38: its refusals are lost, and its workflow is reset, continued as new or replaced."""
+    book, run, ask = approved_payment(ledger, task, hotel, bank, named=named)
+    book("Harbour")
+    approval = ask(**in_run("A", 1))
+    book("Station")
+    for names in in_run("A", 1), in_run("A", 2), in_run("A", 3), in_run("B", 1), in_run("C", 1), in_run("D", 1):
+        for job in "1234":
+            assert refusal_of(run, approval, job, **names) == ("Stale" if named else "ApprovalUnnamed")
+    assert bank.total() == 0
+
+
+@pytest.mark.parametrize("asker", ["A", "B"], ids=["its own workflow", "another"])
+@pytest.mark.parametrize("named", [True, False], ids=["by its id", "unnamed"])
+def test_a_later_question_does_not_renew_an_earlier_approval(ledger, task, hotel, bank, named, asker):
+    """KU3: a reset takes the workflow back to its first approval."""
+    book, run, ask = approved_payment(ledger, task, hotel, bank, named=named)
+    book("Harbour")
+    first = ask(**in_run("A", 1))
+    book("Station")
+    refusal_of(run, first, "2", **in_run("A", 1))
+    second = ask("3", **in_run(asker, 1))
+    refusal_of(run, first, "2", **in_run("A", 2))
+    assert bank.total() == 0
+    if named:
+        assert run(second, **in_run(asker, 3)) == "charged" and bank.total() == 300
+
+
+def test_an_unnamed_approval_pays_if_nothing_has_changed_and_otherwise_says_how_to_name_it(ledger, task, hotel, bank):
+    book, run, ask = approved_payment(ledger, task, hotel, bank, named=False)
+    book("Harbour")
+    ask()
+    ask("2")
+    assert run(True, "3") == "charged"
+    book, run, ask = approved_payment(ledger, f"{task}-2", hotel, bank, named=False)
+    book("Quay")
+    ask()
+    book("Station")
+    with pytest.raises(ApplicationError, match=r"as_step\(approval="):
+        run(True, "2")
+
+
+def test_an_activity_that_need_not_ask_again_is_not_refused(ledger, task, hotel, bank):
+    book, run, ask = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    approval = ask()
+    book("Station")
+    refusal_of(run, approval, "2")
+    assert run(None, "3", asks=False) == "charged"
+
+
+def test_each_workflow_that_asked_has_its_own_approval(ledger, task, hotel, bank):
+    book, run, ask = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    old = {name: ask(**in_run(name, 1)) for name in "AB"}
+    book("Station")
+    fresh = ask("2", **in_run("B", 1))
+    for name, approval in old.items():
+        refusal_of(run, approval, "3", **in_run(name, 2))
+    assert run(fresh, "4", **in_run("B", 3)) == "charged" and bank.total() == 300
+
+
+@pytest.mark.parametrize(("approval", "kind"), [("yes", "Stale"), (True, "Invalid")])
+def test_an_approval_that_the_step_never_asked_for_pays_nothing(ledger, task, hotel, bank, approval, kind):
+    book, run, ask = approved_payment(ledger, task, hotel, bank)
+    book("Harbour")
+    ask()
+    with pytest.raises(ApplicationError) as failure:
+        run(approval, "2")
+    assert (failure.value.type, failure.value.non_retryable, bank.total()) == (kind, True, 0)
+
+
+def test_a_step_that_release_0_6_paused_keeps_its_oldest_view(ledger, task, hotel, bank):
+    book, run, _ = approved_payment(ledger, task, hotel, bank, named=False)
+    book("Harbour")
+    with ledger.begin(task, "pay") as attempt:
+        attempt.decide("intentledger/approval", {})
+    book("Station")
+    assert (refusal_of(run, True), bank.total()) == ("ApprovalUnnamed", 0)
 
 
 def test_the_retry_of_an_approved_activity_is_not_stale_over_its_own_change(ledger, task, hotel, bank):
@@ -347,23 +456,8 @@ def test_a_local_activity_on_a_worker_whose_clock_is_fast_does_not_lock_its_step
     assert right.run(book, True) == "booked"
 
 
-@pytest.mark.parametrize(("job", "names"), [("2", {}), ("3", {}), ("1", {"workflow_run_id": "reset"})])
-def test_an_approval_that_was_out_of_date_stays_so_if_its_refusal_is_lost(ledger, task, hotel, bank, job, names):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(False, "1")
-    book("Station")
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(True, "2")
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(True, job, **names)
-    with pytest.raises(Pause):
-        run(False, "4", **names)
-    assert run(True, "5", **names) == "charged" and bank.total() == 300
-
-
-def test_an_approval_does_not_cover_what_another_workflow_has_done_since(ledger, task, hotel, bank):
+@pytest.mark.parametrize("named", [True, False], ids=["by its id", "unnamed"])
+def test_an_approval_does_not_cover_what_another_workflow_has_done_since(ledger, task, hotel, bank, named):
     @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
     def swap(grant):
         return hotel.book(grant, "Station")
@@ -373,29 +467,14 @@ def test_an_approval_does_not_cover_what_another_workflow_has_done_since(ledger,
         swap()
         raise TimeoutError
 
-    book, run = approved_payment(ledger, task, hotel, bank)
+    book, run, ask = approved_payment(ledger, task, hotel, bank, named=named)
     book("Harbour")
-    with pytest.raises(Pause):
-        run(False, "1")
+    approval = ask()
     activities = environment()
     activities.info = dataclasses.replace(activities.info, workflow_id="other", workflow_run_id="other")
     with pytest.raises(TimeoutError):
         activities.run(other)
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(True, "2")
-
-
-def test_a_fresh_approval_may_come_in_a_run_that_was_continued_as_new(ledger, task, hotel, bank):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(False, "1", workflow_run_id="a")
-    book("Station")
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(True, "1", workflow_run_id="b")
-    with pytest.raises(Pause):
-        run(False, "2", workflow_run_id="b")
-    assert run(True, "1", workflow_run_id="c") == "charged"
+    refusal_of(run, approval, "2")
 
 
 def test_an_activitys_arguments_reach_it_untouched(ledger, task):
@@ -413,146 +492,6 @@ def test_an_activitys_arguments_reach_it_untouched(ledger, task):
     activities = Activities()
     activities.peer = activities
     assert environment().run(activities.book, Party(guests=["ann"])) == ["ann"]
-
-
-def test_an_approval_is_known_again_in_an_argument_that_is_no_json(ledger, task, hotel, bank):
-    @dataclasses.dataclass
-    class Answer:
-        approvers: set[str]
-
-        def __bool__(self):
-            return bool(self.approvers)
-
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(Answer(set()), "1")
-    book("Station")
-    for job in "23":
-        with pytest.raises(ApplicationError, match="out of date"):
-            run(Answer({"ann"}), job)
-
-
-@dataclasses.dataclass
-class Betterproto:
-    yes: bool
-
-    def __bool__(self):
-        return self.yes
-
-    def SerializeToString(self):
-        return b""
-
-
-@pytest.mark.parametrize(
-    "answer", [bool, lambda yes: BoolValue(value=yes), Betterproto], ids=["plain", "protobuf", "betterproto"]
-)
-def test_an_activity_that_need_not_ask_again_is_refused_only_twice(ledger, task, hotel, bank, answer):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(answer(False), "1")
-    book("Station")
-    for job in "23":
-        with pytest.raises(ApplicationError, match="out of date"):
-            run(answer(True), job)
-    assert run(answer(True), "4") == "charged"
-
-
-def test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date(ledger, task, hotel, bank):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    twins = [{"workflow_id": name, "workflow_run_id": name} for name in ("first", "second")]
-    for twin in twins:
-        with pytest.raises(Pause):
-            run(False, "1", **twin)
-    book("Station")
-    for twin, job in zip(twins, ("2", "3"), strict=True):
-        with pytest.raises(ApplicationError, match="out of date"):
-            run(True, job, **twin)
-        with pytest.raises(Pause):
-            run(False, "4", **twin)
-    assert run(True, "5", **twins[0]) == "charged" and bank.total() == 300
-
-
-def in_run(workflow, run):
-    return {"workflow_id": workflow, "workflow_run_id": f"{workflow}{run}"}
-
-
-@pytest.mark.parametrize("has_asked", [True, False], ids=["its own question", "the other's question"])
-def test_another_workflows_refusal_does_not_count_as_ones_own(ledger, task, hotel, bank, has_asked):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    for asker in "AB" if has_asked else "A":
-        with pytest.raises(Pause):
-            run(False, "1", **in_run(asker, 1))
-    book("Station")
-    for names in in_run("A", 2), in_run("B", 2), in_run("B", 3):
-        with pytest.raises(ApplicationError, match="out of date"):
-            run(True, "1", **names)
-    with pytest.raises(Pause):
-        run(False, "2", **in_run("B", 3))
-    assert run(True, "1", **in_run("B", 4)) == "charged" and bank.total() == 300
-
-
-def test_another_workflows_question_does_not_free_an_approval_that_was_out_of_date(ledger, task, hotel, bank):
-    class Answer:  # It does not show in the arguments, so only its place holds the activity back.
-        def __init__(self, value):
-            self.value = value
-
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(Answer(False), "1", **in_run("A", 1))
-    book("Station")
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(Answer(True), "2", **in_run("A", 1))
-    with pytest.raises(Pause):
-        run(Answer(False), "1", **in_run("B", 1))
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(Answer(True), "2", **in_run("A", 2))
-
-
-def test_another_workflows_refusal_does_not_hold_a_fresh_approval_back(ledger, task, hotel, bank):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(False, "1", **in_run("A", 1))
-    book("Station")
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(True, "2", **in_run("B", 1))
-    with pytest.raises(Pause):
-        run(False, "3", **in_run("B", 1))
-    with pytest.raises(ApplicationError, match="out of date"):
-        run(True, "1", **in_run("A", 2))
-    assert run(True, "1", **in_run("B", 2)) == "charged"
-
-
-def test_an_activity_that_need_not_ask_passes_in_the_third_new_workflow(ledger, task, hotel, bank):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(False, "1", **in_run("A", 1))
-    book("Station")
-    for name in "BC":
-        with pytest.raises(ApplicationError, match="out of date"):
-            run(True, "1", **in_run(name, 1))
-    assert run(True, "1", **in_run("D", 1)) == "charged"
-
-
-@pytest.mark.parametrize("place", ["1", "2"], ids=["continued as new", "reset"])
-def test_another_run_cannot_bring_an_approval_that_was_out_of_date(ledger, task, hotel, bank, place):
-    book, run = approved_payment(ledger, task, hotel, bank)
-    book("Harbour")
-    with pytest.raises(Pause):
-        run(False, "1", workflow_run_id="a")
-    book("Station")
-    for again in "bc":
-        with pytest.raises(ApplicationError, match="out of date"):
-            run(True, place, workflow_run_id=again)
-    with pytest.raises(Pause):
-        run(False, "1", workflow_run_id="d")
-    assert run(True, place, workflow_run_id="e" if place == "1" else "d") == "charged" and bank.total() == 300
 
 
 def test_the_workflow_reads_a_result_as_it_would_without_the_adapter(ledger, task):

@@ -277,10 +277,14 @@ class BaseAttempt:
 
     def _keep_job(self, token: str, needs: Sequence[Need] | None) -> Work[Claim]:
         rebase = None if needs is None else pb.Rebase(needs=need_messages(needs))
-        return watched(self._state, [Keep(token)], self._job(resolve.keep, token, rebase))
+        self._check_process()
+        ask = Keep(token)
+        return watched(self._state, [ask], lambda job: resolve.keep(self._state, job.scope, token, rebase, ask.turn))
 
     def _cancel_job(self, token: str) -> Work[Claim]:
-        return watched(self._state, [Cancel(token)], self._job(resolve.cancel, token))
+        self._check_process()
+        ask = Cancel(token)
+        return watched(self._state, [ask], lambda job: resolve.cancel(self._state, job.scope, token, ask.turn))
 
     def _job(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> Work[T]:
         self._check_process()

@@ -187,7 +187,9 @@ def has_guard(function: object) -> bool:
 @contextmanager
 def _guarding(attempt: BaseAttempt, intent: Intent, options: EffectOptions, call_ends: ExitStack) -> Iterator[None]:
     a, place = attempt._state, None
-    stale_before, call = a.latest_stale, tool_call_of(a)
+    stale_before, call = a.stale, tool_call_of(a)
+    if call is not None:
+        call.refuse_if_answered(intent)
     # A turn that has yet to be sent waits for its guards, and has an order of its own.
     if call is None or call.member.phase is Phase.SENDING:
         place = call_ends.enter_context(a.drift.guarding(attempt._effect(intent, options)))
@@ -198,7 +200,7 @@ def _guarding(attempt: BaseAttempt, intent: Intent, options: EffectOptions, call
     if place is not None:
         place.in_guard = False
     # A parallel call was told of a change meanwhile. The ledger would take that to hold for this approval too.
-    if (stale := a.latest_stale) is not None and stale is not stale_before:
+    if (stale := a.stale) is not None and stale is not stale_before:
         raise Stale(f"{stale}; ask for the approval again", stale.claims, stale.advice)
 
 

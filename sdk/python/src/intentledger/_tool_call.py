@@ -1,21 +1,35 @@
 """What happens around each protected call: it waits for its model's turn, and its end is recorded."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from ._core import journal
-from ._core.asks import Ask, Cancel, Keep, failure, is_change
+from ._core.asks import Ask, Cancel, Keep, failure, is_change, put_in_turn
 from ._core.attempt import AttemptState
+from ._core.briefed import keep_briefed
 from ._core.call import Unsent
 from ._core.record import Entry
-from ._core.turn import Member, Phase
+from ._core.turn import Member, Phase, end_call, sending
 from ._engine import Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._model import Claim, Intent, Performed, intent_message
 from ._signals import is_signal
-from .errors import Conflict, Differs, Drift, Invalid, Kept, NotFound, Refused, Stale
+from .errors import (
+    Conflict,
+    Declined,
+    Differs,
+    Drift,
+    Invalid,
+    Kept,
+    LedgerError,
+    NotFound,
+    NotPerformed,
+    Refused,
+    Stale,
+)
 
 T = TypeVar("T")
 
@@ -35,6 +49,18 @@ class ToolCall:
     cancelled: bool = False
     error: BaseException | None = None
     """The failure of its latest protected call, which the framework may turn into a message of its own."""
+    rejections: dict[Intent, BaseException] = field(default_factory=dict)
+    """What a guard has said no to."""
+
+    def refuse_if_answered(self, intent: Intent | None = None) -> None:
+        """A middleware may run a tool again after any failure, though its model has heard of none.
+
+        That must not ask a person a second time, nor pass for a caller who has been told of a change.
+        """
+        if intent is not None and intent in self.rejections:
+            raise self.rejections[intent]
+        if self.member.protected and isinstance(self.error, Stale):
+            raise self.error
 
     def may_have_ended_a_base(self) -> bool:
         return self.cancelled or any(e.claim.follows is not None or e.claim.unfounded for e in self.effects)
@@ -56,10 +82,7 @@ def watched(a: AttemptState, asks: Sequence[Ask], work: Work[T]) -> Work[T]:
 
     async def run(job: Job) -> T:
         try:
-            if call is not None and not a.observed:
-                with a.flight(job.scope):
-                    await call.member.turn.admit(a, job.scope, call.member, asks)
-            result = await work(job)
+            result = await (work(job) if call is None or a.observed else _in_turn(call, asks, work, job))
             ends: list[Any] = result if isinstance(result, list) else [result]
             for ask, end in zip(asks, ends, strict=True):
                 recorder.ended(ask, end)
@@ -74,11 +97,39 @@ def watched(a: AttemptState, asks: Sequence[Ask], work: Work[T]) -> Work[T]:
     return run
 
 
+async def _in_turn(call: ToolCall, asks: Sequence[Ask], work: Work[T], job: Job) -> T:
+    a = call.attempt
+    call.refuse_if_answered()
+    with a.flight(job.scope):
+        stored = await call.member.turn.admit(a, job.scope, call.member, asks)
+    async with sending(a, job.scope, stored) as ref:
+        for ask in asks:
+            put_in_turn(ask, ref)
+        try:
+            return await work(job)
+        except Drift as refusal:
+            with a.flight(job.scope):
+                if not await keep_briefed(a, job.scope, [refusal], asks):
+                    raise
+        return await work(job)
+
+
 def turned_down(a: AttemptState, intent: Intent | None, error: Exception) -> Work[None]:
     """Records a protected call that failed before it could claim. Call it on the caller's thread."""
     named = None if intent is None else intent_message(intent)
-    _Recorder(a).failed(pb.CallOutcome(end=pb.CallEnd.FAILED, intent=named), error)
-    return lambda job: journal.save(a, job.scope)
+    recorder = _Recorder(a)
+    call, said_no = recorder.call, isinstance(error, NotPerformed) and isinstance(error.__cause__, Declined)
+    if call is not None and intent is not None and said_no:
+        call.rejections[intent], call.member.rejected = error, call.member.under_way
+    recorder.failed(pb.CallOutcome(end=pb.CallEnd.FAILED, intent=named), error)
+
+    async def save(job: Job) -> None:
+        if call is not None and call.member.rejected and (approval := call.member.turn.approval):
+            with suppress(LedgerError):  # It must not hide the refusal. The call stays on record as never made.
+                await end_call(a, job.scope, approval, call.member.name, pb.TurnCallEnd.REJECTED)
+        await journal.save(a, job.scope)
+
+    return save
 
 
 class _Recorder:

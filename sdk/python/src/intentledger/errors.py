@@ -104,6 +104,8 @@ class Unresolved(Refused):
     """A claim's outcome must be settled first. It may be that of this very call."""
 
     _advice = "The outcome of this action is not known yet. Do not try an alternative; try again later."
+    ahead: Sequence[str] = ()
+    """If the call only waits for others of its model's turn: their ids."""
 
 
 class Parked(Unresolved):

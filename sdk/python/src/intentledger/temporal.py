@@ -26,33 +26,30 @@ from ._protect import arguments_of, from_arguments
 from ._values import Pending, encode
 from .errors import NotPerformed, Stale, TaskClosed, Undone, Unmet
 
-__all__ = ["Pause", "as_step", "is_pause"]
+__all__ = ["Pause", "approval_for", "as_step", "is_pause"]
 
 P = ParamSpec("P")
 R = TypeVar("R")
 
-_PAUSE = "intentledger.Pause"
+_PAUSE, _QUESTION = "intentledger.Pause", "intentledger.Question"
 _PAYLOAD = "temporal.Payload"  # The one key of a stored result that only Temporal's converter could encode.
+_UNNAMED = (
+    "an approval of this step is out of date, and the activity does not say which one it brings. "
+    "Pass it approval_for(the Pause), and name that argument with as_step(approval=...)"
+)
 _MAX_HEARTBEAT_GAP = 0.5  # A cancellation reaches a waiting thread only this often.
 
 
 class Pause(ApplicationError):
     """Raise this from an activity, or from a tool's `before`, to wait for a person.
 
-    The step is released, and Temporal does not retry. The workflow waits for its signal, and then
-    runs the activity again. If what the step counts on or needs has changed by then, the activity fails
-    with the type "Stale", and is not retried: the workflow must have it ask again.
+    The step is released, and Temporal does not retry. The workflow waits for its signal, and then runs
+    the activity again with `approval_for` the failure. If what the step counts on or needs has changed by then,
+    the activity fails with the type "Stale", and is not retried: run it with no approval, so that it asks again.
     """
 
     def __init__(self, message: str, *details: Any) -> None:
         super().__init__(message, *details, type=_PAUSE, non_retryable=True)
-
-
-class _ApprovalVoid(ApplicationError):
-    """It is no Pause, since a workflow that keeps its approval would just run the activity again."""
-
-    def __init__(self, stale: Stale) -> None:
-        super().__init__(f"the approval is out of date: {stale}", stale.advice, type="Stale", non_retryable=True)
 
 
 def is_pause(error: BaseException) -> bool:
@@ -60,11 +57,22 @@ def is_pause(error: BaseException) -> bool:
     return isinstance(error.__cause__, ApplicationError) and error.__cause__.type == _PAUSE
 
 
+def approval_for(error: BaseException) -> str:
+    """From the ActivityError of a Pause: what to give the activity once the person has said yes to that question."""
+    cause: BaseException | None = error
+    while cause is not None and not (isinstance(cause, ApplicationError) and cause.type == _QUESTION):
+        cause = cause.__cause__
+    if cause is None:
+        raise ValueError(f"{error!r} is not the Pause of an activity under as_step")
+    return str(cause.details[0])
+
+
 def as_step(
     ledger: Ledger | AsyncLedger,
     *,
     task: str | Callable[..., str],
     step: str | Callable[..., str],
+    approval: Callable[..., str | None] | None = None,
     round: int | Callable[..., int] = 0,
     lease: float = 5,
     patience: float = 60,
@@ -77,6 +85,8 @@ def as_step(
 
     `task`, `step`, `round`, `requires` and `reopen` may be functions of any of the activity's arguments, which they ask
     for by name. Take the names from the business, never from a run or activity id.
+
+    An activity that may Pause needs `approval`, which picks from its arguments the value of `approval_for`, or None.
 
     A try takes the step over at once from its own workflow's earlier tries, which cannot take it back. It waits for
     another workflow's. `round` only orders tries that were scheduled in the same millisecond, as all are in an
@@ -92,6 +102,7 @@ def as_step(
             raise TypeError(f"{function.__name__} needs {'an AsyncLedger' if is_async else 'a Ledger'}")
         task_of, step_of = from_arguments("task", task, signature), from_arguments("step", step, signature)
         round_of = from_arguments("round", round, signature)
+        approval_of = from_arguments("approval", cast(Any, approval), signature)
         reopen_of = from_arguments("reopen", cast(Any, reopen), signature)
         requires_of = from_arguments("requires", requires, signature)
 
@@ -112,17 +123,27 @@ def as_step(
             order = {"rank": 0} if info.is_local else {"may_fence": _try().may_fence}
             return task_of(arguments), step_of(arguments), cast(StepOptions, {**options, **order})
 
+        def approval_in(attempt: BaseAttempt, args: Any, kwargs: Any) -> Approval:
+            attempt._state.calls.by_adapter = True
+            stated = approval_of(arguments_of(signature, args, kwargs))
+            if not isinstance(stated, str | None):
+                raise ApplicationError(
+                    f"approval must give what approval_for gave, or None, not {stated!r}",
+                    type="Invalid",
+                    non_retryable=True,
+                )
+            return Approval(attempt._state, _try().workflow, None if approval is None else stated or "")
+
         def run(*args: Any, **kwargs: Any) -> Any:
             def work(attempt: Attempt) -> Any:
-                approval = _approval_for(attempt, arguments_of(signature, args, kwargs))
+                given = approval_in(attempt, args, kwargs)
                 attempt._engine.run(attempt._job(_try().sign))
-                attempt._engine.run(attempt._job(approval.take_up))
                 try:
-                    with _checking_approval(attempt):
+                    with _checking(given, attempt):
+                        attempt._engine.run(attempt._job(given.take_up))
                         return attempt.finish(_storable(function(*args, **kwargs)))
-                except (Pause, _ApprovalVoid) as end:
-                    attempt._engine.run(attempt._job(approval.ask, isinstance(end, _ApprovalVoid)))
-                    raise
+                except Pause as pause:
+                    raise pause from _question(attempt._engine.run(attempt._job(given.ask)), pause)
 
             with _retry_rules(), _heartbeats(None):
                 task, step, options = step_for(args, kwargs)
@@ -130,15 +151,14 @@ def as_step(
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
             async def work(attempt: AsyncAttempt) -> Any:
-                approval = _approval_for(attempt, arguments_of(signature, args, kwargs))
+                given = approval_in(attempt, args, kwargs)
                 await attempt._engine.arun(attempt._job(_try().sign))
-                await attempt._engine.arun(attempt._job(approval.take_up))
                 try:
-                    with _checking_approval(attempt):
+                    with _checking(given, attempt):
+                        await attempt._engine.arun(attempt._job(given.take_up))
                         return await attempt.finish(_storable(await cast(Any, function(*args, **kwargs))))
-                except (Pause, _ApprovalVoid) as end:
-                    await attempt._engine.arun(attempt._job(approval.ask, isinstance(end, _ApprovalVoid)))
-                    raise
+                except Pause as pause:
+                    raise pause from _question(await attempt._engine.arun(attempt._job(given.ask)), pause)
 
             with _retry_rules(), _heartbeats(asyncio.get_running_loop()):
                 task, step, options = step_for(args, kwargs)
@@ -150,25 +170,35 @@ def as_step(
 
 
 def _try() -> Try:
+    """A standalone activity has no workflow, and is one of its own."""
     info = activity.info()
-    return Try(f"{info.namespace}/{info.workflow_id}", f"{info.workflow_run_id}/{info.activity_id}", info.attempt > 1)
+    workflow = f"{info.namespace}/{info.workflow_id}" if info.workflow_id else f"{info.namespace}:{info.activity_id}"
+    return Try(workflow, f"{info.workflow_run_id}/{info.activity_id}", info.attempt > 1)
 
 
-def _approval_for(attempt: BaseAttempt, arguments: dict[str, Any]) -> Approval:
-    attempt._state.calls.by_adapter = True
-    return Approval(attempt._state, _try(), arguments)
+def _question(turn: str, pause: Pause) -> ApplicationError:
+    """The id travels as the cause of the Pause, whose message and details are the activity's own."""
+    question = ApplicationError(f"the ledger has stored this question as turn {turn}", turn, type=_QUESTION)
+    question.__cause__ = pause.__cause__
+    return question
 
 
 @contextmanager
-def _checking_approval(attempt: BaseAttempt) -> Iterator[None]:
+def _checking(approval: Approval, attempt: BaseAttempt) -> Iterator[None]:
     """A try whose approval is out of date says so, whatever the activity has made of that refusal."""
     try:
         yield
     except (Stale, Unmet) as error:
         stale = attempt._state.stale or error
-        if attempt._state.keeps_view and isinstance(stale, Stale):
-            raise _ApprovalVoid(stale) from stale
-        raise
+        if not (approval.id and isinstance(stale, Stale)):
+            raise
+        if approval.is_stated:
+            raise ApplicationError(
+                f"the approval is out of date: {stale}", stale.advice, type="Stale", non_retryable=True
+            ) from stale
+        raise ApplicationError(
+            f"{_UNNAMED}. {stale}", stale.advice, type="ApprovalUnnamed", non_retryable=True
+        ) from stale
 
 
 def _rank(info: activity.Info, round: int) -> int:

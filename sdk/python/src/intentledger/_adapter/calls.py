@@ -11,13 +11,14 @@ from .._engine import Job, Work
 from .._model import Claim, Performed
 from .._tool_call import ToolCall, tool_call
 from .._values import encode
-from ..errors import Invalid, NotFound, Refused, Undone, Unfounded
+from ..errors import Busy, Invalid, NotFound, Refused, Undone, Unfounded
 from . import turns
+from .arguments import Schemas, with_arguments
 
 
 def is_for_the_model(error: BaseException | None) -> bool:
-    """A model cannot mend being fenced, losing the cluster or being overruled by a later request. Those end the run."""
-    return isinstance(error, Refused | Invalid | NotFound) and not isinstance(error, Undone)
+    """A model cannot mend being fenced, losing the cluster, or meeting a later request. Those end the run."""
+    return isinstance(error, Refused | Invalid | NotFound) and not isinstance(error, Undone | Busy)
 
 
 @contextmanager
@@ -45,11 +46,13 @@ def running(
         tool_call.reset(mark)
 
 
-def refusal(call: ToolCall, error: Exception) -> str:
+def refusal(call: ToolCall, error: Exception, schemas: Schemas) -> str:
     call.effects.clear()  # The model does not hear of them.
-    if isinstance(error, Refused) and (error.cancelled or error.standing):
+    if not isinstance(error, Refused):
+        return f"Not done: {error}"
+    if error.cancelled or error.standing:
         call.cancelled = True
-    return error.advice if isinstance(error, Refused) else f"Not done: {error}"
+    return with_arguments(error.advice, [*error.claims, *error.standing, *error.cancelled], schemas)
 
 
 def unfounded_job(attempt: BaseAttempt) -> Work[list[Claim]]:
@@ -62,9 +65,9 @@ def unfounded_job(attempt: BaseAttempt) -> Work[list[Claim]]:
     return read
 
 
-def notes(effects: list[Performed], unfounded: list[Claim]) -> list[str]:
+def notes(effects: list[Performed], unfounded: list[Claim], schemas: Schemas) -> list[str]:
     """What the model must hear beside a tool's own answer."""
-    lines = [effect.advice for effect in effects if effect.differs]
+    lines = [with_arguments(effect.advice, [effect.claim], schemas) for effect in effects if effect.differs]
     if any(effect.pending for effect in effects):
         lines.append("The provider has yet to confirm this. Do not repeat it, and do not call it done.")
     if unfounded:
@@ -72,9 +75,9 @@ def notes(effects: list[Performed], unfounded: list[Claim]) -> list[str]:
     return lines
 
 
-async def notes_on(attempt: BaseAttempt, call: ToolCall) -> list[str]:
+async def notes_on(attempt: BaseAttempt, call: ToolCall, schemas: Schemas) -> list[str]:
     unfounded = await attempt._engine.arun(unfounded_job(attempt)) if call.may_have_ended_a_base() else []
-    return notes(call.effects, unfounded)
+    return notes(call.effects, unfounded, schemas)
 
 
 def with_notes(answer: Any, lines: list[str]) -> Any:

@@ -12,6 +12,7 @@ from .._core.scope import Scope
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import intent_message
 from ..errors import Conflict, Differs, Drift, NotPerformed, Undone, Unresolved
+from . import pauses
 
 
 async def brief(a: AttemptState, scope: Scope, remembered_view: str = "") -> pb.BeginResponse:
@@ -28,25 +29,30 @@ async def brief(a: AttemptState, scope: Scope, remembered_view: str = "") -> pb.
         told = await a.refresh(scope, remembered_view) if remembered_view else now
     # A model that does as it is told repeats nothing, and must still be able to finish.
     a.calls.briefed.update(told.briefed)
-    return pb.BeginResponse(briefing=told.briefing, view=now.view)
+    return pb.BeginResponse(briefing=told.briefing, view=now.view, inherited=told.inherited, cancelled=told.cancelled)
 
 
 def at_pause(a: AttemptState) -> dict[str, Any]:
     """What a run knows besides its calls, for `resume`."""
-    return {"view": a.seen, "shown": sorted(a.calls.shown), "briefed": sorted(a.calls.briefed)}
+    return {"shown": sorted(a.calls.shown), "briefed": sorted(a.calls.briefed)}
 
 
-async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any]) -> None:
-    """Carries on a run whose calls are back in the attempt's record. The attempt takes on the run's older view."""
+async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any], turn: str = "", view: str = "") -> None:
+    """Carries on a run whose calls are back in the attempt's record.
+
+    The attempt takes on the view of the `turn` at which the run paused, or else the `view` that it had at a crash.
+    """
     a.calls.shown.update(known.get("shown", ()))
     a.calls.briefed.update(known.get("briefed", ()))
     await keep_owed(a, scope, a.calls.held())
-    if not (view := known.get("view")):
+    if not (turn or view):
         await _refuse_if_changed(a, scope)
     with a.flight(scope):
         await _renew_refusals(a, scope)
-        if view:
-            a.seen = (await a.refresh(scope, view)).view
+    if turn:
+        await pauses.carry_on(a, scope, turn)
+    if view:
+        a.seen = (await a.refresh(scope, view)).view
 
 
 async def _refuse_if_changed(a: AttemptState, scope: Scope) -> None:

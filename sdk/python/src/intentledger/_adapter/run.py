@@ -1,7 +1,7 @@
 """One run of an agent as an attempt, for frameworks that pause by ending the run with calls unanswered.
 
-A resumed run does not make its finished calls again. So at a pause, what the model knows is journaled under
-a hash of its last message's calls. A run that resumes from those calls knows the same, and any other is briefed.
+A resumed run does not make its finished calls again. So at a pause, what the model knows is stored with the
+turn, under a hash of its last message's calls. A run that resumes from them knows the same, and any other is briefed.
 
 An approval names its call by id, and some models use the same ids again. So a call whose id was in an earlier pause
 is given a new one, and the old approval cannot pass for it.
@@ -9,7 +9,7 @@ is given a new one, and the old approval cannot pass for it.
 
 import json
 import re
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar, cast
@@ -18,14 +18,22 @@ import xxhash
 
 from .._asyncio import AsyncAttempt, AsyncLedger
 from .._base import BaseAttempt, StepOptions
-from .._core import step as steps
+from .._core.attempt import KEY_PREFIX
 from .._core.record import Entry
-from .._values import decode, encode
+from .._core.turn import Turn
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._values import decode
 from ..errors import Finished, Unmet, Withheld
-from . import memory
-from .pauses import PAUSES, Waiting, downgraded, key_of_0_2, nearest
+from . import memory, pauses
+from .arguments import Schemas, briefing_of
+from .turns import Planned, member_of
 
 T = TypeVar("T")
+
+Waiting = Sequence[tuple[str, str, str]]
+"""The id, the tool's name and the JSON arguments of each call by which a pause is known."""
+
+_PAUSES_OF_0_6 = f"{KEY_PREFIX}paused/"
 
 
 @dataclass
@@ -51,58 +59,95 @@ def odd_reason(reasons: Iterable[object]) -> str:
     return next((str(reason) for reason in reasons if reason and not _NORMAL_REASON.fullmatch(str(reason))), "")
 
 
-def cut_off(attempt: BaseAttempt, why: str, result: Any) -> None:
+def cut_off(attempt: BaseAttempt, why: str, result: Any, advice: str = "Run it again") -> None:
     """Raises Unmet, for a run that stopped before its model had ended its work. Observe-only mode refuses nothing."""
     if not attempt._state.observed:
-        unmet = Unmet(f"UNMET: the step is not finished, because {why}. Run it again")
+        unmet = Unmet(f"UNMET: the step is not finished, because {why}. {advice}")
         unmet.result = result
         raise unmet
 
 
+def require_a_call(attempt: BaseAttempt, options: Mapping[str, Any], result: Callable[[], Any]) -> None:
+    """Raises Unmet for a model that has only talked, unless its caller has said what the step requires.
+
+    Nothing else shows whether "Your room is booked" or "Check-in is at three" was all that the step was for.
+    """
+    has_acted = attempt._state.calls.entries or attempt.earlier or attempt.cancelled
+    if not has_acted and "requires" not in options and not options.get("allow_undone"):
+        advice = "Say what the step is for with requires=[Intent(...)], or give requires=[] if it may only talk"
+        cut_off(attempt, "its model made no protected call", result(), advice)
+
+
 class Conversation:
-    def __init__(self, attempt: AsyncAttempt) -> None:
-        self.attempt = attempt
-        self.briefing = ""
-        self.unknown_pause: Withheld | None = None
-        """Set if the run resumes calls whose pause is not on record. Nobody can tell what their approvals were for."""
-        pauses = [d for key, d in attempt._state.earlier_decisions.items() if key.startswith(PAUSES)]
-        self._used_ids = {call_id for pause in pauses for call_id in decode(pause.value).get("ids", ())}
+    def __init__(self, attempt: AsyncAttempt, options: Mapping[str, Any]) -> None:
+        self.attempt, self._options = attempt, options
+        self._news = pb.BeginResponse()
+        self._approval = ""
+        self._unknown_pause: Withheld | None = None
+        # A run that release 0.6.0 paused has its memo among the decisions.
+        older = [d.value for key, d in attempt._state.earlier_decisions.items() if key.startswith(_PAUSES_OF_0_6)]
+        self._memos = [decode(memo) for memo in (*older, *(turn.memo for turn in attempt._state.begun.paused)) if memo]
+        self._used_ids = {call_id for memo in self._memos for call_id in memo.get("ids", ())}
 
     def unused_id(self, call_id: str) -> str:
         return f"{call_id}_{self.attempt.epoch}" if call_id in self._used_ids else call_id
 
-    async def start(self, resumed_from: Waiting, *, brief: bool) -> None:
-        attempt, state = self.attempt, self.attempt._state
-        pause = state.earlier_decisions.get(_key(resumed_from)) if resumed_from else None
-        if resumed_from:
-            known = nearest(state, [call[0] for call in resumed_from]) if pause is None else decode(pause.value)
-            state.calls.entries += map(Entry.restored, known["calls"])
-            await attempt._engine.arun(attempt._job(memory.resume, known))
-        if resumed_from and pause is None:
-            advice = "Not done: this was asked for in another run. Check that it still applies, and ask again."
-            self.unknown_pause = Withheld("not sent, because its pause is not on record", advice=advice)
-        knows_all = pause is not None and not state.drift.owed
-        if brief and state.begun.briefing and not knows_all:
-            news = await attempt._engine.arun(attempt._job(memory.brief))
-            self.briefing = news.briefing
-            if pause is None:  # Otherwise the calls that waited were chosen, and approved, on the older view.
-                state.seen = news.view
+    def briefing(self, schemas: Schemas) -> str:
+        return briefing_of(self._news, schemas)
 
-    async def pause(self, waiting: Waiting, known_to_0_2_by: Waiting) -> None:
-        state, key = self.attempt._state, _key(waiting)
-        known = memory.at_pause(state) | {"calls": [entry.stored() for entry in state.calls.entries]}
-        ids = [call_id for call_id, _, _ in waiting]
-        known["ids"] = ids
-        if key in state.earlier_decisions:  # The calls were answered in part. Those answers rest on the older view.
-            known["view"] = decode(state.earlier_decisions[key].value)["view"]
-        for name, record in (key_of_0_2(known_to_0_2_by), downgraded(state, ids)), (key, known):
-            await self.attempt._engine.arun(self.attempt._job(steps.decide, name, encode(record), True))
+    async def start(self, resumed_from: Waiting, rejected: Sequence[str], *, brief: bool) -> None:
+        """`rejected` has the ids of those of the calls that a person has said no to."""
+        state = self.attempt._state
+        paused = pauses.paused_at(state, _key(resumed_from)) if resumed_from else None
+        if resumed_from:
+            known = self._nearest([call[0] for call in resumed_from]) if paused is None else decode(paused.memo)
+            state.calls.entries += map(Entry.restored, known["calls"])
+            await self._run(memory.resume, known, "" if paused is None else paused.id)
+        if paused is not None:
+            self._approval = paused.id
+            await self._run(pauses.reject, paused.id, rejected)
+        elif resumed_from:
+            advice = "Not done: this was asked for in another run. Check that it still applies, and ask again."
+            self._unknown_pause = Withheld("not sent, because its pause is not on record", advice=advice)
+        if brief and state.begun.briefing and (paused is None or state.drift.owed):
+            self._news = await self._run(memory.brief)
+            if paused is None:  # Otherwise the calls that waited were chosen, and approved, on the older view.
+                state.seen = self._news.view
+
+    def carry_on(self, turn: Turn) -> None:
+        """For the turn that the run resumes. If its pause is not on record, nobody can tell what was approved."""
+        turn.approval, turn.stop = self._approval, self._unknown_pause
+
+    async def pause(self, place: Waiting, waiting: Sequence[Planned]) -> None:
+        """`place` has the calls by which the resume will be known, and `waiting` those that await an answer."""
+        state = self.attempt._state
+        memo = memory.at_pause(state) | {"calls": [entry.stored() for entry in state.calls.entries]}
+        memo["ids"] = [call_id for call_id, _, _ in place]
+        await self._run(pauses.pause, _key(place), [member_of(self.attempt, call) for call in waiting], memo)
+
+    async def finish(self, result: Any) -> Any:
+        require_a_call(self.attempt, self._options, lambda: result)
+        return await self.attempt.finish(result)
+
+    def _nearest(self, ids: Sequence[str]) -> dict[str, Any]:
+        """What a run is taken to know if its own pause is not on record, as when its store has rewritten the calls.
+
+        That is the latest pause in which one of the ids waited, or else the failures of every pause.
+        """
+        for memo in reversed(self._memos):
+            if any(call_id in ids for call_id in memo.get("ids", ())):
+                return dict(memo)
+        failures = [call for memo in self._memos for call in memo.get("calls", ()) if Entry.restored(call).failed]
+        return {"calls": [call | {"waiting": False} for call in failures]}
+
+    async def _run(self, action: Callable[..., Coroutine[Any, Any, T]], *args: object) -> T:
+        return await self.attempt._engine.arun(self.attempt._job(action, *args))
 
 
 def _key(waiting: Waiting) -> str:
     # Ids alone would not do: some models number their calls afresh in every turn.
     calls = sorted((call_id, name, _normalized(arguments)) for call_id, name, arguments in waiting)
-    return PAUSES + xxhash.xxh3_128_hexdigest(repr(calls).encode())
+    return xxhash.xxh3_128_hexdigest(repr(calls).encode())
 
 
 def _normalized(arguments: str) -> str:
@@ -132,7 +177,7 @@ async def conversing(
     else:
         async with attempt:
             attempt._state.calls.by_adapter = True
-            yield Conversation(attempt)
+            yield Conversation(attempt, options)
         return
     yield done
 

@@ -30,6 +30,12 @@ class Planned(NamedTuple):
     """It will not run, since it already has its answer."""
     refused: bool = False
     """It will not run, since it is malformed, was rejected or has already failed."""
+    rejected: bool = False
+    """It is refused because a person said no."""
+    deferred: bool = False
+    """The framework has said that it starts only once others have ended."""
+    edited: bool = False
+    """A person has changed its arguments."""
     pause: BaseException | None = None
     """It will not run until it is approved. The rest of its turn raises this."""
 
@@ -41,6 +47,7 @@ def is_protected(function: object) -> bool:
 def member_of(attempt: BaseAttempt, call: Planned) -> Member:
     member = Member(call.id, call.tool, is_protected(call.function), failed=call.refused, pause=call.pause)
     member.guarded = call.guarded or has_guard(call.function)
+    member.rejected, member.deferred, member.edited = call.rejected, call.deferred, call.edited
     if call.answered or call.refused or call.pause:
         member.phase = Phase.ENDED
     # It may not be foreseeable, as when its intent needs an injected argument. The turn then waits for it to start.
@@ -113,15 +120,16 @@ class Turns:
         self.current: Turn | None = None
         self._resumed = False
 
-    def open(self, calls: Sequence[Planned], *, resumed: bool = False) -> None:
+    def open(self, calls: Sequence[Planned], *, resumed: bool = False) -> Turn:
         """With `resumed`, the calls are from before a pause, and those that will not run are already on record."""
         self.current, self._resumed = turn_of(self.attempt, calls, self.parent), resumed
         if resumed:
-            return
+            return self.current
         self.attempt._state.calls.stop_waiting()
         for member in self.current.members:
             if member.failed or member.pause:
                 record_failure(self.attempt._state, member, waiting=member.pause is not None)
+        return self.current
 
     def join(self, call: Planned) -> Member:
         """Marks a call as started."""

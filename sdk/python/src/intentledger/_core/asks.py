@@ -1,20 +1,48 @@
 """What a protected call can ask of the ledger: to make an effect, to cancel one or to keep one."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 from .._gen.intentledger.v1 import ledger_pb as pb
+from .._gen.intentledger.v1 import money_pb as pb_money
 from .effect import Effect
 
 
-class Cancel(NamedTuple):
+@dataclass
+class Cancel:
     token: str
+    turn: pb.TurnRef | None = None
 
 
-class Keep(NamedTuple):
+@dataclass
+class Keep:
     token: str
+    turn: pb.TurnRef | None = None
 
 
 Ask = Effect | Cancel | Keep
+
+_FOLLOW_UPS = pb_money.Purpose.CAPTURE, pb_money.Purpose.RELEASE, pb_money.Purpose.ADD, pb_money.Purpose.REFUND
+
+
+def put_in_turn(ask: Ask, ref: pb.TurnRef | None) -> None:
+    if isinstance(ask, Effect):
+        ask.request.turn = ref
+    else:
+        ask.turn = ref
+
+
+def same_terms(some: Sequence[Ask], others: Sequence[Ask]) -> bool:
+    """Whether two lists agree in all that the ledger holds an approved call to."""
+
+    def terms(ask: Ask) -> object:
+        return (
+            (ask.intent, ask.request.provider, ask.request.amount, ask.request.terms, ask.request.follows)
+            if isinstance(ask, Effect)
+            else ask
+        )
+
+    return list(map(terms, some)) == list(map(terms, others))
 
 
 def turn_call(ask: Ask) -> pb.TurnCall:
@@ -27,6 +55,8 @@ def is_change(ask: Ask) -> bool:
     """Whether it may cancel, replace, swap or amend an effect."""
     if not isinstance(ask, Effect):
         return isinstance(ask, Cancel)
+    if ask.request.terms is not None and ask.request.terms.purpose in _FOLLOW_UPS:
+        return True
     return ask.request.follows is not None or ask.request.if_differs not in (pb.IfDiffers.REFUSE, pb.IfDiffers.KEEP)
 
 

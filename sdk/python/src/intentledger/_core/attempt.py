@@ -74,9 +74,6 @@ class AttemptState:
         """What the caller knows of the task. The ledger refuses requests as Stale if that is out of date."""
         self.stale: Stale | None = None
         """The latest such refusal."""
-        self.keeps_view = False
-        """The whole attempt rests on an approval that was given on `seen`, so no refusal moves that on."""
-        self.latest_stale: Stale | None = None
         self.lease = Lease(self.ref, step.lease, sent, self._lease_lost)
         self.earlier_decisions = {d.key: d for d in begun.decisions}
         self.decisions = self.earlier_decisions.copy()
@@ -134,10 +131,7 @@ class AttemptState:
         try:
             yield
         except Stale as refusal:  # It is leaving for the caller, who may then go on.
-            self.latest_stale = refusal
-            self.stale = refusal
-            if not self.keeps_view:
-                self.seen = refusal.view or self.seen
+            self.stale, self.seen = refusal, refusal.view or self.seen
             raise
         finally:
             self.flights.remove(scope)
@@ -157,12 +151,15 @@ class AttemptState:
             refusal.task, refusal.step = self.step.task, self.step.name
             raise
 
-    async def refresh(self, scope: Scope, resumes: str = "") -> pb.BeginResponse:
-        """Repeats the Begin, whose answer is as of now. `resumes` is a view that an earlier run saved."""
+    async def refresh(
+        self, scope: Scope, resumes: str = "", *, resumes_turn: str = "", approval: str = ""
+    ) -> pb.BeginResponse:
+        """Repeats the Begin, whose answer is as of now. It may name a saved view, or a paused turn."""
         lease_ms = millis("lease", self.step.lease)
         request = pb.BeginRequest(
             task=self.ref.task, step=self.ref.step, attempt_id=self._id, lease_ms=lease_ms, resumes=resumes
         )
+        request.resumes_turn, request.approval = resumes_turn, approval
         return await self.do(scope, request, pb.BeginResponse)
 
     async def report(self, scope: Scope, request: Message[Any], response: type[R], linger: float = GRACE) -> R:

@@ -42,9 +42,7 @@ class _Asker:
             await self._wait.again(refusal)
 
 
-async def patiently(
-    a: AttemptState, scope: Scope, request: pb.ClaimRequest | pb.CheckTurnRequest, answer: type[R]
-) -> R:
+async def patiently(a: AttemptState, scope: Scope, request: pb.ClaimRequest | pb.OpenTurnRequest, answer: type[R]) -> R:
     """Sends a dry request, which waits and is refused as a claim is."""
     asker = _Asker(a, scope)
     while True:

@@ -23,7 +23,7 @@ R = TypeVar("R", bound=Message[Any])
 _MAX_OP_BYTES = (8 << 20) - 1024
 _MAX_OP_PARTS = (1 << 17) - 1024
 _POLL_SPREAD = 2.0  # In a crowd, the polls that a failover has cut off must not all come back at once.
-_WAITING = pb.BeginRequest, pb.ClaimRequest, pb.ClaimAllRequest, pb.CheckTurnRequest, pb.ResolveRequest
+_WAITING = pb.BeginRequest, pb.ClaimRequest, pb.ClaimAllRequest, pb.OpenTurnRequest, pb.ResolveRequest
 # By gRPC status code.
 _TRANSIENT, _EXHAUSTED = (1, 4, 14), 8
 _FAILURES = {3: errors.Invalid, 5: errors.NotFound, 7: errors.Denied, 8: errors.Overloaded, 16: errors.Denied}
@@ -40,6 +40,7 @@ _REFUSALS = {
     pb.Reason.UNFOUNDED: errors.Unfounded,
     pb.Reason.STALE: errors.Stale,
     pb.Reason.DIFFERS: errors.Differs,
+    pb.Reason.WITHHELD: errors.Withheld,
 }
 
 
@@ -88,6 +89,8 @@ def _refused(message: str, details: pb.Refusal) -> errors.Refused:
     if isinstance(refusal, errors.Undone):
         refusal.result, refusal.finish = decode(details.result), details.finish
         refusal.changed_by = list(details.changed_by)
+    if isinstance(refusal, errors.Unresolved):
+        refusal.ahead = list(details.ahead)
     if isinstance(refusal, errors.Stale):
         refusal.view = details.view
     if isinstance(refusal, errors.Unmet):

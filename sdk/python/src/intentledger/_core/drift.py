@@ -1,19 +1,20 @@
-"""Orders an attempt's parallel calls, so that the ledger's answers do not depend on which call came first.
+"""Keeps an attempt's parallel calls, outside a model's turn, from failing only because of which came first.
 
-A call that may be refused over an inherited effect goes before those that may be granted, since its refusal makes the
-ledger hold them back. But one that accounts for such an effect goes before the new calls of its kind.
+The ledger refuses a call as Drift while the attempt has yet to account for an inherited effect. A parallel call may be
+about to do that, so the refused one waits for the others, and asks again.
 
-And in any attempt, a call goes after the changes of what it needs that were started before it. Otherwise it would pay
-for what is about to go. Where the two rules disagree, this one holds.
+A call also goes after two kinds of call that were started before it, as it would if they ran one by one: a change of
+what it needs, and a call that has more to do with an inherited effect.
 """
 
 import asyncio
-import enum
 import time
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from contextlib import AbstractAsyncContextManager, AbstractContextManager, asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence, Set
+from contextlib import AbstractContextManager, asynccontextmanager, contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
+from enum import IntEnum
+from typing import TypeVar
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
@@ -22,8 +23,8 @@ from .asks import is_change
 from .effect import Effect
 from .scope import Scope
 
-_GATHER = 0.05
-"""Calls that a retry starts within this long of each other count as parallel."""
+T = TypeVar("T")
+
 _POLL = 0.005
 _STILL_AHEAD = (
     "Not done: another action must go first, and is still under way or awaits its approval. "
@@ -31,36 +32,32 @@ _STILL_AHEAD = (
 )
 
 
-class Rank(enum.Enum):
-    NONE = enum.auto()
-    """Nothing is owed. It neither waits by rank nor is waited for."""
-    ACCOUNTS = enum.auto()
-    """A keep, a cancel, or a claim that meets or changes an inherited effect. Charges may need what it makes."""
-    LENT = enum.auto()
-    """The guard of such a claim makes it, and it may be granted."""
-    MIXED = enum.auto()
-    """A batch that meets some effects, and asks for others that have needs."""
-    CHANGES = enum.auto()
-    """A change that has needs, and so may pay for what another call is refused."""
-    SAME_KIND = enum.auto()
-    OTHER_KIND = enum.auto()
+class Concern(IntEnum):
+    """What a call has in common with an inherited effect that is not yet accounted for."""
+
+    NONE = 0
+    KIND = 1
+    SLOT = 2
 
 
 @dataclass(eq=False)
 class Place:
-    rank: Rank
-    kinds: frozenset[str] = frozenset()
+    """A call that is under way."""
+
+    in_turn: bool = False
+    """The ledger gives it its order."""
     in_guard: bool = False
     calling: bool = False
     """It is a swap or an amendment that has been granted."""
-    lends: bool = False
-    """Its guard has made a call, which cannot wait for it."""
+    waiting: bool = False
+    """It waits for other calls here, so none waits for it to account for anything."""
+    concern: Concern = Concern.NONE
     change: Effect | None = None
     """Its effect, if that may replace, swap or amend another."""
     guard: "Place | None" = None
     """That of the call whose guard makes this one."""
     after: frozenset["Place"] = frozenset()
-    """The earlier calls that may change what it needs."""
+    """The earlier calls that it waits for."""
 
     def with_guards(self) -> list["Place"]:
         return [self] if self.guard is None else [self, *self.guard.with_guards()]
@@ -87,10 +84,11 @@ class DriftGuard:
         self.observed = False
         """Observe-only mode holds back no call for another."""
         self._places: set[Place] = set()
-        self._patience = patience
+        self._patience, self._accountings = patience, 0
 
     def accounted(self, token: str) -> None:
         self.owed.pop(token, None)
+        self._accountings += 1
 
     def obtained(self, claim: Claim) -> None:
         """An effect that the attempt has made, kept or been handed also accounts for the one that it follows."""
@@ -98,80 +96,36 @@ class DriftGuard:
         if claim.follows is not None:
             self.accounted(claim.follows.token)
 
-    def _rank(self, effect: Effect) -> Rank:
-        """A name that only the ledger would fold may be ranked too late. The ledger still judges it."""
-        follows, kind = effect.request.follows, effect.intent.kind.casefold()
-        of_change = Rank.CHANGES if effect.request.needs else Rank.ACCOUNTS
-        if follows is not None and follows.token in self.owed:
-            return of_change
-        of_its_kind = [c for c in list(self.owed.values()) if c.intent.kind == kind]
-        slot = effect.intent.subject.casefold(), effect.intent.span
-        if any((c.intent.subject, c.intent.span) == slot for c in of_its_kind):
-            return of_change if is_change(effect) else Rank.ACCOUNTS
-        return Rank.SAME_KIND if of_its_kind else Rank.OTHER_KIND
-
-    def _rank_all(self, effects: Sequence[Effect]) -> Rank:
-        """A batch ranks as its first effect in the order, unless it is mixed."""
-        if not self.owed:
-            return Rank.NONE
-        ranks = list(map(self._rank, effects))
-        first = min(ranks, key=lambda one: one.value)
-        may_pay = any(rank is not Rank.ACCOUNTS and e.request.needs for rank, e in zip(ranks, effects, strict=True))
-        return Rank.MIXED if first is Rank.ACCOUNTS and may_pay else first
+    def _concern(self, effect: Effect) -> Concern:
+        """A name that only the ledger would fold may pass for another. The ledger still judges it."""
+        own, follows = effect.intent, effect.request.follows
+        of_its_kind = [claim.intent for claim in list(self.owed.values()) if claim.intent.kind == own.kind.casefold()]
+        in_its_slot = any((other.subject, other.span) == (own.subject.casefold(), own.span) for other in of_its_kind)
+        if in_its_slot or (follows is not None and follows.token in self.owed):
+            return Concern.SLOT
+        return Concern.KIND if of_its_kind else Concern.NONE
 
     def _place_of(self, effects: Sequence[Effect], guard: Place | None) -> Place:
-        """A guard's own call cannot wait for the guard's place, so it shares that."""
-        place = Place(self._rank_all(effects), frozenset(effect.intent.kind.casefold() for effect in effects))
-        place.change = None if self.observed else next(filter(is_change, effects), None)
-        if guard is not None and guard in self._places:
-            place.guard = guard
-            if guard.rank not in (Rank.NONE, Rank.OTHER_KIND) and place.rank not in (Rank.NONE, Rank.ACCOUNTS):
-                guard.lends = True
-                place.rank, place.kinds = Rank.LENT if guard.rank is Rank.ACCOUNTS else guard.rank, guard.kinds
-        if needed := [need.intent for effect in effects for need in effect.request.needs]:
-            place.after = frozenset(
-                other
-                for other in self._places.copy().difference(place.with_guards())
-                if other.change is not None and any(_may_change(other.change, intent) for intent in needed)
-            )
+        place = Place(in_turn=any(effect.request.turn is not None for effect in effects))
+        if self.observed or place.in_turn:
+            return place
+        place.change = next(filter(is_change, effects), None)
+        place.guard = guard if guard in self._places else None
+        needed = [need.intent for effect in effects for need in effect.request.needs]
+        place.concern = max(map(self._concern, effects))
+
+        def goes_first(other: Place) -> bool:
+            if other.concern > place.concern:
+                return True
+            return other.change is not None and any(_may_change(other.change, intent) for intent in needed)
+
+        if needed or self.owed:
+            place.after = frozenset(filter(goes_first, self._places.copy().difference(place.with_guards())))
         return place
 
-    def _ahead_of(self, own: Place) -> list[Place]:
-        if own.rank in (Rank.NONE, Rank.ACCOUNTS):
-            return [change for change in own.after if change in self._places]
-        places = list(self._places)
-        paying = [place for place in places if place.rank in (Rank.MIXED, Rank.CHANGES)]
-        changing = {kind for place in paying for kind in place.kinds}
-
-        def yields(one: Place, other: Place) -> bool:
-            match one.rank, other.rank:
-                case _, Rank.NONE:
-                    return False
-                case Rank.LENT, Rank.ACCOUNTS:
-                    return not other.lends
-                case Rank.SAME_KIND, Rank.MIXED | Rank.CHANGES:
-                    return not one.kinds.isdisjoint(other.kinds)
-                case Rank.SAME_KIND, Rank.ACCOUNTS if not other.after.isdisjoint(paying):
-                    # That repeat waits for a change, which may itself wait for this call's refusal.
-                    return not one.kinds.isdisjoint(other.kinds)
-                case Rank.MIXED | Rank.CHANGES, Rank.SAME_KIND:
-                    return changing.isdisjoint(other.kinds)
-            return other.rank.value < one.rank.value
-
-        # A change cannot yield to the calls that need it, or to any that wait for those. Nor can its guard's calls.
-        changes = own.with_guards()
-        behind = [place for place in places if not place.after.isdisjoint(changes)]
-        others = set(places).difference(behind)
-        while behind and others:
-            first = behind.pop()
-            waiting = [place for place in others if first in place.after or yields(place, first)]
-            behind += waiting
-            others.difference_update(waiting)
-        return [place for place in places if place in own.after or (place in others and yields(own, place))]
-
     def accounting(self) -> AbstractContextManager[Place]:
-        """Goes around a keep or a cancel, which parallel calls then wait for."""
-        return self._held(Place(Rank.ACCOUNTS))
+        """Goes around a keep or a cancel."""
+        return self._held(Place())
 
     @contextmanager
     def guarding(self, effect: Effect) -> Iterator[Place]:
@@ -184,29 +138,52 @@ class DriftGuard:
         finally:
             guard_place.reset(mark)
 
-    def claiming(self, scope: Scope, guard: Place | None, *effects: Effect) -> AbstractAsyncContextManager[Place]:
-        """Goes around a claim. `guard` is the place of its own guard, or of the guard that makes the call."""
-        if guard is not None and not guard.in_guard and not guard.calling and guard in self._places:
-            return self._in_order(scope, guard)
-        return self._in_order(scope, self._place_of(effects, guard))
-
     @asynccontextmanager
-    async def _in_order(self, scope: Scope, place: Place) -> AsyncIterator[Place]:
-        with self._held(place):
-            if place.rank not in (Rank.NONE, Rank.ACCOUNTS):
-                await scope.wait(asyncio.sleep(_GATHER))
-            limit = time.monotonic() + self._patience  # A guard or a tool may itself be waiting for this call.
-            while ahead := self._ahead_of(place):
-                if time.monotonic() > limit and any(other.in_guard or other.calling for other in ahead):
-                    why = "a parallel call must go first, and has outlasted the step's patience"
-                    raise Drift(why, advice=_STILL_AHEAD)
-                await scope.wait(asyncio.sleep(_POLL))
+    async def claiming(self, scope: Scope, guard: Place | None, *effects: Effect) -> AsyncIterator[Place]:
+        """Goes around a claim. `guard` is the place of its own guard, or of the guard that makes the call."""
+        is_own = guard is not None and not guard.in_guard and not guard.calling and guard in self._places
+        with self._held(guard if guard and is_own else self._place_of(effects, guard)) as place:
+            if not await self._outwait(scope, place, lambda: place.after & self._places.copy()):
+                why = "a parallel call must go first, and has outlasted the step's patience"
+                raise Drift(why, advice=_STILL_AHEAD)
             yield place
+
+    async def asking(self, scope: Scope, place: Place, ask: Callable[[], Awaitable[T]]) -> T:
+        """Makes a claim, and makes it again if it was Drift and a parallel call has accounted for something since."""
+
+        def others() -> set[Place]:
+            if self._accountings != before:
+                return set()
+            return {other for other in self._places.copy().difference(place.with_guards()) if not other.waiting}
+
+        while True:
+            before = self._accountings
+            try:
+                return await ask()
+            except Drift:
+                if place.in_turn:
+                    raise
+                await self._outwait(scope, place, others)
+                if self._accountings == before:
+                    raise
+
+    async def _outwait(self, scope: Scope, place: Place, ahead: Callable[[], Set[Place]]) -> bool:
+        """False if a guard or a tool outlasts the step's patience. It may itself be waiting for this call."""
+        limit = time.monotonic() + self._patience
+        try:
+            while others := ahead():
+                if time.monotonic() > limit and any(other.in_guard or other.calling for other in others):
+                    return False
+                place.waiting = True
+                await scope.wait(asyncio.sleep(_POLL))
+            return True
+        finally:
+            place.waiting = False
 
     @contextmanager
     def calling(self, place: Place) -> Iterator[None]:
         """Keeps the place of a granted change whose base still stands during its call, for the calls that need that."""
-        place.rank, place.calling = Rank.NONE, True
+        place.calling, place.concern = True, Concern.NONE
         try:
             yield
         finally:

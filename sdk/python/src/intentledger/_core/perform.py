@@ -29,7 +29,7 @@ async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, g
         effect.request.seen = a.seen
         await adopt_inherited(a, scope)
         async with a.drift.claiming(scope, guard, effect) as place:
-            answer = await _claim(a, scope, await _priced(a, scope, effect))
+            answer = await a.drift.asking(scope, place, lambda: _claim_priced(a, scope, effect))
             follows = Claim(answer.claim).follows if answer.granted else None
             if follows is not None and follows.how != "replace":
                 call_ends.enter_context(a.drift.calling(place))
@@ -49,14 +49,16 @@ async def perform_all(
         for effect in effects:
             effect.request.seen = a.seen
         await adopt_inherited(a, scope)
-        async with a.drift.claiming(scope, guard, *effects):
-            answers = await claim(a, scope, pb.ClaimAllRequest(claims=[effect.request for effect in effects]))
+        async with a.drift.claiming(scope, guard, *effects) as place:
+            group = pb.ClaimAllRequest(claims=[effect.request for effect in effects])
+            answers = await a.drift.asking(scope, place, lambda: claim(a, scope, group))
         granted = [answer for answer in answers if answer.granted]
         sent = iter(await send_all(a, scope, offer, effects[0], granted) if granted else ())
         return [next(sent) if answer.granted else _handed(a, answer) for answer in answers]
 
 
-async def _claim(a: AttemptState, scope: Scope, request: pb.ClaimRequest) -> pb.ClaimResponse:
+async def _claim_priced(a: AttemptState, scope: Scope, effect: Effect) -> pb.ClaimResponse:
+    request = await _priced(a, scope, effect)
     base, intent = request.follows, request.intent
     replaces = request.if_differs == pb.IfDiffers.REPLACE if base is None else base.how == pb.Succession.REPLACE
     try:

@@ -10,6 +10,7 @@ from ..errors import Unmet
 
 FAILURES = pb.CallEnd.FAILED, pb.CallEnd.CANCEL_FAILED
 HELD = pb.CallEnd.OBTAINED, pb.CallEnd.KEPT
+_MAX_SINCE_PAUSE = 200
 _MAX_OUTCOMES = 1000  # Half of what a Finish may carry.
 
 
@@ -48,6 +49,8 @@ class CallRecord:
         self.by_adapter = False
         """A model makes the calls."""
         self.entries: list[Entry] = []
+        self.since_pause: list[Entry] | None = None
+        """The newest of them, if the attempt carries a paused turn on."""
         self.shown: set[str] = set()
         """The effects that a refusal has shown in place of what was asked for."""
         self.briefed: set[str] = set()
@@ -65,6 +68,8 @@ class CallRecord:
     def add(self, entry: Entry, place: Any = None) -> None:
         if self.by_adapter or not self._allow_undone:
             self.entries.append(entry)
+        if self.since_pause is not None:
+            self.since_pause.append(entry)
         if place is not None:
             self.unsaved.append((place, entry))
 
@@ -93,8 +98,11 @@ class CallRecord:
 
         A call with bad arguments names no slot, so only a later success of the same tool makes it good.
         """
-        if not self.any_failed:
-            return []
+        # The ledger may know of a rejected call that this record has never heard of. These may make it good.
+        outcomes = [entry.outcome for entry in self.since_pause or () if entry.outcome.end in HELD][-_MAX_SINCE_PAUSE:]
+        return outcomes + (self._from_first_failure(result) if self.any_failed else [])
+
+    def _from_first_failure(self, result: bytes) -> list[pb.CallOutcome]:
         unmended: set[str] = set()
         outcomes: list[pb.CallOutcome] = []
         for entry in self.entries:

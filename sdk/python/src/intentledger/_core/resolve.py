@@ -1,5 +1,6 @@
 """Adopting and cancelling."""
 
+import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
 from typing import Literal
@@ -15,18 +16,21 @@ from .wait import Wait
 How = Literal["hold", "keep", "cancel"]
 
 
-async def resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None = None) -> Claim:
+async def resolve(
+    a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None = None, turn: pb.TurnRef | None = None
+) -> Claim:
     """Returns the claim once it is committed, compensated or void."""
     # One at a time: the ledger refuses a seq below one that it has seen, so two would trip each other.
-    turn = a.resolving[token]
-    await wait.scope.wait(turn.acquire())
+    # A call of a turn may wait at the ledger for another that names the same token, so it has a lock of its own.
+    lock = a.resolving[token] if turn is None else asyncio.Lock()
+    await wait.scope.wait(lock.acquire())
     try:
-        claim = await _resolve(a, wait, token, how, rebase)
+        claim = await _resolve(a, wait, token, how, rebase, turn)
     except Exception:
         a.loose = True
         raise
     finally:
-        turn.release()
+        lock.release()
     if how != "hold" or claim.state != "committed":
         a.drift.accounted(token)
     if claim.state == "committed" and claim.follows is not None:
@@ -34,7 +38,9 @@ async def resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.
     return claim
 
 
-async def _resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None) -> Claim:
+async def _resolve(
+    a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None, turn: pb.TurnRef | None
+) -> Claim:
     seq, seen = next(a.seq), a.seen
     resolution = pb.Resolution.CANCEL if how == "cancel" else pb.Resolution.ADOPT
     while True:
@@ -47,6 +53,7 @@ async def _resolve(a: AttemptState, wait: Wait, token: str, how: How, rebase: pb
             provisional=how == "hold",
             rebase=rebase,
             seen=seen,
+            turn=turn,
         )
         try:
             return Claim((await a.do(wait.scope, request, pb.ResolveResponse)).claim)
@@ -103,19 +110,23 @@ async def inherited(a: AttemptState, scope: Scope) -> list[Claim]:
         return [c for c in claims if c.state == "committed"]
 
 
-async def adopt(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None = None) -> Claim:
+async def adopt(
+    a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None = None, turn: pb.TurnRef | None = None
+) -> Claim:
     with a.drift.accounting():
-        claim = await resolve(a, a.wait(scope), token, "keep", rebase)
+        claim = await resolve(a, a.wait(scope), token, "keep", rebase, turn)
     if claim.state != "committed":
         raise NotPerformed(f"claim {token} is {claim.state}", [claim])
     return claim
 
 
-async def keep(a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None) -> Claim:
+async def keep(
+    a: AttemptState, scope: Scope, token: str, rebase: pb.Rebase | None, turn: pb.TurnRef | None = None
+) -> Claim:
     with a.flight(scope):
-        return await adopt(a, scope, token, rebase)
+        return await adopt(a, scope, token, rebase, turn)
 
 
-async def cancel(a: AttemptState, scope: Scope, token: str) -> Claim:
+async def cancel(a: AttemptState, scope: Scope, token: str, turn: pb.TurnRef | None = None) -> Claim:
     with a.flight(scope), a.drift.accounting():
-        return await resolve(a, a.wait(scope), token, "cancel")
+        return await resolve(a, a.wait(scope), token, "cancel", turn=turn)

@@ -64,9 +64,6 @@ class _StandIn:
                 return await self._grant(request)
             case pb.ClaimAllRequest():
                 return pb.ClaimAllResponse(claims=[await self._grant(member) for member in request.claims])
-            case pb.CheckTurnRequest():
-                verdicts = [pb.TurnVerdict(wave=wave) for wave in range(len(request.calls))]
-                return pb.CheckTurnResponse(passes=True, verdicts=verdicts, view="observed")
             case pb.MarkRequest() if request.has_field("amount"):
                 self._claims[request.token].amount = request.amount
             case pb.CommitRequest():

@@ -156,6 +156,7 @@ async def _finish(a: AttemptState, scope: Scope, result: bytes) -> None:
         seen=a.seen,
         requires=a.requires,
         leave_unfounded=a.step.leave_unfounded,
+        allow_undone=bool(a.step.allow_undone),
     )
     a.finishing += 1
     try:

@@ -39,6 +39,10 @@ class Wait:
 
     async def again(self, refusal: Refused) -> None:
         """Returns when it is time for another request. Raises the refusal if patience has run out."""
+        if isinstance(refusal, Unresolved) and refusal.ahead:  # Its turn gives up on calls that do not move.
+            await self.scope.wait(asyncio.sleep(self._round + MIN_ROUND - self._elapsed()))
+            self._start, self._round = time.monotonic(), 0
+            return
         elapsed = self._elapsed()
         in_doubt = {c.token for c in refusal.claims if c.state == "in_doubt" and isinstance(refusal, Unresolved)}
         if self._limit and in_doubt and (elapsed >= self._limit or in_doubt & self._parked):

@@ -5,24 +5,24 @@ Outside the tool calls of an attempt they are as they were.
 """
 
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import wraps
 from typing import Any
 
 from langchain_core.messages import AIMessage, HumanMessage, ToolMessage
-from langchain_core.tools import BaseTool
-from langgraph.prebuilt import ToolNode
 from langgraph.pregel import Pregel
 
-from .._adapter import memory, turns
-from .._adapter.run import cut_off, odd_reason
+from .._adapter import memory, pauses, turns
+from .._adapter.run import cut_off, odd_reason, require_a_call
 from .._base import BaseAttempt
 from .._core.record import Entry
 from .._current import current_attempt
 from .._engine import Work
 from .._gen.intentledger.v1 import ledger_pb as pb
-from ._memory import TOKENS, messages_of, told
-from ._turns import planned_calls
+from ._memory import TOKENS, current_task, messages_of, told
+from ._models import model_gave_out
+from ._turns import identity, planned_calls, tools_of
 
 _REASON_KEYS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
 """Where providers say, in a message's response_metadata, why the model stopped."""
@@ -32,23 +32,43 @@ _GIVING_UP = re.compile(
 """How the framework's agents and middleware begin the message that they write in place of the model's."""
 
 
-def ending_job(attempt: BaseAttempt, graph: object, state: Any, result: Callable[[Any], Any]) -> Work[None]:
+def ending_job(
+    attempt: BaseAttempt, graph: object, state: Any, result: Callable[[Any], Any], options: Mapping[str, Any]
+) -> Work[None]:
     """Raises Unmet if the model was cut off. Otherwise gives the job that accounts for the conversation's effects."""
     messages = _since_the_user(messages_of(state))
-    if reason := _odd_reason(messages):
+    if reason := _odd_reason(messages, model_gave_out(attempt._state)):
         cut_off(attempt, f"the model's last answer ended with the reason {reason!r}", result(state))
     _record_calls_that_never_ran(attempt, graph, messages)
+    if messages and isinstance(messages[-1], AIMessage):
+        require_a_call(attempt, options, lambda: result(state))
     return attempt._job(memory.keep_owed, told(state))
 
 
-def _odd_reason(messages: Sequence[Any]) -> str:
+def _odd_reason(messages: Sequence[Any], request_failed: bool) -> str:
     """Why the model last stopped, unless that is known to be normal. Some models give no reason."""
     for message in (m for m in reversed(messages) if isinstance(m, AIMessage)):
         if reasons := [reason for key in _REASON_KEYS if (reason := message.response_metadata.get(key))]:
             return odd_reason(reasons)
         if isinstance(message.content, str) and _GIVING_UP.match(message.content):
             return message.content
+        if request_failed:  # So this message is not the model's.
+            return "error"
     return ""
+
+
+def pause_job(attempt: BaseAttempt, graph: object, state: Any, checkpoint: str) -> Work[str]:
+    """Stores the pause, with those calls of the model's last message that have yet to run."""
+    messages, memo = _since_the_user(messages_of(state)), memory.at_pause(attempt._state)
+    at = max((i for i, message in enumerate(messages) if isinstance(message, AIMessage)), default=None)
+    if at is None:
+        return attempt._job(pauses.pause, checkpoint, [], memo)
+    answered = {message.tool_call_id for message in messages[at:] if isinstance(message, ToolMessage)}
+    ran = {(entry.tool, entry.call) for entry in attempt._state.calls.entries if not entry.failed}
+    calls = [call for call in planned_calls(messages[at], tools_of(graph)) if call.id not in answered]
+    waiting = [turns.member_of(attempt, call) for call in calls if (call.tool, call.id) not in ran]
+    memo["waiting"] = [identity(messages[at], call) for call in messages[at].tool_calls if call["id"] not in answered]
+    return attempt._job(pauses.pause, checkpoint, waiting, memo)
 
 
 def _since_the_user(messages: Sequence[Any]) -> Sequence[Any]:
@@ -56,20 +76,12 @@ def _since_the_user(messages: Sequence[Any]) -> Sequence[Any]:
     return messages[start:]
 
 
-def _tools_of(graph: object) -> Iterator[BaseTool]:
-    for node in graph.nodes.values() if isinstance(graph, Pregel) else ():
-        if isinstance(node.bound, ToolNode):
-            yield from node.bound.tools_by_name.values()
-        for subgraph in node.subgraphs:
-            yield from _tools_of(subgraph)
-
-
 def _record_calls_that_never_ran(attempt: BaseAttempt, graph: object, messages: Sequence[Any]) -> None:
     """A call that is malformed, or that another node rejects, never comes to a tool node.
 
     Each is recorded as failed, followed again by what the model has obtained since, which may make it good.
     """
-    state, tools = attempt._state, {tool.name: tool for tool in _tools_of(graph)}
+    state, tools = attempt._state, tools_of(graph)
     on_record = {(entry.tool, entry.call) for entry in state.calls.entries}  # Its answer may have been edited away.
     for at, message in enumerate(messages):
         for call in planned_calls(message, tools) if isinstance(message, AIMessage) else ():
@@ -90,13 +102,21 @@ def _successes(answer: ToolMessage) -> list[Entry]:
     return [Entry(outcome, answer.name or "") for outcome in obtained or [pb.CallOutcome()]]
 
 
-def _read_if_sub_agent(graph: Pregel[Any], state: Any) -> Any:
-    if (attempt := current_attempt()) is not None and (parent := turns.enclosing_call(attempt)) is not None:
-        messages = _since_the_user(messages_of(state))
-        _record_calls_that_never_ran(attempt, graph, messages)
-        if _odd_reason(messages):
-            turns.sub_agent_cut_off(attempt._state, parent)
-    return state
+@contextmanager
+def _if_sub_agent(graph: Pregel[Any]) -> Iterator[list[Any]]:
+    """Goes around an invocation, which adds its final state to the list."""
+    states: list[Any] = []
+    if (attempt := current_attempt()) is None or (parent := turns.enclosing_call(attempt)) is None:
+        yield states
+        return
+    try:
+        yield states
+    finally:
+        request_failed = model_gave_out(attempt._state, current_task().get("checkpoint_ns") or "|")
+    messages = _since_the_user(messages_of(states[0]))
+    _record_calls_that_never_ran(attempt, graph, messages)
+    if _odd_reason(messages, request_failed):
+        turns.sub_agent_cut_off(attempt._state, parent)
 
 
 _invoke, _ainvoke = Pregel.invoke, Pregel.ainvoke
@@ -104,12 +124,16 @@ _invoke, _ainvoke = Pregel.invoke, Pregel.ainvoke
 
 @wraps(_invoke)
 def _invoke_and_read(graph: Pregel[Any], *args: Any, **options: Any) -> Any:
-    return _read_if_sub_agent(graph, _invoke(graph, *args, **options))
+    with _if_sub_agent(graph) as states:
+        states.append(_invoke(graph, *args, **options))
+    return states[0]
 
 
 @wraps(_ainvoke)
 async def _ainvoke_and_read(graph: Pregel[Any], *args: Any, **options: Any) -> Any:
-    return _read_if_sub_agent(graph, await _ainvoke(graph, *args, **options))
+    with _if_sub_agent(graph) as states:
+        states.append(await _ainvoke(graph, *args, **options))
+    return states[0]
 
 
 Pregel.invoke = _invoke_and_read  # type: ignore[method-assign, assignment]

@@ -7,26 +7,24 @@ It remembers what is in its conversation, and what its checkpointer has saved th
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache
-from typing import Any, TypedDict
+from typing import Any, NamedTuple, TypedDict
+from weakref import WeakKeyDictionary
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import WRITES_IDX_MAP, CheckpointTuple
 from langgraph.config import get_config
 from langgraph.types import Command
 
-from .._adapter import memory
+from .._adapter import memory, pauses
 from .._base import BaseAttempt
 from .._blocking import Attempt
 from .._core import journal
-from .._core import step as steps
-from .._core.attempt import KEY_PREFIX
-from .._engine import Work
-from .._values import decode, encode
+from .._core.attempt import AttemptState
+from .._values import decode
 
 TOKENS = "intentledger_tokens"
 """In the response_metadata of the ToolMessage of each protected call that has run: the effects behind it."""
-_STEP, _VIEW = "intentledger_step", "intentledger_view"  # In a checkpoint's metadata.
-_PAUSED = f"{KEY_PREFIX}paused/"
+_STEP, _VIEW, _TURN = "intentledger_step", "intentledger_view", "intentledger_turn"  # In a checkpoint's metadata.
 
 Reader = Callable[[RunnableConfig], CheckpointTuple | None]
 
@@ -39,6 +37,17 @@ class Place(TypedDict):
     """The ids of the graph's task and of those within it, outermost first."""
     checkpoints: dict[str, str]
     """The checkpoint that each level ran from, by namespace. The graph's own is under ""."""
+
+
+class Resumed(NamedTuple):
+    """The paused turn that an attempt carries on."""
+
+    turn: str = ""
+    arguments: Mapping[str, str] = {}
+    """Of each call that waited, as `identity` gives them. Empty if the graph has already gone on from the pause."""
+
+
+resumed: WeakKeyDictionary[AttemptState, Resumed] = WeakKeyDictionary()
 
 
 def current_task() -> Mapping[str, Any]:
@@ -76,30 +85,26 @@ def recall(attempt: Attempt, read: Reader, input: Any, config: RunnableConfig) -
     if lost := sorted(earlier.keys() - remembered.keys()):
         attempt._engine.run(attempt._job(journal.forget, lost))
     state.calls.entries += [saved.entry for saved in remembered.values()]
-    known = _known_at(attempt, history.head)
+    metadata: Mapping[str, Any] = {} if history.head is None else history.head.metadata
+    if metadata.get(_STEP) != checkpoint_metadata(attempt)[_STEP]:
+        metadata = {}
+    view, paused = str(metadata.get(_VIEW, "")), pauses.paused_at(state, _id(history.head) or "")
     if not history.resumes:  # With new input, it knows only the effects that its state shows.
-        return str(known.get("view", ""))
-    attempt._engine.run(attempt._job(memory.resume, known))
+        return view
+    if paused is not None:
+        memo, view = decode(paused.memo), ""
+        resumed[state] = Resumed(paused.id, dict(memo.get("waiting", ())))
+    else:  # It crashed. If it had resumed a pause, it still answers for the calls that were rejected there.
+        memo = {}
+        resumed[state] = Resumed(next((turn.id for turn in state.begun.paused if turn.id == metadata.get(_TURN)), ""))
+    attempt._engine.run(attempt._job(memory.resume, memo, resumed[state].turn, view))
     return ""
 
 
 def checkpoint_metadata(attempt: BaseAttempt) -> dict[str, str]:
     """LangGraph copies this into each checkpoint, for a run that resumes after a crash."""
-    return {_STEP: f"{attempt.task}/{attempt.step}", _VIEW: attempt._state.seen}
-
-
-def pause_job(attempt: BaseAttempt, checkpoint: str) -> Work[bytes]:
-    """The view may have moved on since the invocation began, and an approval is given on the latest."""
-    return attempt._job(steps.decide, _PAUSED + checkpoint, encode(memory.at_pause(attempt._state)), True)
-
-
-def _known_at(attempt: BaseAttempt, saved: CheckpointTuple | None) -> Mapping[str, Any]:
-    if saved is None:
-        return {}
-    if pause := attempt._state.earlier_decisions.get(_PAUSED + saved.checkpoint["id"]):
-        return dict(decode(pause.value))
-    is_ours = saved.metadata.get(_STEP) == checkpoint_metadata(attempt)[_STEP]
-    return {"view": saved.metadata.get(_VIEW)} if is_ours else {}
+    turn = resumed.get(attempt._state, Resumed()).turn
+    return {_STEP: f"{attempt.task}/{attempt.step}", _VIEW: attempt._state.seen, _TURN: turn}
 
 
 class _History:

@@ -15,14 +15,17 @@ from langgraph.pregel import Pregel
 from langgraph.types import Interrupt
 
 from .._adapter import memory
-from .._adapter.approval import VIEW_OF_FIRST_BEGIN
+from .._adapter.approval import OLDEST_VIEW
+from .._adapter.arguments import briefing_of
 from .._asyncio import AsyncLedger
 from .._base import BaseAttempt, StepOptions
 from .._blocking import Attempt, Ledger
 from .._engine import Job, Work
 from ..errors import Finished
-from ._ending import ending_job
-from ._memory import checkpoint_metadata, current_task, messages_of, pause_job, recall, resumes
+from ._ending import ending_job, pause_job
+from ._memory import checkpoint_metadata, current_task, messages_of, recall, resumes
+from ._models import ModelRequests
+from ._turns import schemas_of, tools_of
 
 
 @dataclass(frozen=True)
@@ -72,13 +75,13 @@ def run_graph(
         saver = _saver(graph)
         earlier_view = recall(attempt, saver.get_tuple, input, _whole_config(graph, config)) if saver else ""
         earlier_view = earlier_view or _view_if_hidden(graph, input)
-        input = attempt._engine.run(_briefing_job(attempt, input, earlier_view, brief=brief))
+        input = attempt._engine.run(_briefing_job(attempt, graph, input, earlier_view, brief=brief))
         pauses = _Pauses()
         state = graph.invoke(input, _config_for(attempt, config, pauses))
         if interrupts := pauses.of(state):
-            attempt._engine.run(pause_job(attempt, pauses.checkpoint))
+            attempt._engine.run(pause_job(attempt, _layers(graph)[-1], state, pauses.checkpoint))
             return Run(interrupts=interrupts)
-        attempt._engine.run(ending_job(attempt, _layers(graph)[-1], state, result))
+        attempt._engine.run(ending_job(attempt, _layers(graph)[-1], state, result, options))
         return Run(attempt.finish(result(state)))
 
 
@@ -109,17 +112,19 @@ async def arun_graph(
                 return asyncio.run_coroutine_threadsafe(saver.aget_tuple(address), loop).result()
 
             earlier_view = await asyncio.to_thread(recall, Attempt.current(), read, input, _whole_config(graph, config))
-        input = await attempt._engine.arun(_briefing_job(attempt, input, earlier_view, brief=brief))
+        input = await attempt._engine.arun(_briefing_job(attempt, graph, input, earlier_view, brief=brief))
         pauses = _Pauses()
         state = await graph.ainvoke(input, _config_for(attempt, config, pauses))
         if interrupts := pauses.of(state):
-            await attempt._engine.arun(pause_job(attempt, pauses.checkpoint))
+            await attempt._engine.arun(pause_job(attempt, _layers(graph)[-1], state, pauses.checkpoint))
             return Run(interrupts=interrupts)
-        await attempt._engine.arun(ending_job(attempt, _layers(graph)[-1], state, result))
+        await attempt._engine.arun(ending_job(attempt, _layers(graph)[-1], state, result, options))
         return Run(await attempt.finish(result(state)))
 
 
-def _briefing_job(attempt: BaseAttempt, input: Any, earlier_view: str, *, brief: bool) -> Work[Any]:
+def _briefing_job(
+    attempt: BaseAttempt, graph: Runnable[Any, Any], input: Any, earlier_view: str, *, brief: bool
+) -> Work[Any]:
     """Gives the input with its briefing. A conversation that cannot be briefed keeps its earlier view."""
     state, takes_briefing = attempt._state, brief and _ends_with_the_user(input)
 
@@ -127,7 +132,7 @@ def _briefing_job(attempt: BaseAttempt, input: Any, earlier_view: str, *, brief:
         if takes_briefing and (state.begun.briefing or earlier_view):
             news = await memory.brief(state, job.scope, earlier_view)
             state.seen = news.view
-            return _briefed(input, news.briefing)
+            return _briefed(input, briefing_of(news, schemas_of(tools_of(_layers(graph)[-1]))))
         if earlier_view:
             state.seen = (await state.refresh(job.scope, earlier_view)).view
         return input
@@ -178,7 +183,7 @@ def _layers(graph: Runnable[Any, Any]) -> list[Runnable[Any, Any]]:
 
 def _view_if_hidden(graph: Runnable[Any, Any], input: Any) -> str:
     """Nobody can tell where a graph that is inside some other Runnable has paused, so it is taken to know the least."""
-    return VIEW_OF_FIRST_BEGIN if resumes(input) and not isinstance(_layers(graph)[-1], Pregel) else ""
+    return OLDEST_VIEW if resumes(input) and not isinstance(_layers(graph)[-1], Pregel) else ""
 
 
 def _saver(graph: Runnable[Any, Any]) -> BaseCheckpointSaver[Any] | None:
@@ -192,7 +197,9 @@ def _whole_config(graph: Runnable[Any, Any], config: RunnableConfig | None) -> R
 
 def _config_for(attempt: BaseAttempt, config: RunnableConfig | None, pauses: "_Pauses") -> RunnableConfig:
     given = ensure_config(config)
-    callbacks = merge_configs({"callbacks": given["callbacks"]}, {"callbacks": [pauses]})["callbacks"]
+    callbacks = merge_configs(
+        {"callbacks": given["callbacks"]}, {"callbacks": [pauses, ModelRequests(attempt._state)]}
+    )["callbacks"]
     return {**(config or {}), "callbacks": callbacks, "metadata": given["metadata"] | checkpoint_metadata(attempt)}
 
 

@@ -40,7 +40,7 @@ class _Call:
 
     def __init__(self, attempt: BaseAttempt, node: ToolNode, call: ModelCall, runtime: ToolRuntime) -> None:
         self._attempt, self._state, self._call = attempt, attempt._state, call
-        self._tool = node.tools_by_name.get(call["name"])
+        self._tools, self._tool = node.tools_by_name, node.tools_by_name.get(call["name"])
         self._told = told(runtime.state) if self._state.drift.owed else set()
         self._answers = _answers_for(runtime)
         self._member = _turns.join(attempt, call, node, runtime.state)
@@ -77,7 +77,7 @@ class _Call:
         if isinstance(error, GraphInterrupt):
             self._pause = error
         elif calls.is_for_the_model(error):
-            text = calls.refusal(running, error)
+            text = calls.refusal(running, error, _turns.schemas_of(self._tools))
             self._output = ToolMessage(text, name=self._call["name"], tool_call_id=self._call["id"], status="error")
         else:
             raise error
@@ -93,7 +93,7 @@ class _Call:
         for message in _tool_messages(self._output):
             if running.effects or self._member.protected:
                 message.response_metadata[TOKENS] = [(e.amended_to or e.claim).token for e in running.effects]
-            for note in calls.notes(running.effects, unfounded):
+            for note in calls.notes(running.effects, unfounded, _turns.schemas_of(self._tools)):
                 content = message.content
                 message.content = f"{content}\n{note}" if isinstance(content, str) else [*content, note]
         return self._output

@@ -1,21 +1,25 @@
 """Finds a tool call's turn in the graph's state."""
 
+import json
 import threading
 from collections.abc import Mapping
 from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary
 
+import xxhash
 from langchain_core.messages import AIMessage, ToolCall, ToolMessage
 from langchain_core.tools import BaseTool
 from langgraph.prebuilt import ToolNode
+from langgraph.pregel import Pregel
 
 from .._adapter import turns
+from .._adapter.arguments import Schemas
 from .._base import BaseAttempt
 from .._core.attempt import AttemptState
 from .._core.turn import Member, Phase, Turn
-from .._variants import offered
-from ._memory import TOKENS, messages_of
+from .._protect import offered, plan_of
+from ._memory import TOKENS, Resumed, messages_of, resumed
 
 Tools = Mapping[str, BaseTool]
 
@@ -31,12 +35,16 @@ def join(attempt: BaseAttempt, call: ToolCall, node: ToolNode, state: Any) -> Me
     has_middleware = (node._wrap_tool_call or node._awrap_tool_call) is not None  # It may ask for an approval.
     message, calls = _turn_in(state, call, tools)
     parent = turns.enclosing_call(attempt)
-    key = parent, message, tuple(planned.id for planned in calls)
+    key = parent, message and message.id, tuple(planned.id for planned in calls)
     with _lock:
         open_turns = _turns.setdefault(attempt._state, {})
         member = _queued(open_turns.get(key), call)
         if member is None:  # It is the first of its turn, or its node is being retried.
-            open_turns[key] = turns.turn_of(attempt, [c._replace(guarded=has_middleware) for c in calls], parent)
+            deferred = _deferred(state, message)
+            calls = [c._replace(guarded=has_middleware, deferred=c.id in deferred) for c in calls]
+            open_turns[key] = turns.turn_of(attempt, calls, parent)
+            if message is not None:
+                _approve(open_turns[key], message, resumed.get(attempt._state, Resumed()))
             member = _queued(open_turns[key], call)
         assert member is not None
         member.protected = turns.is_protected(function_of(tools.get(call["name"])))  # Another node may not know it.
@@ -46,19 +54,41 @@ def join(attempt: BaseAttempt, call: ToolCall, node: ToolNode, state: Any) -> Me
     return member
 
 
+def identity(message: AIMessage, call: ToolCall) -> tuple[str, str]:
+    """What names a call across a pause, and a digest of its arguments, which a person may edit."""
+    arguments = json.dumps(call["args"], sort_keys=True, default=repr)
+    return f"{message.id}/{call['id']}", xxhash.xxh3_64_hexdigest(arguments.encode())
+
+
+def _approve(turn: Turn, message: AIMessage, pause: Resumed) -> None:
+    """Gives a turn the id of the pause that it has waited in, if there is one. A sub-agent's turn has its caller's."""
+    for member, call in zip(turn.members, message.tool_calls, strict=False):
+        name, arguments = identity(message, call)
+        if name in pause.arguments and turn.parent is None:
+            turn.approval, member.edited = pause.turn, arguments != pause.arguments[name]
+
+
+def _deferred(state: Any, message: AIMessage | None) -> set[str | None]:
+    """The calls that LangChain holds back because of a middleware's `tool_call_dependencies`."""
+    dispatch = state.get("_tool_dispatch") if isinstance(state, Mapping) else None
+    if not dispatch or message is None or dispatch[0] != message.id:
+        return set()
+    return {call["id"] for call in message.tool_calls} - set(dispatch[1])
+
+
 def _queued(turn: Turn | None, call: ToolCall) -> Member | None:
     members = [] if turn is None else turn.members
     return next((m for m in members if m.phase is Phase.QUEUED and (m.id, m.tool) == (call["id"], call["name"])), None)
 
 
-def _turn_in(state: Any, own: ToolCall, tools: Tools) -> tuple[str | None, list[turns.Planned]]:
-    """The id of the model's message that has the call, and all of its calls."""
+def _turn_in(state: Any, own: ToolCall, tools: Tools) -> tuple[AIMessage | None, list[turns.Planned]]:
+    """The model's message that has the call, and all of its calls."""
     answers: dict[str | None, ToolMessage] = {}
     for message in reversed(messages_of(state)):
         if isinstance(message, ToolMessage) and message.tool_call_id != own["id"]:
             answers[message.tool_call_id] = message
         elif isinstance(message, AIMessage) and any(_is_same(call, own) for call in message.tool_calls):
-            return message.id, [_with_answer(call, answers.get(call.id)) for call in planned_calls(message, tools)]
+            return message, [_with_answer(call, answers.get(call.id)) for call in planned_calls(message, tools)]
     return None, [_planned(own, tools)]
 
 
@@ -70,7 +100,9 @@ def _with_answer(call: turns.Planned, answer: ToolMessage | None) -> turns.Plann
     if answer is None:
         return call
     never_ran = turns.is_protected(call.function) and TOKENS not in answer.response_metadata
-    return call._replace(answered=True, refused=call.refused or never_ran or answer.status == "error")
+    return call._replace(
+        answered=True, refused=call.refused or never_ran or answer.status == "error", rejected=never_ran
+    )
 
 
 def planned_calls(message: AIMessage, tools: Tools) -> list[turns.Planned]:
@@ -78,6 +110,21 @@ def planned_calls(message: AIMessage, tools: Tools) -> list[turns.Planned]:
     malformed = [ToolCall(id=call["id"], name=call["name"] or "", args={}) for call in message.invalid_tool_calls]
     refused = [_planned(call, tools)._replace(refused=True, arguments=_malformed) for call in malformed]
     return [*(_planned(call, tools) for call in message.tool_calls), *refused]
+
+
+def tools_of(graph: object) -> dict[str, BaseTool]:
+    """By name, those of all the graph's tool nodes."""
+    tools: dict[str, BaseTool] = {}
+    for node in graph.nodes.values() if isinstance(graph, Pregel) else ():
+        if isinstance(node.bound, ToolNode):
+            tools |= node.bound.tools_by_name
+        for subgraph in node.subgraphs:
+            tools |= tools_of(subgraph)
+    return tools
+
+
+def schemas_of(tools: Tools) -> Schemas:
+    return lambda: [tool.args for tool in tools.values() if plan_of(function_of(tool))]
 
 
 def function_of(tool: BaseTool | None) -> object:

@@ -10,11 +10,10 @@ from agents.items import ToolApprovalItem
 from agents.run_config import CallModelData, ModelInputData
 from openai.types.responses import ResponseFunctionToolCall
 
-from .._adapter.pauses import Waiting
-from .._adapter.run import Run, conversing, cut_off, framework_options
+from .._adapter.run import Conversation, Run, Waiting, conversing, cut_off, framework_options
 from .._asyncio import AsyncLedger
 from ..errors import Finished
-from ._turns import Protection, as_config, calls_of, last_calls, protection
+from ._turns import Protection, as_config, calls_of, last_calls, planned_for, protection, rejected_in, schemas_of
 
 Input = str | list[TResponseInputItem] | RunState[Any]
 Result = RunResult | RunResultStreaming
@@ -41,20 +40,26 @@ async def run_agent(
     async with conversing(ledger, task, step, options) as conversation:
         if isinstance(conversation, Finished):
             return Run(conversation.result)
-        resumed = _waiting(last_calls(input), input.get_interruptions()) if isinstance(input, RunState) else []
-        await conversation.start(resumed, brief=brief)
+        if isinstance(input, RunState):
+            await conversation.start(
+                _waiting(last_calls(input), input.get_interruptions()), rejected_in(input), brief=brief
+            )
+        else:
+            await conversation.start([], [], brief=brief)
         rest = framework_options(options)
-        if conversation.briefing:
-            rest["run_config"] = _briefed(rest.get("run_config"), conversation.briefing)
+        if conversation.briefing(list):
+            rest["run_config"] = _briefed(rest.get("run_config"), conversation)
         current = Protection(conversation)
         ran = await _run(current, agent, input, on_event, rest)
         if ran.interruptions or ran.checkpoint_reason is not None:
-            waiting = _waiting(calls_of(ran.raw_responses[-1]) if ran.raw_responses else [], ran.interruptions)
-            await conversation.pause(waiting, known_to_0_2_by=_waiting([], ran.interruptions))
+            calls = calls_of(ran.raw_responses[-1]) if ran.raw_responses else []
+            asked = {item.call_id for item in ran.interruptions}
+            waiting = [planned_for(ran.last_agent, call) for call in calls if call.call_id in asked]
+            await conversation.pause(_waiting(calls, ran.interruptions), waiting)
             return Run(paused=True, native=ran)
         if current.cut_off:
             cut_off(conversation.attempt, current.cut_off, result(ran))
-        return Run(await conversation.attempt.finish(result(ran)), native=ran)
+        return Run(await conversation.finish(result(ran)), native=ran)
 
 
 async def _run(
@@ -100,13 +105,14 @@ def _waiting(calls: Sequence[ResponseFunctionToolCall], asked: Sequence[ToolAppr
     ]
 
 
-def _briefed(given: RunConfig | dict[str, Any] | None, briefing: str) -> RunConfig:
+def _briefed(given: RunConfig | dict[str, Any] | None, conversation: Conversation) -> RunConfig:
     """It goes before the user's latest words, and not among the instructions, since it quotes providers."""
     config = as_config(given)
     own_filter = config.call_model_input_filter
 
     async def with_briefing(data: CallModelData[Any]) -> ModelInputData:
         sent: ModelInputData = await _awaited(own_filter(data)) if own_filter else data.model_data
+        briefing = conversation.briefing(schemas_of(data.agent))
         at = max((i for i, item in enumerate(sent.input) if item.get("role") == "user"), default=0)
         return replace(sent, input=[*sent.input[:at], {"role": "user", "content": briefing}, *sent.input[at:]])
 

@@ -24,11 +24,11 @@ from agents.util._approvals import evaluate_needs_approval_setting
 
 from .._adapter import calls, turns
 from .._core.turn import Member
+from .._protect import offered
 from .._signals import is_signal
 from .._tool_call import tool_call
-from .._variants import offered
 from ..errors import LedgerError
-from ._turns import Protection, agent_run, protection
+from ._turns import Protection, agent_run, protection, schemas_of
 
 
 def agent_tools(tools: Sequence[Tool | Callable[..., Any]]) -> list[Tool]:
@@ -131,8 +131,8 @@ class _Invoker(_FailureHandlingFunctionToolInvoker):
             if not calls.is_for_the_model(error):
                 current.failure = error if _is_for_the_caller(error) else current.failure
                 raise
-            answer = calls.refusal(call, error)
-        return calls.with_notes(answer, await calls.notes_on(attempt, call))
+            answer = calls.refusal(call, error, schemas_of(ctx.agent))
+        return calls.with_notes(answer, await calls.notes_on(attempt, call, schemas_of(ctx.agent)))
 
     async def _failed(self, ctx: RunContextWrapper[Any], error: Exception) -> Any:
         """By default the framework turns every exception into "An error occurred"."""

@@ -17,9 +17,11 @@ from agents.tool_context import ToolContext
 from agents.util._approvals import evaluate_function_tool_approval
 from openai.types.responses import ResponseFunctionToolCall
 
+from .._adapter.arguments import Schemas
 from .._adapter.run import Conversation, odd_reason
 from .._adapter.turns import Planned, Turns, is_protected, sub_agent_cut_off
 from .._core.turn import Member, Unapproved
+from .._protect import plan_of
 from ..errors import Invalid
 from . import _reasons
 
@@ -116,12 +118,11 @@ class AgentRun(RunHooks[Any]):
         if self._paused is not None:
             calls, asked = self._paused
             self._paused = None
-            self._turns.open([_resumed(ctx, call, asked, calls) for call in calls], resumed=True)
-            assert self._turns.current is not None
-            if self._turns.parent is None:
-                self._turns.current.stop = self._current.conversation.unknown_pause
+            turn = self._turns.open([_resumed(ctx, call, asked, calls) for call in calls], resumed=True)
+            if any(member.protected for member in turn.members) or self._turns.parent is None:
+                self._current.conversation.carry_on(turn)
         assert ctx.tool_call is not None
-        return self._turns.join(_planned(_tool_for(ctx.agent, ctx.tool_call), ctx.tool_call))
+        return self._turns.join(planned_for(ctx.agent, ctx.tool_call))
 
 
 agent_run: ContextVar[AgentRun] = ContextVar("intentledger.openai_agents.run")
@@ -134,6 +135,27 @@ def _name(call: ResponseFunctionToolCall) -> str:
 def _tool_for(agent: object, call: ResponseFunctionToolCall) -> FunctionTool | None:
     tools = (tool for tool in getattr(agent, "tools", ()) if isinstance(tool, FunctionTool))
     return next((tool for tool in tools if _name(call) in (tool.qualified_name, f"{tool.name}.{tool.name}")), None)
+
+
+def planned_for(agent: object, call: ResponseFunctionToolCall) -> Planned:
+    return _planned(_tool_for(agent, call), call)
+
+
+def schemas_of(agent: object) -> Schemas:
+    tools = [tool for tool in getattr(agent, "tools", ()) if isinstance(tool, FunctionTool)]
+    return lambda: [
+        tool.params_json_schema.get("properties", {}) for tool in tools if plan_of(getattr(tool, "__wrapped__", None))
+    ]
+
+
+def rejected_in(state: RunState[Any]) -> list[str]:
+    """The ids of the calls that a person has said no to."""
+    context = state._context
+    return [
+        call.call_id
+        for call in last_calls(state)
+        if context and context.is_tool_approved(_name(call), call.call_id) is False
+    ]
 
 
 def _planned(tool: FunctionTool | None, call: ResponseFunctionToolCall) -> Planned:

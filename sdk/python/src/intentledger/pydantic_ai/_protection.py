@@ -27,12 +27,11 @@ from pydantic_ai.models import ModelRequestContext
 from pydantic_ai.result import StreamedRunResult
 
 from .._adapter import calls, turns
-from .._adapter.pauses import Waiting
-from .._adapter.run import Conversation, odd_reason
+from .._adapter.run import Conversation, Waiting, odd_reason
 from .._base import BaseAttempt
 from .._core.turn import Member, Phase
 from .._current import current_attempt
-from .._variants import offered
+from .._protect import offered, plan_of
 
 _TOOL_RETURN = "pydantic_ai.ToolReturn"  # The one key of a receipt that stands for one.
 
@@ -70,6 +69,8 @@ class Protection(AbstractCapability[Any]):
     conversation: Conversation | None = None
     """None for a sub-agent."""
     brief: bool = False
+    rejected: Sequence[str] = ()
+    """The ids of the resumed calls that a person has said no to."""
     stream: StreamedRunResult[Any, Any] | None = None
     """Set once `run_stream` has reached its last message, whose calls run before any hook or history shows it."""
     ended_on_a_preamble: bool = False
@@ -89,7 +90,7 @@ class Protection(AbstractCapability[Any]):
 
     async def before_run(self, ctx: RunContext[Any]) -> None:
         if self.conversation is not None:
-            await self.conversation.start(waiting_calls(ctx.messages), brief=self.brief)
+            await self.conversation.start(waiting_calls(ctx.messages), self.rejected, brief=self.brief)
 
     async def after_run(self, ctx: RunContext[Any], *, result: AgentRunResult[Any]) -> AgentRunResult[Any]:
         self._turns.close()
@@ -103,9 +104,9 @@ class Protection(AbstractCapability[Any]):
         self._turns.close()
         self._tools, self._asked_the_model = _tools_of(ctx), True
         self._message, self._approved, self._malformed = None, set(), set()
-        if self.conversation is None or not self.conversation.briefing:
+        if self.conversation is None or not (briefing := self.conversation.briefing(self._schemas)):
             return request_context
-        return replace(request_context, messages=_briefed(request_context.messages, self.conversation.briefing))
+        return replace(request_context, messages=_briefed(request_context.messages, briefing))
 
     async def after_model_request(
         self, ctx: RunContext[Any], *, request_context: ModelRequestContext, response: ModelResponse
@@ -173,10 +174,11 @@ class Protection(AbstractCapability[Any]):
         except Exception as error:
             if not calls.is_for_the_model(error):
                 raise
-            advice = calls.refusal(running, error)
+            advice = calls.refusal(running, error, self._schemas)
             # A ModelRetry would use up the tool's retries, and the second refusal would end the run.
-            raise ToolFailed(calls.with_notes(advice, await calls.notes_on(self.attempt, running))) from error
-        notes = await calls.notes_on(self.attempt, running)
+            notes = await calls.notes_on(self.attempt, running, self._schemas)
+            raise ToolFailed(calls.with_notes(advice, notes)) from error
+        notes = await calls.notes_on(self.attempt, running, self._schemas)
         if notes and isinstance(answer, ToolReturn):
             return replace(answer, return_value=calls.with_notes(answer.return_value, notes))
         return calls.with_notes(answer, notes)
@@ -186,7 +188,7 @@ class Protection(AbstractCapability[Any]):
             self._see(self.stream.response)
         if self._must_replan or self._turns.current is None:
             self._replan(ctx)
-        return self._turns.join(self._planned(call))
+        return self._turns.join(self.planned(call))
 
     def _replan(self, ctx: RunContext[Any]) -> None:
         """Opens the rest of a turn that has waited for its approvals."""
@@ -196,13 +198,16 @@ class Protection(AbstractCapability[Any]):
                 answers[member.id] = not member.failed
         answers |= dict.fromkeys(self._malformed, False)
         self._must_replan = False
-        self._turns.open([self._as_resumed(call, answers) for call in asked], resumed=True)
-        assert self._turns.current is not None
+        turn = self._turns.open([self._as_resumed(call, answers) for call in asked], resumed=True)
         if self.conversation is not None and not self._asked_the_model:
-            self._turns.current.stop = self.conversation.unknown_pause
+            self.conversation.carry_on(turn)
+
+    def _schemas(self) -> list[dict[str, Any]]:
+        protected = (tool for tool in self._tools.values() if plan_of(_function_of(tool)))
+        return [tool.tool_def.parameters_json_schema.get("properties", {}) for tool in protected]
 
     def _as_first_asked(self, call: ToolCallPart) -> turns.Planned:
-        planned, tool = self._planned(call), self._tools.get(call.tool_name)
+        planned, tool = self.planned(call), self._tools.get(call.tool_name)
         if tool is None:
             return planned._replace(refused=True)
         if tool.tool_def.kind == "unapproved":
@@ -210,7 +215,7 @@ class Protection(AbstractCapability[Any]):
         return planned._replace(answered=tool.tool_def.kind != "function")
 
     def _as_resumed(self, call: ToolCallPart, answers: dict[str | None, bool]) -> turns.Planned:
-        planned = self._planned(call)
+        planned = self.planned(call)
         if call.tool_call_id in answers:
             return planned._replace(answered=True, refused=not answers[call.tool_call_id])
         if not self._approved:
@@ -219,7 +224,7 @@ class Protection(AbstractCapability[Any]):
             return planned._replace(answered=True)
         return planned._replace(refused=call.tool_call_id not in self._approved)
 
-    def _planned(self, call: ToolCallPart) -> turns.Planned:
+    def planned(self, call: ToolCallPart) -> turns.Planned:
         tool: Any = self._tools.get(call.tool_name)
 
         def arguments() -> Any:

@@ -4,7 +4,7 @@ from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from typing import Any
 
-from pydantic_ai import AgentRun, AgentRunResult, DeferredToolRequests
+from pydantic_ai import AgentRun, AgentRunResult, DeferredToolRequests, ToolDenied
 from pydantic_ai.agent import AbstractAgent
 from pydantic_ai.messages import ModelMessage, UserContent
 from pydantic_ai.result import StreamedRunResult
@@ -35,10 +35,10 @@ async def run_agent(
     async with conversing(ledger, task, step, options) as conversation:
         if isinstance(conversation, Finished):
             return Run(conversation.result)
-        protection = Protection(conversation.attempt, conversation, brief)
+        protection = Protection(conversation.attempt, conversation, brief, _rejected(options))
         ran = await agent.run(prompt, **_with(protection, options))
         run = Run(native=ran)
-        await _end(conversation, run, ran.output, ran.all_messages(), lambda: result(ran))
+        await _end(protection, run, ran.output, ran.all_messages(), lambda: result(ran))
         return run
 
 
@@ -62,7 +62,7 @@ async def stream_agent(
         if isinstance(conversation, Finished):
             yield Run(conversation.result)
             return
-        protection = Protection(conversation.attempt, conversation, brief)
+        protection = Protection(conversation.attempt, conversation, brief, _rejected(options))
         async with agent.run_stream(prompt, **_with(protection, options)) as stream:
             protection.stream = stream
             run = Run(native=stream)
@@ -77,7 +77,7 @@ async def stream_agent(
             )
         if isinstance(output, DeferredToolRequests) and stream._stream_response is not None:
             output = stream._stream_response._cached_output  # What `get_output` copies.
-        await _end(conversation, run, output, stream.all_messages(), lambda: output)
+        await _end(protection, run, output, stream.all_messages(), lambda: output)
 
 
 @asynccontextmanager
@@ -96,7 +96,7 @@ async def iter_agent(
         if isinstance(conversation, Finished):
             yield Run(conversation.result)
             return
-        protection = Protection(conversation.attempt, conversation, brief)
+        protection = Protection(conversation.attempt, conversation, brief, _rejected(options))
         async with agent.iter(prompt, **_with(protection, options)) as nodes:
             run = Run(native=nodes)
             yield run
@@ -107,7 +107,12 @@ async def iter_agent(
             raise Invalid(
                 f"the block of iter_agent was left before the run had ended, so {task}/{step} is not finished"
             )
-        await _end(conversation, run, ran.output, ran.all_messages(), lambda: ran.output)
+        await _end(protection, run, ran.output, ran.all_messages(), lambda: ran.output)
+
+
+def _rejected(options: Mapping[str, Any]) -> list[str]:
+    answers = getattr(options.get("deferred_tool_results"), "approvals", {})
+    return [call_id for call_id, answer in answers.items() if answer is False or isinstance(answer, ToolDenied)]
 
 
 def _with(protection: Protection, options: Mapping[str, Any]) -> dict[str, Any]:
@@ -125,14 +130,15 @@ def _renew_ids(conversation: Conversation, asked: DeferredToolRequests, messages
 
 
 async def _end(
-    conversation: Conversation, run: Run[Any], output: Any, messages: list[ModelMessage], result: Callable[[], Any]
+    protection: Protection, run: Run[Any], output: Any, messages: list[ModelMessage], result: Callable[[], Any]
 ) -> None:
+    conversation = protection.conversation
+    assert conversation is not None
     if isinstance(output, DeferredToolRequests):
         _renew_ids(conversation, output, messages)
-        waiting = waiting_calls(messages)
-        await conversation.pause(waiting, known_to_0_2_by=waiting)
+        await conversation.pause(waiting_calls(messages), [protection.planned(call) for call in output.approvals])
         run.paused = True
         return
     if reason := odd_ending(messages):
         cut_off(conversation.attempt, f"the model's last answer ended as {reason!r}", result())
-    run.result = await conversation.attempt.finish(result())
+    run.result = await conversation.finish(result())
