@@ -9,11 +9,10 @@ import { type BeginResponse, CallEnd, ClaimState } from "./gen/intentledger/v1/l
 import { text } from "./inputs.js";
 import { Journal, type Note } from "./journal.js";
 import type { Flight, Life } from "./life.js";
+import { Line } from "./line.js";
 import { type EffectRef, type Need, tokenOf, wireNeeds } from "./needs.js";
 import { Outcomes } from "./outcomes.js";
 import { Performer } from "./performer.js";
-import { Rank } from "./line.js";
-import { Precedence } from "./precedence.js";
 import type { AnyProvider, ProviderKind } from "./provider.js";
 import { type Rebase, Resolver } from "./resolver.js";
 import { ignore, onAbort, type Signal } from "./signals.js";
@@ -44,7 +43,7 @@ export class Attempt {
   readonly #resolver: Resolver;
   readonly #claimer: Claimer;
   readonly #performer: Performer;
-  readonly #precedence: Precedence;
+  readonly #line: Line;
   readonly #outcomes: Outcomes;
   readonly #use: UseProvider;
   /** The answer to the Begin, or to its latest repeat. */
@@ -63,8 +62,8 @@ export class Attempt {
     this.#journal = new Journal(life, begun.decisions);
     this.#resolver = new Resolver(life, begun.inherited);
     this.#claimer = new Claimer(life, this.#journal, this.#resolver);
-    this.#precedence = new Precedence(life.step.patienceMs);
-    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#precedence, this.#outcomes);
+    this.#line = new Line(life.step.patienceMs, () => this.#resolver.owed());
+    this.#performer = new Performer(life, this.#journal, this.#resolver, this.#claimer, this.#line, this.#outcomes);
   }
 
   /**
@@ -126,7 +125,7 @@ export class Attempt {
   inherited(options?: CallOptions): Promise<Claim[]> {
     return this.#life.fly(options?.signal, async (signal) => {
       const standing = await this.#resolver.adoptInherited(signal);
-      if (this.#begun.inherited.some(({ state }) => state !== ClaimState.COMMITTED)) this.#begun = await this.#life.beginAgain("", signal);
+      if (this.#begun.inherited.some(({ state }) => state !== ClaimState.COMMITTED)) this.#begun = await this.#life.beginAgain(signal);
       return standing;
     });
   }
@@ -203,6 +202,20 @@ export class Attempt {
   }
 
   /**
+   * Stores a question to a person, with what the attempt has seen of the task, and releases the step. It throws `paused`,
+   * whose `approval` the attempt after a yes must have. `key` names who asks: a later question under it takes this one's place.
+   */
+  async pause(key = ""): Promise<never> {
+    const life = this.#life;
+    const { turn } = await life.fly(undefined, async (flight) => {
+      await this.#journal.flush(flight);
+      return must(await life.send("pauseTurn", { key: `pause ${text("key", key)}`, seen: flight.seen }, flight));
+    });
+    await this.release();
+    throw new LedgerError("paused", `${life.ref.task}/${life.ref.step} waits for an approval`, { approval: turn });
+  }
+
+  /**
    * Gives the step up, so that a retry need not wait for the lease. It interrupts the
    * attempt's waits, but lets provider calls end and be recorded first. It does nothing once
    * the attempt is over, and never throws: failing that, the lease's expiry does the same.
@@ -217,8 +230,8 @@ export class Attempt {
 
   async #finish(result: Uint8Array, signal: Signal): Promise<Uint8Array> {
     await this.#resolver.adoptInherited(signal);
-    const { task, step, requires, leaveUnfounded } = this.#life.step;
-    const request = { result, requires, leaveUnfounded, calls: this.#outcomes.forFinish(`${task}/${step}`), seen: this.#life.seen };
+    const { task, step, requires, leaveUnfounded, allowUndone } = this.#life.step;
+    const request = { result, requires, leaveUnfounded, allowUndone, calls: this.#outcomes.forFinish(`${task}/${step}`), seen: this.#life.seen };
     await this.#journal.flush(signal);
     await this.#life.finishing(result, async () => {
       for (const wait = this.#life.wait(signal); ; ) {
@@ -233,11 +246,13 @@ export class Attempt {
   }
 
   #resolve(token: string, how: "keep" | "cancel", signal: AbortSignal | undefined, rebase?: Rebase): Promise<Claim> {
-    return this.#fly(signal, async (flight) => {
-      await toolCallOf(this.#life)?.admit({ [how]: token }, flight);
-      flight.timeOut = ignore; // A cancel goes on once it is sent.
-      return this.#precedence.inOrder(this.#precedence.arrive(), Promise.resolve({ rank: Rank.Accounting, kinds: [] }), flight, () => this.#resolver.resolve(this.#life.wait(flight), token, how, rebase));
-    });
+    return this.#fly(signal, (flight) =>
+      this.#line.hold([], async () => {
+        const turn = await toolCallOf(this.#life)?.admit({ [how]: token }, flight);
+        flight.timeOut = ignore; // A cancel goes on once it is sent.
+        return this.#resolver.resolve(this.#life.wait(flight), token, how, rebase, turn);
+      }),
+    );
   }
 
   /** Admits a call that a model may have asked for. The framework's signal, which carries a tool's timeout, reaches it too. */

@@ -33,7 +33,7 @@ export class Caller {
     const pass = this.life.bridge.probe?.calling();
     const sent = await this.#send(flight, [granted], state, pass, () => call(state.grantFor(granted)));
     const rest = await ("error" in sent
-      ? this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error))
+      ? this.#recordFailure(flight, granted, state, sent.error, state.sentNothing(sent.error))
       : this.#recordReceipt(flight, granted, sent.value, state, lastWord));
     if ("value" in sent) state.assumeSent();
     if (pass && "value" in sent) await pass("after_commit");
@@ -53,11 +53,11 @@ export class Caller {
     });
     const failedUnread = "value" in sent && sent.value.every((outcome) => outcome instanceof Error) && state.sealIfUnused();
     const records = group.map((granted, i) => {
-      if ("error" in sent) return this.#recordFailure(flight, granted, sent.error, state.sentNothing(sent.error));
+      if ("error" in sent) return this.#recordFailure(flight, granted, state, sent.error, state.sentNothing(sent.error));
       const outcome = sent.value[i];
       // A gap, as from a failed lookup in the provider's answer, is no proof of an effect.
       const error = outcome === undefined ? invalid("the batch call gave no outcome for this item") : outcome;
-      if (error instanceof Error) return this.#recordFailure(flight, granted, error, failedUnread || error instanceof Declined);
+      if (error instanceof Error) return this.#recordFailure(flight, granted, state, error, failedUnread || error instanceof Declined);
       return this.#recordReceipt(flight, granted, outcome, state);
     });
     await Promise.allSettled(records);
@@ -93,19 +93,19 @@ export class Caller {
   }
 
   async #recordReceipt(flight: Flight, granted: Granted, accepted: Accepted<unknown>, state: GrantState, lastWord?: LastWord): Promise<Rest> {
-    if (state.withoutToken) await state.reportUnread();
+    await state.reportIfUnread();
     try {
       const claim = await this.#commit(flight, granted, accepted, state.chargedFor(granted.claim.token), lastWord);
       this.resolver.note(claim);
       // As when what it needs went during the call. It stands after all if its provider will not undo it.
-      if (claim.state === "cancelling" || claim.state === "compensated") return () => this.#adopt(flight, granted.claim, (gone) => ended([gone]));
+      if (claim.state === "cancelling" || (claim.state === "compensated" && !isMade(claim))) return () => this.#adopt(flight, granted.claim, (gone) => ended([gone]));
       return () => Promise.resolve(claim);
     } catch (error) {
       if (isCode(error, "invalid")) {
         // The provider has acted, but this receipt cannot be stored. Its check will bring one, if it has a token to go by.
         const { receipt, pending } = unwrap(accepted);
         const { observed } = this.life;
-        if (!(state.withoutToken || observed) || receipt === undefined) return this.#recordFailure(flight, granted, error, false);
+        if (!(state.withoutToken || observed) || receipt === undefined) return this.#recordFailure(flight, granted, state, error, false);
         const rest = await this.#recordReceipt(flight, granted, pending ? new Pending(undefined) : undefined, state);
         return observed ? async () => ({ ...(await rest()), receipt }) : rest;
       }
@@ -132,7 +132,7 @@ export class Caller {
   }
 
   /** The rest is to wait for the call's check, unless the ledger's record says that nothing happened. */
-  async #recordFailure(flight: Flight, granted: Granted, cause: unknown, declined: boolean): Promise<Rest> {
+  async #recordFailure(flight: Flight, granted: Granted, state: GrantState, cause: unknown, declined: boolean): Promise<Rest> {
     const unsent = declined && !(cause instanceof Declined);
     const pauses = isControlFlow(cause);
     const explain = (error: unknown): never => {
@@ -140,7 +140,7 @@ export class Caller {
       if (!(error instanceof LedgerError) || error.code === "not_performed") throw error;
       throw error.saying(`${error.message} (the call failed: ${messageOf(cause)})`, { cause });
     };
-    const answer = await this.life.report("fail", { token: granted.claim.token, declined }, flight).catch(explain);
+    const answer = await this.life.report("fail", { token: granted.claim.token, declined, tokenUnread: state.mayBeUntraceable(cause) }, flight).catch(explain);
     // Even a decline voids nothing if the provider has confirmed the effect meanwhile.
     const isVoid = answer instanceof LedgerError ? (ownClaimIn(answer, granted) ?? explain(answer)).state === "void" : !answer.claim || answer.claim.state === ClaimState.VOID;
     if (pauses) this.resolver.loose = true; // Nobody waits for its check.
@@ -156,7 +156,7 @@ export class Caller {
       if (!hasAdvice(error)) toolCallOf(this.life)?.mention(listing(ADVICE.parked, [open]));
       throw error;
     });
-    if (claim.state !== "committed") throw failure(claim);
+    if (!isMade(claim)) throw failure(claim);
     return claim;
   }
 }
@@ -165,6 +165,11 @@ export function notPerformed(cause: unknown): LedgerError {
   // Only a decline's words were written to be shown. Other errors may hold URLs or keys.
   const reason = cause instanceof Declined && cause.message ? ` Its reason: ${data(cause.message)}` : "";
   return new LedgerError("not_performed", `the effect did not happen: ${messageOf(cause)}`, { cause, advice: ADVICE.notPerformed + reason });
+}
+
+/** A release that leaves nothing of its hold ends the sale, which is what was asked for. */
+function isMade({ state, purpose, ended }: Claim): boolean {
+  return state === "committed" || (state === "compensated" && purpose === "release" && !ended);
 }
 
 /** The claim as it is, if its Commit or Fail was refused because a provider's report or a person came first. */

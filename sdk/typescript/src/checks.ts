@@ -1,9 +1,9 @@
 // Ready checks for the four kinds of provider. Whatever their functions throw is "unknown",
 // but for a Throttled or an EndedAtProvider: a failure never means that nothing happened.
 import type { Claim } from "./claim.js";
-import type { Grant } from "./effect.js";
+import type { Grant, Order } from "./effect.js";
 import { EndedAtProvider, invalid, Throttled } from "./errors.js";
-import { toBeAwaited } from "./grant.js";
+import { orderOf, toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
 import { type Accepted, Confirmed, unwrap } from "./pending.js";
 import { bareRecords, type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
@@ -53,7 +53,7 @@ export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search
 }
 
 /** What a repeat has of the grant that the first call had. The ledger keeps no needs for it: put what they decide in the request. */
-export type RepeatGrant = Pick<Grant, "readToken" | "fence" | "amended" | "refunded" | "signal"> & { token: string };
+export type RepeatGrant = Order & Pick<Grant, "readToken" | "signal"> & { token: string };
 
 export interface IdempotencyKeys<Request, Receipt> {
   /** Sends the journaled request again, exactly, with the token as its key. Like the tool, it returns a Pending if the provider has only accepted the call. */
@@ -96,9 +96,9 @@ export function idempotentCheck<Request = unknown, Receipt = unknown>(keys: Idem
     }
     try {
       const limitMs = Math.min(marginMs / 2, 2 ** 31 - 1);
-      const { request, token, fence, amended, refunded } = claim;
+      const { request, token } = claim;
       const readToken = () => toBeAwaited(() => Promise.resolve(token));
-      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { readToken, token, fence, amended, refunded, signal: limited.native }));
+      const receipt = await within(limitMs, signal, async (limited) => keys.repeat(request, { ...orderOf(claim, request), readToken, token, signal: limited.native }));
       return exists(receipt);
     } catch (error) {
       if (error instanceof EndedAtProvider) throw error;

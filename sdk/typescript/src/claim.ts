@@ -2,6 +2,7 @@ import { type Codec, decodeReceipt } from "./codec.js";
 import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, MAX_NAME, text } from "./inputs.js";
+import { type Part, partOf } from "./money.js";
 
 /** A half-open range, such as the nights of a stay. A bound comes back as a bigint only if no number holds it. */
 export interface Span {
@@ -19,7 +20,7 @@ export interface Intent {
 export type ClaimState = Lowercase<Exclude<keyof typeof v1.ClaimState, "UNSPECIFIED">>;
 
 /** An earlier form of an amended effect. Its amount is the total that it then had. Only the original has its request. */
-export interface Amended<Receipt = unknown> extends Pick<Claim<unknown, Receipt>, "token" | "request" | "receipt" | "amount"> {
+export interface Amended<Receipt = unknown> extends Pick<Claim<unknown, Receipt>, "token" | "request" | "receipt" | "amount">, Part {
   /** The answer had no room for the receipt, so reading that throws. Never so in a check or a cancel. */
   readonly receiptLeftOut: boolean;
 }
@@ -28,7 +29,7 @@ export interface Amended<Receipt = unknown> extends Pick<Claim<unknown, Receipt>
 export type LooseEnd = Lowercase<Exclude<keyof typeof v1.LooseEnd, "UNSPECIFIED">>;
 
 /** The ledger's record of one provider call. */
-export interface Claim<Request = unknown, Receipt = unknown> {
+export interface Claim<Request = unknown, Receipt = unknown> extends Part {
   /** What the call carries, as its idempotency key or reference. */
   readonly token: string;
   readonly task: string;
@@ -47,7 +48,7 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   /** The answer had no room for `request`, `receipt` and `amended`. Never so in a check, or from `inherited`. */
   readonly payloadsLeftOut: boolean;
   readonly budget: string;
-  /** In minor units: reserved until known, then actual. It is NaN if it is unknown, so that no sum can leave it out. */
+  /** What its sale has paid and holds, in minor units: reserved until known, then actual. It is NaN if it is unknown, so that no sum can leave it out. */
   readonly amount: number;
   /** Its place among the task's effects; 0 if never committed. */
   readonly commitSeq: number;
@@ -66,8 +67,12 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   /** That was said of a part of this amended effect, so a person must look. */
   readonly disputed: boolean;
   readonly looseEnds: readonly LooseEnd[];
-  /** What amendments gave back, of it and of the effects that it replaces. */
+  /** What was given back, of it and of the effects that it replaces. */
   readonly refunded: number;
+  /** The token of the first claim of the room or payment that this one continues, across amendments, replacements and cancellations. */
+  readonly lineage: string;
+  /** With the loose end "step_died": the step to retry. */
+  readonly stoppedStep: string;
   /** One line for a model, on a claim that was refused over, kept or cancelled. Otherwise empty. */
   readonly summary: string;
   /** It was claimed by `performAll`. */
@@ -76,7 +81,7 @@ export interface Claim<Request = unknown, Receipt = unknown> {
   readonly traceId: string;
   /** The effect whose place it takes. */
   readonly follows: { token: string; how: "replace" | "swap" | "amend" } | undefined;
-  /** For an amendment: the effects that it changes, the original first. A cancel must undo them all. */
+  /** For an amendment or a follow-up: the sale's earlier parts, the original first. A cancel must undo them all. */
   readonly amended: readonly Amended<Receipt>[];
   /** In a check: the greatest age that the claiming worker's clock, the cluster's and this one's suggest. */
   readonly ageMs?: number;
@@ -85,7 +90,9 @@ export interface Claim<Request = unknown, Receipt = unknown> {
 /** Takes a claim that the ledger always sends. Payloads are decoded when they are read. */
 export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
   if (!claim?.intent) throw new Error("intentledger: an answer lacks its claim");
+  const amount = claim.amountUnknown ? NaN : Number(claim.amount);
   return {
+    ...partOf(claim.token, amount, claim.part),
     token: claim.token,
     task: claim.task,
     step: claim.step,
@@ -102,7 +109,7 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     },
     payloadsLeftOut: claim.payloadsLeftOut,
     budget: claim.budget,
-    amount: claim.amountUnknown ? NaN : Number(claim.amount),
+    amount,
     commitSeq: Number(claim.commitSeq),
     commitEpoch: Number(claim.commitEpoch),
     claimedAtMs: Number(claim.claimedAtMs),
@@ -113,6 +120,8 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     disputed: claim.disputed,
     looseEnds: claim.looseEnds.map((end) => (v1.LooseEnd[end] as string | undefined)?.toLowerCase() as LooseEnd),
     refunded: Number(claim.refunded),
+    lineage: claim.lineage || claim.token,
+    stoppedStep: claim.stoppedStep,
     summary: claim.summary,
     grouped: claim.grouped,
     traceId: claim.traceId,
@@ -123,6 +132,7 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
 
 function amendedOf(codec: Codec, part: v1.Amended): Amended {
   return {
+    ...partOf(part.token, Number(part.amount), part.part),
     token: part.token,
     get request() {
       return codec.decode(part.request);

@@ -5,7 +5,7 @@ import { type Claim as WireClaim, type ClaimResponse, IfDiffers, type StartUnrea
 import { startUnread } from "./grant.js";
 import { MAX_PAYLOAD } from "./inputs.js";
 import type { Journal, Note } from "./journal.js";
-import type { Flight, Life } from "./life.js";
+import type { Flight, Life, TurnRef } from "./life.js";
 import type { Shown } from "./needs.js";
 import type { Slot } from "./plan.js";
 import type { ProviderKind } from "./provider.js";
@@ -16,7 +16,7 @@ import { MIN_ROUND_MS, type Wait } from "./wait.js";
 /** Keeps a Claim well within the ledger's limits. */
 const NOTES_PER_CLAIM = 100;
 
-type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; startUnread: StartUnread };
+type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; turn?: TurnRef; startUnread: StartUnread };
 
 /** A Claim, or if it is grouped, a ClaimAll. */
 interface Request {
@@ -84,7 +84,7 @@ export class Claimer {
 
   /** Waits as a claim would until its needs are met, and returns them. */
   async needsOf(flight: Flight, slot: Slot): Promise<Shown> {
-    const request = { ...slot, claimId: randomUUID(), seen: flight.seen, dry: { needsOnly: true } };
+    const request = { ...slot, claimId: randomUUID(), seen: flight.seen, turn: flight.turn, dry: { needsOnly: true } };
     const { needs, refunded } = await this.dry(flight, (waitMs) => this.life.send("claim", { ...request, waitMs }, flight));
     return { needs: needs.map((need) => claimOf(this.life.bridge.codec, need)), refunded: Number(refunded) };
   }
@@ -117,7 +117,7 @@ export class Claimer {
     for (;;) {
       if (disowned !== this.#disowned.size) [named, disowned] = [withNewIds(), this.#disowned.size]; // An id's grant may be among them.
       const decisions = grouped ? [] : this.journal.unsent;
-      const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, seen: flight.seen }));
+      const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, seen: flight.seen, turn: flight.turn }));
       const answer = await this.#send({ members, grouped, waitMs: look ? 0 : wait.next() }, flight);
       if (!(answer instanceof LedgerError)) {
         const answers = answer.map((response, i) => this.#answerOf(response, slots[i]));

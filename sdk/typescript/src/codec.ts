@@ -110,8 +110,8 @@ export function encode(codec: Codec, field: string, value: unknown): Uint8Array 
 }
 
 /** A check sends a request again, and a retry's is compared with it. So it must hold the whole call. */
-export function encodeRequest(codec: Codec, value: unknown): Uint8Array {
-  return encode(codec === json ? { ...json, encode: (request) => toBytes(request, refuseHidden) } : codec, "request", value);
+export function encodeRequest(codec: Codec, value: unknown, field = "request"): Uint8Array {
+  return encode(codec === json ? { ...json, encode: (request) => toBytes(request, refuseHidden) } : codec, field, value);
 }
 
 /** Refuses an object with no toJSON that keeps its data where JSON cannot see it. */

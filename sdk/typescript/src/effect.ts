@@ -1,4 +1,5 @@
 import type { Amended, Claim, Intent } from "./claim.js";
+import type { FollowUp, Part, Purpose, Terms } from "./money.js";
 import type { Basis, EffectRef, Need } from "./needs.js";
 import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
@@ -7,8 +8,23 @@ import type { AnyProvider } from "./provider.js";
 export const POLICIES = ["refuse", "keep", "replace", "swap", "keep_or_swap"] as const;
 export type Policy = (typeof POLICIES)[number];
 
+/** What a call is to do. A check that repeats the call is told the same. */
+export interface Order extends Pick<Part, "purpose" | "currency" | "key" | "sale" | "paid" | "held" | "releasesRest"> {
+  /** As it is stored. */
+  readonly request: unknown;
+  /** What to send. With a purpose it may be less than was asked for, even 0, since the ledger takes earlier refunds off. */
+  readonly amount: number;
+  /** For an amendment or a follow-up: the sale's earlier parts, the original first. */
+  readonly amended: readonly Amended[];
+  /** The original's receipt, which names the payment that a capture or a refund acts on. */
+  readonly saleReceipt: unknown;
+  /** Grows with every claim in the task. */
+  readonly fence: number;
+  readonly refunded: number;
+}
+
 /** The right to make one provider call. */
-export interface Grant extends Basis {
+export interface Grant extends Basis, Order {
   /**
    * Gives the token that goes with the call, as its idempotency key or reference. Await it just before
    * sending. At an idempotent or fencing provider, a call that throws, is aborted or dies before this
@@ -18,10 +34,6 @@ export interface Grant extends Basis {
   readonly readToken: () => PromiseLike<string>;
   /** @deprecated Use `readToken`. Destructuring hides when this is read, so at an idempotent provider it throws. */
   readonly token: string;
-  /** Grows with every claim in the task. */
-  readonly fence: number;
-  /** For an amendment: the effects that it changes, the original first. */
-  readonly amended: readonly Amended[];
   /** Aborts if the attempt is fenced or ends; at the deadline, two seconds later if the token has been read. Pass it to the call. */
   readonly signal: AbortSignal;
   /**
@@ -32,7 +44,7 @@ export interface Grant extends Basis {
 }
 
 /** A provider call to be made at most once for its intent. */
-export interface Effect<Receipt> {
+export interface Effect<Receipt> extends Terms {
   intent: Intent;
   /** A provider's name, or the provider itself, whose chores this process then serves. */
   provider: string | AnyProvider;
@@ -60,7 +72,7 @@ export interface Effect<Receipt> {
   onLoss?: "list" | "cancel";
   /** An effect, in any slot, whose place this one takes. That is cancelled first, or last if `ifDiffers` is "swap". */
   replaces?: EffectRef;
-  /** An effect that the call changes in place. `amount` is the new total. Provider, budget and kind must be that effect's. */
+  /** An effect that the call changes in place. `amount` is the new total. Provider, budget and kind must be that effect's. For money, state a `purpose` instead. */
   amends?: EffectRef;
   /** Runs before anything is claimed or cancelled, and what it throws reaches the caller. It is the place for approvals. Only true or nothing lets the call go. */
   before?: () => unknown;
@@ -80,7 +92,8 @@ export interface Effect<Receipt> {
 }
 
 /** One effect of a batch. */
-export interface Member extends Pick<Effect<unknown>, "intent" | "budget" | "needs" | "onLoss"> {
+export interface Member extends Pick<Effect<unknown>, "intent" | "budget" | "currency" | "net" | "needs" | "onLoss"> {
+  purpose?: Exclude<Purpose, FollowUp>;
   request?: unknown;
   amount?: number;
   ifDiffers?: "refuse" | "keep";

@@ -16,6 +16,7 @@ export type ErrorCode =
   | "unfounded"
   | "stale"
   | "differs"
+  | "withheld"
   // Other failures of a request.
   | "invalid"
   | "not_found"
@@ -25,7 +26,7 @@ export type ErrorCode =
   | "internal"
   // What the SDK finds by itself.
   | "not_performed"
-  | "withheld"
+  | "paused"
   | "sealed"
   | "deadline"
   | "ended"
@@ -52,6 +53,7 @@ interface Details extends ErrorOptions {
   missing?: Intent;
   undone?: Undone;
   version?: number;
+  approval?: string;
   advice?: string;
   mayPass?: boolean;
   view?: string;
@@ -68,6 +70,8 @@ export class LedgerError extends Error {
   readonly undone: Undone | undefined;
   /** Of a provider's settings, if `setProvider` had another. */
   readonly version: number | undefined;
+  /** Set if the code is `paused`. Once a person has said yes, pass it as the step's `approval`. */
+  readonly approval: string | undefined;
   /** The code is `unresolved`, and a claim was still in doubt after the step's whole patience. */
   readonly parked: boolean;
   /** The effect that was cancelled in order to be replaced, before this failure. It is gone. */
@@ -100,6 +104,7 @@ export class LedgerError extends Error {
     this.standing = details.standing ?? [];
     this.undone = details.undone;
     this.version = details.version;
+    this.approval = details.approval;
     this.advice = details.advice;
     this.mayPass = details.mayPass ?? false;
     this.view = details.view;
@@ -139,6 +144,13 @@ const CONTROL_FLOW = ["GraphInterrupt", "NodeInterrupt", "ParentCommand", "Cance
 /** Whether an error is a framework's signal to itself, which neither a receipt nor another error may replace. */
 export function isControlFlow(error: unknown): boolean {
   return error instanceof Error && (CONTROL_FLOW.includes(error.name) || Reflect.get(error, "is_bubble_up") === true);
+}
+
+/** Whether an error, or one of its causes, is a timeout or a broken connection, after which a request may have arrived. */
+export function isOfTheNetwork(error: unknown, depth = 0): boolean {
+  if (!(error instanceof Error) || error instanceof LedgerError || depth > 10) return false;
+  const names = [error.name, error.constructor.name, Reflect.get(error, "code") as unknown].filter((name) => typeof name === "string");
+  return /Timeout|Connection|AbortError|ECONNRESET|ECONNABORTED|ETIMEDOUT|EPIPE|UND_ERR_SOCKET/.test(names.join()) || isOfTheNetwork(error.cause, depth + 1);
 }
 
 export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerError {

@@ -1,6 +1,7 @@
+import type { Claim } from "./claim.js";
 import type { Granted } from "./claimer.js";
-import type { Grant } from "./effect.js";
-import { Declined, invalid, isCode, LedgerError, must } from "./errors.js";
+import type { Grant, Order } from "./effect.js";
+import { Declined, invalid, isCode, isOfTheNetwork, LedgerError, must } from "./errors.js";
 import { StartUnread } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
@@ -17,6 +18,11 @@ export function startUnread(kind: ProviderKind | undefined): StartUnread {
   return kind === "idempotent" ? StartUnread.ALWAYS : StartUnread.UNSPECIFIED;
 }
 
+export function orderOf({ purpose, ownAmount, currency, key, sale, paid, held, releasesRest, amended, fence, refunded }: Claim, request?: unknown): Order {
+  const saleReceipt = amended[0]?.receiptLeftOut ? undefined : amended[0]?.receipt;
+  return { purpose, amount: ownAmount, currency, key, sale, paid, held, releasesRest, request, amended, saleReceipt, fence, refunded };
+}
+
 /** The SDK's side of the grants for one call. It knows whether the call has read a token. */
 export class GrantState {
   /** Settles once the amounts charged have reached the ledger, with the failure if the last one was not recorded. */
@@ -25,6 +31,7 @@ export class GrantState {
   readonly #charged = new Map<string, bigint>();
   readonly #stop = new Stop();
   #state: "unread" | "read" | "sealed" = "unread";
+  #fenceRead = false;
   #amountsSent = 0n;
   #markingRead: Promise<void> | undefined;
   #markingUnread: Promise<void> | undefined;
@@ -41,11 +48,21 @@ export class GrantState {
     this.#kind = life.observed ? undefined : (kind ?? assumed);
   }
 
-  grantFor({ claim: { token, fence, amended, refunded }, needs }: Granted): Grant {
+  grantFor({ claim, needs, payloads }: Granted): Grant {
+    const { token, fence, refunded } = claim;
+    const { codec } = this.life.bridge;
+    const readFence = () => ((this.#fenceRead = true), fence);
     const [kind, stop] = [this.#kind, this.#stop];
     const take = () => this.#take(token);
     const basis = basisOf(() => ({ needs, refunded }));
     return {
+      ...orderOf(claim),
+      get request() {
+        return codec.decode(payloads.request);
+      },
+      get fence() {
+        return readFence();
+      },
       readToken: () => toBeAwaited(() => this.#read(token)),
       // eslint-disable-next-line @typescript-eslint/no-deprecated -- This is its definition.
       get token() {
@@ -53,9 +70,6 @@ export class GrantState {
         if (kind === "idempotent") throw invalid("at this provider, use `await grant.readToken()` just before sending, in place of grant.token");
         return take();
       },
-      fence,
-      amended,
-      refunded,
       get needs() {
         return basis.needs;
       },
@@ -110,15 +124,21 @@ export class GrantState {
     return this.#kind !== undefined && this.#state !== "read";
   }
 
+  /** Whether a call that threw may have gone out with nothing by which a search could find it. */
+  mayBeUntraceable(thrown: unknown): boolean {
+    return this.#kind === undefined && this.#state === "unread" && !this.#fenceRead && isOfTheNetwork(thrown);
+  }
+
   /** Whether it is certain that no call was sent. If so, none will be. Only at a provider of a known kind does every call carry the token. */
   sealIfUnused(): boolean {
     if (this.#kind && this.#state !== "read") this.#state = "sealed";
     return this.#state === "sealed";
   }
 
-  /** For a call that returned with no token. A fencing provider's grant starts as read, and the ledger lists a commit only if it knows better. */
-  async reportUnread(): Promise<void> {
-    if (this.#kind === "fencing") await (this.#markingUnread ??= this.#mark(false).catch(ignore));
+  /** For a call that returned. A fencing provider's grant starts as read, and the ledger lists a commit only if it knows better. An observer counts it. */
+  async reportIfUnread(): Promise<void> {
+    const matters = this.#kind === "fencing" || (this.life.observed && !this.#fenceRead);
+    if (matters && this.#state !== "read") await (this.#markingUnread ??= this.#mark(false).catch(ignore));
   }
 
   /** The Commit carries the amount too. This is for a call whose answer is lost. */

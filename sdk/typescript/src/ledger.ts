@@ -6,18 +6,19 @@ import { ChoreWorker } from "./chores.js";
 import type { Claim } from "./claim.js";
 import { json } from "./codec.js";
 import { invalid, isCode, must } from "./errors.js";
-import { Gate } from "./gen/intentledger/v1/ledger_pb.js";
-import { integer, oneOf, text } from "./inputs.js";
+import { integer } from "./inputs.js";
 import { Life } from "./life.js";
+import { type FollowUp, type MoneyEntry, readEntries } from "./money.js";
 import { Observer } from "./observe/observer.js";
 import { StandIn } from "./observe/standin.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
 import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
-import { type Entry, readEffects, readStanding, readTask, type Standing, type Task } from "./reads.js";
-import { report, type ReportOptions, type ReportOutcome } from "./report.js";
+import { type Entry, readEffects, readStanding, type Standing } from "./reads.js";
+import { record, type RecordOptions, report, type ReportOptions, type ReportOutcome } from "./report.js";
 import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
+import { readTask, type Task, type TaskSettings, wireTask } from "./task.js";
 import { effectOf, foresight, type Tool, valueFor } from "./tool.js";
 import { traced } from "./tracing.js";
 import { Twins } from "./twins.js";
@@ -26,15 +27,6 @@ import { Twins } from "./twins.js";
 export interface Finished {
   done: true;
   result: unknown;
-}
-
-export interface TaskSettings {
-  /** Limits by name, in minor units: the whole set. */
-  budgets?: Record<string, number>;
-  /** Whose new claims an unresolved claim holds up. Default "task". */
-  gate?: "task" | "step";
-  /** Of the settings being replaced: 0 the first time. With any other, only a change of nothing succeeds. */
-  version?: number;
 }
 
 /** Chores are for any task, so they must not run in the attempt, trace or baggage of the call that starts their worker. */
@@ -160,13 +152,7 @@ export class Ledger {
 
   /** Returns the version of the settings that now stand. Every agent of a task may send the same ones. */
   async setTask(task: string, settings: TaskSettings, options?: CallOptions): Promise<number> {
-    const budgets = Object.entries(settings.budgets ?? {}).map(([name, limit]) => [text("a budget's name", name), integer(`budget ${name}`, limit)] as const);
-    const request = {
-      task: text("task", task),
-      budgets: Object.fromEntries(budgets),
-      gate: oneOf("gate", settings.gate ?? "task", ["task", "step"]) === "step" ? Gate.STEP : Gate.TASK,
-      settingsVersion: integer("version", settings.version ?? 0, 0n),
-    };
+    const request = wireTask(task, settings);
     const set = async (how?: SendOptions) => Number(must(await this.#bridge.send("setTask", request, how)).settingsVersion);
     if (this.#observer && !settings.version) return this.#observer.setTask(task, () => set({ idle: true }));
     const refusal = await this.#observer?.awaitSettings(task, options?.signal);
@@ -191,6 +177,19 @@ export class Ledger {
    */
   async report(token: string, outcome: ReportOutcome, options: ReportOptions = {}): Promise<Claim> {
     return report(this.#bridge, token, outcome, options);
+  }
+
+  /**
+   * Records a follow-up that was made outside the ledger, such as a refund from the provider's dashboard. The token is that of any
+   * part of its sale. Repeats are harmless. It throws `unresolved` while a call of that sale is under way: have it delivered again.
+   */
+  async record(token: string, purpose: FollowUp, options: RecordOptions): Promise<Claim> {
+    return record(this.#bridge, token, purpose, options);
+  }
+
+  /** Every move of a task's money after the given id, in order. They add up to its totals. The read is linearizable. */
+  async entries(task: string, options?: CallOptions & { after?: number }): Promise<MoneyEntry[]> {
+    return readEntries(this.#bridge, task, integer("after", options?.after ?? 0, 0n), options?.signal);
   }
 
   /** A task's log of commits and of their ends after the given seq, in order. The read is linearizable. */

@@ -10,10 +10,18 @@ import type { Halfway } from "./succession.js";
 import { freshPartOf } from "./thread/messages.js";
 import { Wait } from "./wait.js";
 
+/** Names one call of a turn that the ledger has stored. */
+export interface TurnRef {
+  turn: string;
+  call: string;
+}
+
 /** A call of one of the attempt's methods that has not returned yet. It is aborted when the attempt ends. */
 export class Flight extends Stop {
   /** It holds a grant, so a release must wait for it. */
   calling = false;
+  /** Set if the ledger is to hold its claim, keep or cancel to the order of a turn. */
+  turn: TurnRef | undefined;
   /** For its claims. */
   traceId = "";
   /** The effect that the ledger has shown it to be cancelling, or to have cancelled, to make room for its claim. */
@@ -97,8 +105,8 @@ export class Life {
   }
 
   async begin(): Promise<BeginResponse> {
-    const { task, step, leaseMs, takeover, rank, reopen } = this.step;
-    const request = { task, step, leaseMs, takeover, rank, reopen };
+    const { task, step, leaseMs, takeover, rank, reopen, requires, approval } = this.step;
+    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval };
     let lost = 0;
     for (const wait = this.wait(this.signal); ; ) {
       const sentAt = new Moment();
@@ -111,7 +119,7 @@ export class Life {
       if (!(answer instanceof LedgerError)) {
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
         this.seen = answer.view;
-        if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref, rank > 0n);
+        if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
       if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {
@@ -128,10 +136,10 @@ export class Life {
     }
   }
 
-  /** Repeats the Begin, for its briefing as of now. With a saved view, the answer also tells what has changed since that. */
-  async beginAgain(resumes: string, signal: Signal): Promise<BeginResponse> {
-    const { task, step, leaseMs, rank } = this.step;
-    const begun = must(await this.send("begin", { task, step, leaseMs, rank, resumes, attemptId: this.#attemptId }, signal));
+  /** Repeats the Begin, for its briefing as of now. With a paused turn's id, the attempt carries that on, and hears what has changed since. */
+  async beginAgain(signal: Signal, resumesTurn?: string): Promise<BeginResponse> {
+    const { task, step, leaseMs, rank, approval } = this.step;
+    const begun = must(await this.send("begin", { task, step, leaseMs, rank, approval, resumesTurn, attemptId: this.#attemptId }, signal));
     if (begun.attempt?.epoch !== this.ref.epoch) this.end(leaseLost(this.ref));
     this.signal.throwIfAborted();
     return begun;

@@ -1,123 +1,151 @@
-// Two rules order an attempt's parallel calls.
+// Orders an attempt's parallel calls, with no timer. The ledger itself lets no money move while a booking is owed.
 //
-// A retry that is refused over an effect which it inherited may start nothing else, such as the charge
-// for that hotel. The ledger sees to that. So calls go by rank, and the refusal reaches the ledger
-// before the charge, whichever was made first.
-//
-// And in any attempt, a call goes after the changes of what it needs that were started before it.
-// Otherwise it would pay for what is about to go. Where the two rules disagree, this one holds.
-import { isSameName as same } from "./claim.js";
+// - A call goes after the changes of what it needs that were started before it, or it would pay for what is about to go.
+// - While a retry owes effects, calls that bear on those go first. A refusal over one then holds back all that is new.
+// - A call that is `drift` asks again once a parallel call has got on, which may have repeated what was owed.
+import { AsyncLocalStorage } from "node:async_hooks";
+import { ADVICE } from "./advice.js";
+import { type Claim, type Intent, isSameName } from "./claim.js";
+import { isCode, LedgerError } from "./errors.js";
 import { IfDiffers } from "./gen/intentledger/v1/ledger_pb.js";
-import type { Slot } from "./plan.js";
+import type { Plan } from "./plan.js";
+import { abortable, type Signal, within } from "./signals.js";
 
-/** Parallel calls go in this order while an inherited effect is owed. */
-export enum Rank {
-  /** Nothing is owed. It neither waits by rank nor is waited for. */
+/** Lets a call with no patience still wait for a parallel one that is as good as answered. */
+const LEAST_WAIT_MS = 1_000;
+
+/** How directly a call bears on the effects that are owed. */
+enum Bearing {
   None,
-  /** A keep, a cancel, or a claim that meets or changes an effect. Charges beside it may need what it makes. */
-  Accounting,
-  /** The guard of such a claim makes it, and it may be granted. */
-  Lent,
-  /** A batch that meets some effects, and asks for others that have needs. */
-  Mixed,
-  /** A change that has needs, and so may pay for what another call is refused. */
-  Changing,
-  /** The ledger would refuse it as things stand. */
-  Refused,
-  /** The ledger grants it unless another was refused first. */
-  New,
+  SameKind,
+  /** It keeps, cancels or changes an effect, or asks for the slot of one that is owed. */
+  Direct,
 }
 
-/** What decides a call's place in the order by rank. */
-export interface Position {
-  rank: Rank;
-  kinds: readonly string[];
-}
-
-/** A call holds one while its guard runs, and another until the ledger has answered it. A swap or an amendment holds a third to its end. */
-export interface Place extends Position {
-  /** Numbers the calls as they were started. */
+/** A call's place, from its start to its end. */
+export interface Place {
   readonly arrival: number;
-  readonly slots: readonly Slot[];
-  /** That of the guard which makes this call. */
-  readonly guard: Place | undefined;
-  /** It is in its guard or its tool, either of which may itself be waiting for a call behind it. */
-  readonly withCaller?: boolean;
-  /** Its guard has made a call, which cannot wait for it. */
-  lends?: boolean;
-  /** Settles once its position is known. */
-  ranked?: Promise<void>;
+  /** A keep or a cancel has none. */
+  readonly plans: readonly Plan[];
+  /** That of the call whose guard or tool makes this one. */
+  readonly outer: Place | undefined;
+  /** The ledger has answered its claim, or it has ended. */
+  answered: boolean;
+  /** It waits here for other calls. */
+  waiting: boolean;
 }
 
+const current = new AsyncLocalStorage<Place>();
+
+/** An attempt's calls that are under way. */
 export class Line {
-  readonly places = new Set<Place>();
+  readonly #places = new Set<Place>();
+  #arrivals = 0;
+  /** Counts the calls that have been answered or have ended. */
+  #progress = 0;
+  #wakers: (() => void)[] = [];
 
-  /** The places that a call must wait for. */
-  ahead(own: Place): Place[] {
-    if (own.rank <= Rank.Accounting) return this.#where((other) => follows(own, other));
-    const behind = this.#heldUpByChange(own);
-    return this.#where((other) => follows(own, other) || (this.#yields(own, other) && !behind.has(other)));
-  }
+  constructor(
+    private readonly patienceMs: number,
+    private readonly owed: () => readonly Claim[],
+  ) {}
 
-  #where(keep: (place: Place) => boolean): Place[] {
-    return [...this.places].filter(keep);
-  }
-
-  /**
-   * It goes by rank, with one exception. A change goes before the refused calls of its own kind, which it may
-   * make grantable. But it goes after those that no change could, since their refusal must hold it back.
-   */
-  #yields(own: Place, other: Place): boolean {
-    const sharesKind = ({ kinds }: Position) => kinds.some((kind) => other.kinds.includes(kind));
-    if (other.rank === Rank.None) return false;
-    if (own.rank === Rank.Lent && other.rank === Rank.Accounting) return other.lends !== true;
-    if (own.rank === Rank.Refused && (accountsAndPays(other) || this.#repeatsAfterChange(other))) return sharesKind(own);
-    if (accountsAndPays(own) && other.rank === Rank.Refused) return ![...this.places].some((one) => accountsAndPays(one) && sharesKind(one));
-    return other.rank < own.rank;
-  }
-
-  /** Whether a call only accounts for an effect, and waits for a change that may itself wait for a refusal. */
-  #repeatsAfterChange(own: Place): boolean {
-    return own.rank === Rank.Accounting && own.kinds.length > 0 && [...this.places].some((one) => accountsAndPays(one) && follows(own, one));
-  }
-
-  /**
-   * The calls that need what this one changes, and all that wait for those. If it yielded to one, neither
-   * would ever go. That also holds for the change whose guard makes it.
-   */
-  #heldUpByChange(own: Place): Set<Place> {
-    const changes = this.#where((change) => isWithin(own, change));
-    const held = new Set(this.#where((other) => changes.some((change) => follows(other, change))));
-    for (const first of held) {
-      for (const other of this.places) if (!held.has(other) && (this.#yields(other, first) || follows(other, first))) held.add(other);
+  async hold<T>(plans: readonly Plan[], work: (place: Place) => Promise<T>): Promise<T> {
+    const place = { arrival: this.#arrivals++, plans, outer: current.getStore(), answered: false, waiting: false };
+    this.#places.add(place);
+    try {
+      return await current.run(place, work, place);
+    } finally {
+      this.#places.delete(place);
+      this.#advance(place);
     }
-    return held;
+  }
+
+  /** Sends a call's claim when its time has come, and again while that may help. */
+  async claim<T>(place: Place, signal: Signal, send: () => Promise<T>): Promise<T> {
+    const [changes, nearer] = [this.#changesAhead(place), this.#nearer(place)];
+    const inTime = await this.#wait(place, signal, () => changes.every((change) => !this.#places.has(change)) && (nearer.every(({ answered }) => answered) || this.#noneCanGetOn()));
+    if (!inTime) throw new LedgerError("drift", "DRIFT: a parallel call must go first, and has outlasted the step's patience", { advice: ADVICE.guardAhead });
+    for (;;) {
+      const progress = this.#progress;
+      try {
+        const answer = await send();
+        this.#advance(place);
+        return answer;
+      } catch (error) {
+        if (isCode(error, "drift")) await this.#wait(place, signal, () => this.#progress !== progress || this.#noneCanGetOn());
+        if (!isCode(error, "drift") || this.#progress === progress) throw error;
+      }
+    }
+  }
+
+  #changesAhead(place: Place): Place[] {
+    const needs = place.plans.flatMap((plan) => plan.neededIntents);
+    if (needs.length === 0) return [];
+    return [...this.#places].filter((other) => other.arrival < place.arrival && !isWithin(place, other) && other.plans.some((plan) => mayChange(plan, needs)));
+  }
+
+  /** The calls that bear more directly on what is owed, and do not wait for this one. */
+  #nearer(place: Place): Place[] {
+    const owed = this.owed().map(({ intent }) => intent);
+    const own = owed.length > 0 ? bearingOf(place, owed) : Bearing.Direct;
+    if (own === Bearing.Direct) return [];
+    const waitsForThis = (other: Place): boolean => isWithin(place, other) || this.#changesAhead(other).some(waitsForThis);
+    return [...this.#places].filter((other) => bearingOf(other, owed) > own && !waitsForThis(other));
+  }
+
+  /** Whether every call is waiting here, itself or through a call of its own. */
+  #noneCanGetOn(): boolean {
+    const waiting = [...this.#places].filter((place) => place.waiting);
+    return [...this.#places].every((place) => waiting.some((inner) => isWithin(inner, place)));
+  }
+
+  /** The wait is bounded, since a guard or a tool may itself be waiting for this call. Returns whether the condition came true. */
+  async #wait(place: Place, signal: Signal, isMet: () => boolean): Promise<boolean> {
+    if (isMet()) return true;
+    place.waiting = true;
+    this.#wake();
+    try {
+      return await within(Math.max(this.patienceMs, LEAST_WAIT_MS), signal, async (patient) => {
+        while (!isMet()) await abortable(new Promise<void>((resolve) => this.#wakers.push(resolve)), patient);
+        place.waiting = false; // At once, so that only one of several stuck calls goes on.
+        return true;
+      });
+    } catch {
+      place.waiting = false;
+      signal.throwIfAborted();
+      return false;
+    }
+  }
+
+  #advance(place: Place): void {
+    place.answered = true;
+    this.#progress++;
+    this.#wake();
+  }
+
+  #wake(): void {
+    for (const wake of this.#wakers.splice(0)) wake();
   }
 }
 
-function accountsAndPays({ rank }: Position): boolean {
-  return rank === Rank.Mixed || rank === Rank.Changing;
-}
-
-/** Whether a call is the other, or is made by its guard. */
+/** Whether a call is the other, or is made by its guard or its tool. */
 function isWithin(own: Place | undefined, other: Place): boolean {
-  return own !== undefined && (own.arrival === other.arrival || isWithin(own.guard, other));
+  return own !== undefined && (own === other || isWithin(own.outer, other));
 }
 
-/** Whether the other is an earlier change of what a call needs. A new claim has nothing to change, and a batch changes nothing. */
-function follows(own: Place, other: Place): boolean {
-  const change = other.slots[0];
-  if (other.arrival >= own.arrival || other.rank === Rank.New || !change || !isChange(change) || isWithin(own, other)) return false;
-  return own.slots.some(({ needs = [] }) => needs.some(({ intent }) => mayChange(change, intent)));
+function bearingOf({ plans }: Place, owed: readonly Intent[]): Bearing {
+  if (plans.length === 0 || plans.some(({ intent, changes }) => changes !== undefined || owed.some((other) => overlap(intent, other)))) return Bearing.Direct;
+  return plans.some(({ intent }) => owed.some(({ kind }) => isSameName(kind, intent.kind))) ? Bearing.SameKind : Bearing.None;
 }
 
-function isChange({ follows, ifDiffers }: Slot): boolean {
-  return follows !== undefined || (ifDiffers !== IfDiffers.REFUSE && ifDiffers !== IfDiffers.KEEP);
+function mayChange({ intent, changes, slot: { ifDiffers } }: Plan, needs: readonly Intent[]): boolean {
+  if (changes === undefined && (ifDiffers === IfDiffers.REFUSE || ifDiffers === IfDiffers.KEEP)) return false;
+  const changed = changes === undefined ? intent : { ...intent, span: undefined }; // Its base may have another span.
+  return needs.some((need) => overlap(changed, need));
 }
 
-function mayChange({ intent, follows }: Slot, needed: Slot["intent"]): boolean {
-  if (!intent || !needed) return false;
-  const [own, other] = [follows ? undefined : intent.span, needed.span]; // Its base may have another span.
-  const spansMeet = !own || !other || ((own.from ?? 0n) < (other.to ?? 0n) && (other.from ?? 0n) < (own.to ?? 0n));
-  return same(intent.kind, needed.kind) && (!intent.subject || !needed.subject || same(intent.subject, needed.subject)) && spansMeet;
+function overlap(a: Intent, b: Intent): boolean {
+  const spansMeet = !a.span || !b.span || (a.span.from < b.span.to && b.span.from < a.span.to);
+  return isSameName(a.kind, b.kind) && (!a.subject || !b.subject || isSameName(a.subject, b.subject)) && spansMeet;
 }

@@ -20,7 +20,7 @@ export function wireNeeds(needs: readonly Need[]) {
   return needs.map((need) => (isIntent(need) ? { intent: wireIntent(need) } : { token: tokenOf("each of needs that is not an intent", need) }));
 }
 
-function isIntent(need: unknown): need is Intent {
+export function isIntent(need: unknown): need is Intent {
   return typeof need === "object" && need !== null && "kind" in need;
 }
 
@@ -28,9 +28,9 @@ function isIntent(need: unknown): need is Intent {
 export interface Basis {
   /** The effects that the call needs, oldest first, with their actual amounts. */
   readonly needs: readonly Claim[];
-  /** The sum of their amounts. Reading it throws if one is unknown, or if they are of different budgets. */
+  /** The sum of their amounts. Reading it throws if one is unknown, or if they are of different budgets or currencies. */
   readonly total: number;
-  /** For a replacement: what amendments gave back of the effects that it replaces. */
+  /** For a replacement: what was given back of the effects that it replaces. With a purpose, the ledger subtracts it. */
   readonly refunded: number;
 }
 
@@ -57,8 +57,11 @@ export function basisOf(shown: () => Shown): Basis {
       const priced = read().filter(({ amount }) => amount !== 0);
       const unknown = priced.find(({ amount }) => Number.isNaN(amount));
       if (unknown) throw invalid(`the needs have no total, because the amount of ${unknown.token} is unknown`);
-      const budgets = [...new Set(priced.map(({ budget }) => budget))];
-      if (budgets.length > 1) throw invalid(`the needs have no total, because they are of the budgets ${JSON.stringify(budgets)}: pay for each with a call of its own`);
+      const units = { budgets: priced.map(({ budget }) => budget), currencies: priced.flatMap(({ currency }) => currency || []) };
+      for (const [unit, all] of Object.entries(units)) {
+        const names = [...new Set(all)];
+        if (names.length > 1) throw invalid(`the needs have no total, because they are of the ${unit} ${JSON.stringify(names)}: pay for each with a call of its own`);
+      }
       return priced.reduce((sum, { amount }) => sum + amount, 0);
     },
   };

@@ -1,7 +1,6 @@
-import { randomUUID } from "node:crypto";
-import { type Ask, toolCallOf } from "./agent/call.js";
+import { toolCallOf } from "./agent/call.js";
 import { Caller, notPerformed } from "./caller.js";
-import { type Claim, type Intent, isSameSlot } from "./claim.js";
+import type { Claim, Intent } from "./claim.js";
 import type { Answer, Claimer } from "./claimer.js";
 import { encode } from "./codec.js";
 import type { Batch, Effect, Grant, Member, Performed } from "./effect.js";
@@ -10,10 +9,9 @@ import { CallEnd, IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.
 import { list, oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
-import { type Place, type Position, Rank } from "./line.js";
+import type { Line, Place } from "./line.js";
 import type { Outcomes } from "./outcomes.js";
-import { type Plan, planOf, type Slot, type Terms } from "./plan.js";
-import type { Precedence } from "./precedence.js";
+import { type Asked, type Plan, planOf, type Slot } from "./plan.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, type Signal, within } from "./signals.js";
@@ -31,7 +29,7 @@ export class Performer {
     private readonly journal: Journal,
     private readonly resolver: Resolver,
     private readonly claimer: Claimer,
-    private readonly precedence: Precedence,
+    private readonly line: Line,
     private readonly outcomes: Outcomes,
   ) {
     this.#caller = new Caller(life, resolver);
@@ -41,16 +39,16 @@ export class Performer {
     if (typeof effect.call !== "function") throw invalid("the effect has no call");
     const plan = this.#planOf(effect);
     span.set({ kind: plan.intent.kind, provider: plan.slot.provider ?? "" });
+    // Observe-only mode holds back no call for another.
+    return this.line.hold(this.life.observed ? [] : [plan], (place) => this.#perform(flight, place, effect, plan, kind));
+  }
+
+  async #perform<R>(flight: Flight, place: Place, effect: Effect<R>, plan: Plan, kind: ProviderKind | undefined): Promise<Performed<R>> {
     let answer: Answer | undefined;
     let halfway: Halfway | undefined;
-    let leave: () => void = ignore;
     try {
-      const place = await this.#prepare(flight, effect, [plan], { plan });
-      answer = await this.#inOrder(flight, place, [plan], async () => {
-        const given = await this.#claim(flight, plan, kind).catch((error: unknown) => this.#giveUp(flight, plan, error));
-        if (given.granted && given.claim.follows && given.claim.follows.how !== "replace") leave = this.precedence.calling(place);
-        return given;
-      });
+      await this.#prepare(flight, effect, [plan]);
+      answer = await this.#inOrder(flight, place, () => this.#claim(flight, plan, kind)).catch((error: unknown) => this.#giveUp(flight, plan, error));
       this.#refuseLookalike(effect, answer);
       halfway = this.#madeRoom(flight);
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
@@ -63,20 +61,21 @@ export class Performer {
       halfway ??= this.#madeRoom(flight);
       const error = halfway ? halfway.explain(cause) : cause;
       if (halfway && !hasAdvice(error)) toolCallOf(this.life)?.mention(halfway.advice);
-      this.failed(plan.intent, (answer?.claim.follows ?? plan.slot.follows)?.token, error);
+      this.failed(plan.intent, answer?.claim.follows?.token ?? plan.changes, error);
       throw error;
-    } finally {
-      leave();
     }
   }
 
   async performAll<R>(flight: Flight, batch: Batch<R>, kind: ProviderKind | undefined): Promise<PromiseSettledResult<Performed<R>>[]> {
     if (typeof batch.call !== "function") throw invalid("the batch has no call");
     const plans = list("effects", batch.effects).map((member) => this.#planOf({ ...checked(member), provider: batch.provider }));
-    if (plans.length === 0) return [];
+    return plans.length === 0 ? [] : this.line.hold(this.life.observed ? [] : plans, (place) => this.#performAll(flight, place, batch, plans, kind));
+  }
+
+  async #performAll<R>(flight: Flight, place: Place, batch: Batch<R>, plans: Plan[], kind: ProviderKind | undefined): Promise<PromiseSettledResult<Performed<R>>[]> {
     try {
-      const place = await this.#prepare(flight, batch, plans, undefined);
-      const answers = await this.#inOrder(flight, place, plans, () => this.claimer.claimAll(flight, plans.map(({ slot }) => slot), kind));
+      await this.#prepare(flight, batch, plans);
+      const answers = await this.#inOrder(flight, place, () => this.claimer.claimAll(flight, plans.map(({ slot }) => slot), kind));
       const group = answers.filter(({ granted }) => granted);
       const indexes = answers.flatMap(({ granted }, index) => (granted ? [index] : []));
       const call = (grants: Grant[]) => batch.call(grants.map((grant, i) => Object.assign(grant, { index: indexes[i] as number })));
@@ -102,7 +101,7 @@ export class Performer {
   }
 
   /** An adapter notes a malformed call under its tool's name. */
-  #planOf(effect: Terms): Plan {
+  #planOf(effect: Asked): Plan {
     try {
       return planOf(this.life, effect);
     } catch (error) {
@@ -120,22 +119,18 @@ export class Performer {
   }
 
   /** The ledger takes two calls for one if all that it is told of them is equal, as for a window and an aisle seat that only closures know of. */
-  #refuseLookalike({ unnamed, request, tool, call }: Omit<Effect<unknown>, "finish">, { granted, differs, claim }: Answer): void {
+  #refuseLookalike({ unnamed, request, tool, key, call }: Omit<Effect<unknown>, "finish">, { granted, differs, claim }: Answer): void {
     const maker = unnamed ?? (request === undefined && tool === undefined ? String(call) : undefined);
-    if (maker === undefined || differs) return;
+    if (maker === undefined || differs || key !== undefined) return;
     if (granted || !this.#makers.has(claim.token)) this.#makers.set(claim.token, maker);
     else if (this.#makers.get(claim.token) !== maker) throw invalid("two calls with no request ask for one slot: give each a request, or its tool a name");
   }
 
   /** Does what must come before any claim. */
-  async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: Plan[], ask: Ask | undefined): Promise<Place> {
-    // Observe-only mode holds back no call for another.
-    const place = this.precedence.arrive(this.life.observed ? [] : plans.map(({ slot }) => slot));
+  async #prepare(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: Plan[]): Promise<void> {
     await this.resolver.adoptInherited(flight);
-    const guard = () => abortable(runGuard(work), flight);
-    if (work.before) await this.precedence.guard(place, this.#positionIfOwed(flight, plans), guard);
-    await toolCallOf(this.life)?.admit(ask, flight);
-    return place;
+    if (work.before) await abortable(runGuard(work), flight);
+    flight.turn = await toolCallOf(this.life)?.admit({ plans }, flight);
   }
 
   /** Returns a grant, or the effect that the call is handed. */
@@ -185,33 +180,15 @@ export class Performer {
     return effects.flatMap(({ claim }) => claim?.token ?? []);
   }
 
-  #inOrder<T>(flight: Flight, place: Place, plans: Plan[], claim: () => Promise<T>): Promise<T> {
-    return this.precedence.inOrder(place, this.#positionIfOwed(flight, plans), flight, claim);
-  }
-
-  #positionIfOwed(flight: Flight, plans: Plan[]): Promise<Position> | undefined {
-    return this.resolver.owed().length === 0 ? undefined : this.#positionOf(flight, plans);
-  }
-
-  /** A batch ranks as its first effect in the order, unless it is mixed. */
-  async #positionOf(flight: Flight, plans: Plan[]): Promise<Position> {
-    const ranks = await Promise.all(plans.map((plan) => this.#rankOf(flight, plan)));
-    const first = ranks.reduce((a, b) => (a < b ? a : b));
-    const mayPay = plans.some(({ slot }, i) => ranks[i] !== Rank.Accounting && slot.needs?.length);
-    return { rank: first === Rank.Accounting && mayPay ? Rank.Mixed : first, kinds: plans.map(({ intent }) => intent.kind.toLowerCase()) };
-  }
-
-  /** Only the ledger can compare intents, so it is asked what the slot holds. */
-  async #rankOf(flight: Flight, { intent: own, slot: { intent, provider, follows, ifDiffers, needs } }: Plan): Promise<Rank> {
-    const ofChange = needs?.length ? Rank.Changing : Rank.Accounting;
-    if (follows) return ofChange;
-    const request = { intent, provider, claimId: randomUUID(), ifDiffers: IfDiffers.UNSPECIFIED, seen: flight.seen, dry: {} };
-    const answer = await this.life.send("claim", request, flight);
-    if (answer instanceof LedgerError) {
-      // It refuses even a repeat while another effect is being cancelled.
-      if (!this.resolver.owed().some((owed) => isSameSlot(owed.intent, own))) return Rank.Refused;
-    } else if (answer.granted) return Rank.New;
-    return ifDiffers === IfDiffers.REFUSE || ifDiffers === IfDiffers.KEEP ? Rank.Accounting : ofChange;
+  /** The ledger orders the calls of a turn. Waiting here too could deadlock them. */
+  async #inOrder<T>(flight: Flight, place: Place, claim: () => Promise<T>): Promise<T> {
+    if (flight.turn) return claim();
+    try {
+      return await this.line.claim(place, flight, claim);
+    } catch (error) {
+      if (await toolCallOf(this.life)?.accepts(error)) return this.#inOrder(flight, place, claim);
+      throw error;
+    }
   }
 
   /** Waits for the cancellation that a swap's commit began. */

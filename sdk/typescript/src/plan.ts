@@ -7,23 +7,27 @@ import { invalid } from "./errors.js";
 import { IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, MAX_NAME, oneOf, text } from "./inputs.js";
 import type { Life } from "./life.js";
-import { type Basis, basisOf, type Shown, tokenOf, wireNeeds } from "./needs.js";
+import { isFollowUp, wireTerms } from "./money.js";
+import { type Basis, basisOf, isIntent, type Shown, tokenOf, wireNeeds } from "./needs.js";
 import { nameOf } from "./provider.js";
 
-export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool"> & {
+export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool" | "terms"> & {
   follows?: { token: string; how: Succession };
 };
 
 export interface Plan {
   intent: Intent;
   slot: Slot;
+  /** The token of the effect that the call is to change. It is empty for a follow-up that goes by its slot, and undefined if it changes none. */
+  changes: string | undefined;
+  neededIntents: Intent[];
   /** Set if the amount or the request comes from the needs. The slot then lacks both. */
   price?: (shown: Shown) => Slot;
 }
 
-export type Terms = Omit<Effect<unknown>, "call" | "finish">;
+export type Asked = Omit<Effect<unknown>, "call" | "finish">;
 
-export function planOf({ bridge: { codec }, ref }: Life, effect: Terms): Plan {
+export function planOf({ bridge: { codec }, ref }: Life, effect: Asked): Plan {
   const { intent, provider, budget, needs, onLoss } = effect;
   const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
   const slot = {
@@ -31,11 +35,14 @@ export function planOf({ bridge: { codec }, ref }: Life, effect: Terms): Plan {
     provider: text("provider", nameOf(provider)),
     budget: text("budget", budget ?? ""),
     tool: toolOf(effect, ref.step),
+    terms: wireTerms(effect),
     needs: wireNeeds(needs ?? []),
     cancelOnLoss: oneOf("onLoss", onLoss ?? "list", ["list", "cancel"]) === "cancel",
     ifDiffers: IfDiffers[policy.toUpperCase() as Uppercase<typeof policy>],
     follows: followsOf(effect),
   };
+  const changes = isFollowUp(effect.purpose) ? slot.terms?.of : slot.follows?.token;
+  const plan = { intent, changes, neededIntents: (needs ?? []).filter(isIntent) };
   const priced = (read: () => Shown) => ({ ...slot, ...priceOf(codec, effect, basisOf(read)) });
   // Whether the price depends on the needs shows only when its function reads them. So that is first tried with none.
   const tried = { readNeeds: false };
@@ -44,22 +51,23 @@ export function planOf({ bridge: { codec }, ref }: Life, effect: Terms): Plan {
       tried.readNeeds = true;
       throw new Error("intentledger: the needs are not known yet, and this function will be called again");
     });
-    if (!tried.readNeeds) return { intent, slot: whole };
+    if (!tried.readNeeds) return { ...plan, slot: whole };
   } catch (error) {
     if (!tried.readNeeds) throw error;
   }
   const price = (shown: Shown) => ({ ...priced(() => shown), pricedOn: shown.needs.map(({ token, amount }) => ({ token, amount: BigInt(amount || 0) })) });
-  return { intent, slot, price };
+  return { ...plan, slot, price };
 }
 
-/** Nothing says what a call with no request does, so it goes by its step. Another step's call then differs from it. */
-function toolOf({ tool, request }: Terms, step: string): string | undefined {
+/** Nothing says what a call with no request, needs or sale does, so it goes by its step. Another step's call then differs from it. */
+function toolOf({ tool, request, needs, purpose }: Asked, step: string): string | undefined {
   if (tool !== undefined) return text("tool", tool);
+  if (request !== undefined || needs?.length || isFollowUp(purpose)) return undefined;
   // A character that the ledger's limit cuts in two is left out.
-  return request === undefined ? new TextDecoder().decode(Buffer.from(`step ${step}`).subarray(0, MAX_NAME), { stream: true }) : undefined;
+  return new TextDecoder().decode(Buffer.from(`step ${step}`).subarray(0, MAX_NAME), { stream: true });
 }
 
-function priceOf(codec: Codec, { request, amount }: Terms, basis: Basis) {
+function priceOf(codec: Codec, { request, amount }: Asked, basis: Basis) {
   // A function that gives nothing, as for an argument that a model left out, must not slip past the budget as 0.
   const stated = amount === undefined ? undefined : integer("amount", typeof amount === "function" ? amount(basis) : amount);
   const value = typeof request === "function" ? (request as (basis: Basis) => unknown)(basis) : request;
@@ -67,7 +75,7 @@ function priceOf(codec: Codec, { request, amount }: Terms, basis: Basis) {
 }
 
 /** Undefined unless the effect names the one that it replaces, is swapped for or amends. */
-function followsOf({ amends, replaces, ifDiffers = "refuse" }: Terms): Slot["follows"] {
+function followsOf({ amends, replaces, ifDiffers = "refuse" }: Asked): Slot["follows"] {
   const swaps = ifDiffers === "swap" || ifDiffers === "keep_or_swap";
   if (amends === undefined) return replaces === undefined ? undefined : { token: tokenOf("replaces", replaces), how: swaps ? Succession.SWAP : Succession.REPLACE };
   if (replaces !== undefined || swaps || ifDiffers === "replace") throw invalid("an effect with amends changes another in place, so it cannot also replace or swap one");

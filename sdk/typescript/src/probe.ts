@@ -12,7 +12,7 @@ export type Point = (typeof POINTS)[number];
 export type PassPoint = (point: Point) => Promise<void>;
 
 export interface Probe {
-  begun(attempt: { task: string; step: string; epoch: bigint }, isRanked: boolean): void;
+  begun(attempt: { task: string; step: string; epoch: bigint }): void;
   /** Hears of a provider call that is about to be made. */
   calling(): PassPoint;
 }

@@ -3,7 +3,7 @@ import type { Claim } from "./claim.js";
 import { type Codec, encode } from "./codec.js";
 import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
-import { count, integer, millis, oneOf, text } from "./inputs.js";
+import { count, flag, integer, millis, oneOf, text } from "./inputs.js";
 import { unwrap } from "./pending.js";
 
 /** Both ask for the chore again later, and "throttled" for fewer at once. Anything thrown is "unknown". */
@@ -69,6 +69,8 @@ export interface Provider<Request = unknown, Receipt = unknown> {
   check?: Chore<Claim<Request>, CheckFinding<Receipt>>;
   /** Undoes the claim's effect, and all that its `amended` lists. It must be safe to repeat. While no worker of the provider has one, a cancellation is `kept` at once. */
   cancel?: Chore<Claim<Request, Receipt>, CancelFinding>;
+  /** Its effects, such as mails, need no undoing. Otherwise a close that cancels lists each that it cannot undo. */
+  nothingToUndo?: boolean;
   /** Replaces `check` for a provider that takes several claims in one request. It returns one finding for each, in order. */
   checkBatch?: Chore<Claim<Request>[], CheckFinding<Receipt>[]>;
 
@@ -107,7 +109,9 @@ export function nameOf(provider: string | AnyProvider): string {
 export function wireSettings(provider: AnyProvider, needsToken: boolean): RequestOf<"setProvider"> {
   const { lateCallBoundMs } = provider;
   if (lateCallBoundMs === 0) throw invalid('lateCallBoundMs is 0, which would free a slot on the first "absent": give a real bound, or leave it out for none');
+  if (provider.nothingToUndo && provider.cancel) throw invalid("a provider with nothingToUndo can have no cancel");
   return {
+    nothingToUndo: flag("nothingToUndo", provider.nothingToUndo ?? false),
     name: text("the provider's name", provider.name),
     lateCallBoundMs: lateCallBoundMs === undefined ? undefined : millis("lateCallBoundMs", lateCallBoundMs, 1),
     needsToken,

@@ -8,21 +8,16 @@ import { integer, text } from "./inputs.js";
 import { type Signal, sleep } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
 
-export interface Task {
-  budgets: { name: string; limit: number; reserved: number; spent: number }[];
-  /** Claimed, unresolved, duplicate, and those with loose ends. */
-  open: Claim[];
-  version: number;
-}
-
 /** What is in force in a task, at one moment. */
 export interface Standing {
   /** Those that were committed and still hold a slot, in the order of their commits, with the tokens that each needs. */
   effects: (Claim & { readonly needs: readonly string[] })[];
-  /** Of their actual amounts, by kind. A total is NaN if an amount is unknown, or if it would add up different budgets. */
+  /** What is paid, by kind. A total is NaN if an amount is unknown, or if it would add up different budgets or currencies. */
   totals: Record<string, number>;
-  /** The same by kind and budget, as for a trip in several currencies. */
-  totalsByBudget: { kind: string; budget: string; amount: number }[];
+  /** The same for what is held, and not yet paid. */
+  held: Record<string, number>;
+  /** By kind, budget and currency. `amount` is what is paid. */
+  totalsByBudget: { kind: string; budget: string; currency: string; amount: number; held: number; refunded: number }[];
   /** The number of claims that are under way or in doubt. Their effects may exist too. */
   uncommitted: number;
 }
@@ -31,15 +26,6 @@ export interface Standing {
 export interface Entry {
   seq: number;
   claim: Claim;
-}
-
-export async function readTask(bridge: Channel, task: string, signal?: Signal): Promise<Task> {
-  const { budgets, open, settingsVersion } = must(await bridge.send("getTask", { task: text("task", task) }, { signal }));
-  return {
-    budgets: budgets.map(({ name, limit, reserved, spent }) => ({ name, limit: Number(limit), reserved: Number(reserved), spent: Number(spent) })),
-    open: open.map((claim) => claimOf(bridge.codec, claim)),
-    version: Number(settingsVersion),
-  };
 }
 
 export async function readEffects(bridge: Channel, task: string, after: number, signal?: Signal): Promise<Entry[]> {
@@ -82,11 +68,16 @@ export async function readPages(bridge: Channel, request: { task: string; overla
 function standingOf(bridge: Channel, pages: GetStandingResponse[]): Standing {
   const effects = pages.flatMap((page) => page.effects).map(({ claim, needs }) => Object.assign(claimOf(bridge.codec, claim), { needs }));
   const byBudget = new Map<string, Standing["totalsByBudget"][number]>();
-  for (const { kind, budget, amount, unknown } of pages.flatMap((page) => page.totalsByBudget)) {
-    const key = JSON.stringify([kind, budget]);
-    byBudget.set(key, { kind, budget, amount: (byBudget.get(key)?.amount ?? 0) + (unknown > 0 ? NaN : Number(amount)) });
+  for (const { kind, budget, currency, amount, held, refunded, unknown } of pages.flatMap((page) => page.totalsByBudget)) {
+    const key = JSON.stringify([kind, budget, currency]);
+    const sum = byBudget.get(key) ?? { kind, budget, currency, amount: 0, held: 0, refunded: 0 };
+    byBudget.set(key, { ...sum, amount: sum.amount + (unknown > 0 ? NaN : Number(amount)), held: sum.held + Number(held), refunded: sum.refunded + Number(refunded) });
   }
-  const totals = new Map<string, number>();
-  for (const { kind, amount } of byBudget.values()) totals.set(kind, totals.has(kind) ? NaN : amount);
-  return { effects, totals: Object.fromEntries(totals), totalsByBudget: [...byBudget.values()], uncommitted: Number(pages[0]?.uncommitted) };
+  const totalsByBudget = [...byBudget.values()];
+  const byKind = (column: "amount" | "held") => {
+    const totals = new Map<string, number>();
+    for (const total of totalsByBudget) totals.set(total.kind, totals.has(total.kind) ? NaN : total[column]);
+    return Object.fromEntries(totals);
+  };
+  return { effects, totals: byKind("amount"), held: byKind("held"), totalsByBudget, uncommitted: Number(pages[0]?.uncommitted) };
 }

@@ -3,7 +3,8 @@ import { type Claim, claimOf } from "./claim.js";
 import { encode } from "./codec.js";
 import { must } from "./errors.js";
 import { Report } from "./gen/intentledger/v1/ledger_pb.js";
-import { integer, oneOf, text } from "./inputs.js";
+import { flag, integer, oneOf, text } from "./inputs.js";
+import { FOLLOW_UPS, type FollowUp, type Terms, wireTerms } from "./money.js";
 
 /** The effect exists and is final; it has failed, lapsed or been cancelled, for good; its cancellation has failed after all. */
 const OUTCOMES = ["confirmed", "ended", "undo_failed"] as const;
@@ -19,13 +20,28 @@ export interface ReportOptions {
   signal?: AbortSignal;
 }
 
-export async function report(bridge: Bridge, token: string, outcome: ReportOutcome, { receipt, amount, task, signal }: ReportOptions): Promise<Claim> {
+export interface RecordOptions extends ReportOptions, Pick<Terms, "releasesRest"> {
+  /** The provider's id for it. */
+  key: string;
+  /** Its own, without a sign. */
+  amount?: number;
+  /** It has failed after all. */
+  failed?: boolean;
+}
+
+export function record(bridge: Bridge, token: string, purpose: FollowUp, { key, failed = false, releasesRest, ...options }: RecordOptions): Promise<Claim> {
+  const terms = { purpose: oneOf("the purpose", purpose, FOLLOW_UPS), key: text("key", key), releasesRest };
+  return report(bridge, token, flag("failed", failed) ? "ended" : "confirmed", options, terms);
+}
+
+export async function report(bridge: Bridge, token: string, outcome: ReportOutcome, { receipt, amount, task, signal }: ReportOptions, terms: Terms = {}): Promise<Claim> {
   const request = {
     token: text("token", token),
     outcome: Report[oneOf("the outcome", outcome, OUTCOMES).toUpperCase() as Uppercase<ReportOutcome>],
     receipt: receipt === undefined ? undefined : encode(bridge.codec, "receipt", receipt),
     amount: amount === undefined ? undefined : integer("the amount", amount, 0n),
     task: text("task", task ?? ""),
+    terms: wireTerms(terms),
   };
   return claimOf(bridge.codec, must(await bridge.send("report", request, { signal })).claim);
 }

@@ -1,7 +1,7 @@
 import { type Claim, claimOf } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import { type Claim as WireClaim, Resolution } from "./gen/intentledger/v1/ledger_pb.js";
-import type { Life } from "./life.js";
+import type { Life, TurnRef } from "./life.js";
 import type { wireNeeds } from "./needs.js";
 import { abortable, ignore, type Signal } from "./signals.js";
 import type { Wait } from "./wait.js";
@@ -84,17 +84,18 @@ export class Resolver {
   }
 
   /** Returns the claim once it is committed, compensated or void. */
-  async resolve(wait: Wait, token: string, how: How, rebase?: Rebase): Promise<Claim> {
-    // The ledger refuses a seq below one that it has seen, so two at once would trip each other.
+  async resolve(wait: Wait, token: string, how: How, rebase?: Rebase, turn?: TurnRef): Promise<Claim> {
+    // The ledger refuses a seq below one that it has seen, so two at once would trip each other. It orders a turn's itself.
+    if (turn) return this.#ask(wait, token, how, rebase, turn);
     for (let other; (other = this.#underWay.get(token)); ) await abortable(other, wait.signal);
-    const resolving = this.#ask(wait, token, how, rebase).finally(() => this.#underWay.delete(token));
+    const resolving = this.#ask(wait, token, how, rebase, turn).finally(() => this.#underWay.delete(token));
     this.#underWay.set(token, resolving.catch(ignore));
     return resolving;
   }
 
-  async #ask(wait: Wait, token: string, how: How, rebase: Rebase): Promise<Claim> {
+  async #ask(wait: Wait, token: string, how: How, rebase: Rebase, turn: TurnRef | undefined): Promise<Claim> {
     const resolution = how === "cancel" ? Resolution.CANCEL : Resolution.ADOPT;
-    const request = { token, resolution, provisional: how === "hold", rebase, seen: this.life.seen };
+    const request = { token, resolution, provisional: how === "hold", rebase, turn, seen: this.life.seen };
     try {
       for (;;) {
         const answer = await this.life.send("resolve", { ...request, seq: this.nextSeq(), waitMs: wait.next() }, wait.signal);

@@ -7,7 +7,8 @@ import { LedgerError, must } from "./errors.js";
 import { type FindingSchema, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { text } from "./inputs.js";
 import { type Finding, wireFinding } from "./provider.js";
-import { eventsNewestFirst, readTask } from "./reads.js";
+import { eventsNewestFirst } from "./reads.js";
+import { readTask } from "./task.js";
 
 /** For each outcome that a person can state, the states in which it holds. */
 const AGREEING_STATES: Partial<Record<Finding["outcome"], ClaimState[]>> = {
@@ -55,7 +56,7 @@ export async function settleByHand(bridge: Bridge, about: About, finding: Findin
   if (!lossAccepted && !AGREEING_STATES[finding.outcome]?.includes(claim.state)) throw conflict(`is ${claim.state}, which ${finding.outcome} does not change`);
   // Compared as values, since the same receipt may have been typed as plain text.
   const otherReceipt = stated.receipt.length > 0 && !isDeepStrictEqual(bridge.codec.decode(stated.receipt), claim.receipt);
-  const otherAmount = stated.amount !== undefined && stated.amount !== recorded.amount;
+  const otherAmount = stated.amount !== undefined && Number(stated.amount) !== Math.abs(claim.ownAmount);
   if (finding.outcome === "exists" && (otherReceipt || otherAmount)) throw conflict("is already on record with another receipt or amount, which stands until it is corrected");
   if (claim.looseEnds.length > 0 && listed?.state === claim.state && isDeepStrictEqual(listed.looseEnds, claim.looseEnds)) {
     throw conflict("is still listed: kept does not clear that, or its note was used before");

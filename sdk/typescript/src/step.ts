@@ -22,7 +22,7 @@ export interface Step {
   patienceMs?: number;
   /** Ends the attempt this long after it was asked for, even if it hangs or blocks the event loop. */
   deadlineMs?: number;
-  /** The needs without which the step is not done. Finishing throws `unmet` unless the task's standing effects cover each. */
+  /** The needs without which the step is not done. Finishing throws `unmet` unless the task's standing effects cover each. A release then lists what the step has done. */
   requires?: readonly Intent[];
   /**
    * Lets the step finish though a protected call was refused, denied or failed, and nothing has made it good. If it is
@@ -36,6 +36,8 @@ export interface Step {
    * that refusal, so a late copy reopens nothing. The attempt inherits the effects that still stand, and no decisions.
    */
   reopen?: Pick<LedgerError, "undone">;
+  /** That of a `paused` error, once a person has said yes. Calls are `stale` if what they need has changed since the question. */
+  approval?: string;
   /** Ends the attempt. */
   signal?: AbortSignal;
 }
@@ -55,8 +57,14 @@ export function settingsOfStep(step: Step) {
     allowUndone: step.allowUndone === undefined ? undefined : flag("allowUndone", step.allowUndone),
     leaveUnfounded: step.leaveUnfounded === true,
     reopen: finishToReopen(step),
+    approval: step.approval === undefined ? undefined : approvalOf(step.approval),
     signal: step.signal,
   };
+}
+
+function approvalOf(approval: string): string {
+  if (text("approval", approval) === "") throw invalid("approval is empty: pass that of the paused error, or none");
+  return approval;
 }
 
 function finishToReopen({ task, step, reopen }: Step): bigint {

@@ -1,6 +1,7 @@
 import type { Intent } from "./claim.js";
 import type { Effect, Grant, Policy } from "./effect.js";
 import { LedgerError } from "./errors.js";
+import type { Terms } from "./money.js";
 import type { Basis, EffectRef, Need } from "./needs.js";
 import type { Accepted } from "./pending.js";
 import type { AnyProvider } from "./provider.js";
@@ -11,7 +12,7 @@ import type { Step } from "./step.js";
 type From<Args, T> = T | ((args: Args) => T);
 
 /** Says what a tool's call is for, and where it is made. The other fields are those of an Effect. */
-export interface Tool<Args, Receipt> {
+export interface Tool<Args, Receipt> extends Pick<Terms, "purpose" | "releasesRest" | "net"> {
   /** Tells its calls from those of other tools with equal arguments. Tools with one name count as one. Default: its name among an agent's tools. */
   name?: string;
   intent: From<Args, Intent>;
@@ -24,6 +25,9 @@ export interface Tool<Args, Receipt> {
   request?: (args: Args, basis: Basis) => unknown;
   budget?: From<Args, string>;
   amount?: number | ((args: Args, basis: Basis) => number);
+  currency?: From<Args, string>;
+  key?: From<Args, string>;
+  of?: From<Args, EffectRef>;
   ifDiffers?: Policy;
   needs?: From<Args, readonly Need[]>;
   onLoss?: Effect<Receipt>["onLoss"];
@@ -41,7 +45,9 @@ export function valueFor<Args, T>(from: From<Args, T>, args: Args): T {
 }
 
 export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, calledAs: string | undefined, signal?: AbortSignal): Effect<Receipt> {
-  const { request, amount } = tool;
+  const { request, amount, purpose, releasesRest, net } = tool;
+  // An argument that a model left out must not make a change pass for a new effect, or a charge for one that needs nothing.
+  const given = <T>(from: From<Args, T> | undefined, blank: T) => (from === undefined ? undefined : (valueFor(from, args) ?? blank));
   return {
     intent: valueFor(tool.intent, args),
     provider: valueFor(tool.provider, args),
@@ -51,11 +57,11 @@ export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, c
     budget: valueFor(tool.budget, args),
     amount: typeof amount === "function" ? (basis) => amount(args, basis) : amount,
     ifDiffers: tool.ifDiffers,
-    // An argument that a model left out must not make a change pass for a new effect, or a charge for one that needs nothing.
-    needs: tool.needs && (valueFor<Args, readonly Need[] | undefined>(tool.needs, args) ?? [""]),
+    ...{ purpose, releasesRest, net, currency: given(tool.currency, ""), key: given(tool.key, ""), of: given(tool.of, "") },
+    needs: given(tool.needs, [""]),
     onLoss: tool.onLoss,
-    replaces: tool.replaces && (valueFor<Args, EffectRef | undefined>(tool.replaces, args) ?? ""),
-    amends: tool.amends && (valueFor<Args, EffectRef | undefined>(tool.amends, args) ?? ""),
+    replaces: given(tool.replaces, ""),
+    amends: given(tool.amends, ""),
     before: tool.before && (() => tool.before?.(args)),
     call: (grant) => tool.call(args, grant),
     signal,

@@ -6,7 +6,7 @@ const HOUR = 3_600_000;
 const { signal } = new AbortController();
 
 function claim(ageMs = 0, state = "in_doubt"): Claim {
-  return { token: "T", request: { cents: 5 }, state, claimedAtMs: Date.now() - ageMs } as Claim;
+  return { token: "T", request: { cents: 5 }, state, claimedAtMs: Date.now() - ageMs, amended: [] } as unknown as Claim;
 }
 
 test("only an explicit null bars a token", async () => {

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { test } from "node:test";
-import { type Attempt, type Claim, Declined, type Grant, idempotentCheck, json, Ledger, type LedgerError } from "intentledger";
+import { type Attempt, type Claim, Declined, type Grant, idempotentCheck, json, Ledger, type LedgerError, lookupCheck } from "intentledger";
 import { eventually } from "./cluster.js";
 import { fixture } from "./hotel.js";
 
@@ -101,4 +101,21 @@ test("a cancel gets the receipt of every part, however large they are together",
   }
   await ledger.run({ ...step, step: "cancel" }, (attempt) => attempt.cancel(token ?? "").then(() => undefined));
   assert.deepEqual([...nights], []);
+});
+
+test("a search that cannot find a call which omitted its token frees nothing", async () => {
+  const { step } = await trip();
+  let [charges, searches] = [0, 0];
+  const shop = { name: `shop-${step.task}`, lateCallBoundMs: 1, check: lookupCheck(() => (searches++, [])) };
+  await ledger.setProvider(shop);
+  const call = () => (charges++, Promise.reject(new TypeError("fetch failed", { cause: Object.assign(new Error("other side closed"), { code: "UND_ERR_SOCKET" }) })));
+  const pay = () => ledger.run({ ...step, patienceMs: 0 }, (attempt) => attempt.perform({ intent: { kind: "payment" }, provider: shop, call }));
+  await assert.rejects(pay(), { code: "unresolved" });
+  await eventually(async () => searches > 2 || (await ledger.getTask(step.task)).open.length === 0);
+  await assert.rejects(pay(), { code: "unresolved" });
+  assert.equal(charges, 1);
+
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  await observer.run({ ...step, task: `${step.task}-observed` }, (attempt) => attempt.perform({ intent: { kind: "payment" }, provider: shop.name, call: () => "paid" }));
+  assert.equal(observer.observed.no_token, 1);
 });

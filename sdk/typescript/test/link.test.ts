@@ -9,7 +9,7 @@ const { Link, TICK_MS } = (await import(new URL("../../dist/thread/link.js", imp
 const settings = { seeds: [], key: "", tls: false, ca: undefined, silenceMs: 300, retryMs: 0 };
 
 function asking() {
-  const link = new Link("node:1", settings, () => undefined, () => undefined);
+  const link = new Link("node:1", settings, () => 0n, () => undefined, () => undefined);
   const answer = link.exchange({ request: { case: "getTask", value: { task: "trip" } } } as Op, 10, new AbortController().signal);
   const tickFor = (ms: number, isLast: boolean) => {
     for (let i = 0; i < ms / TICK_MS; i++) link.look(Infinity, TICK_MS, isLast);

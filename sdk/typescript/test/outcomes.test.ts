@@ -110,6 +110,6 @@ for (const { it } of suites) {
     assert.match(first.model.heard(), /no voucher\n.*was done.*\n- .*lodging/);
     const second = run([[station], "sorry"], { tools: tools({ ifDiffers: "replace", call: () => Promise.reject(new Error("no suites")) }) }, { step: "move" });
     await assert.rejects(second, { code: "unmet" });
-    assert.match(second.model.heard(), /no suites.*\nThis was cancelled to make room.*room-1/);
+    assert.match(second.model.heard(), /no suites.*\nThis was cancelled to make room.*lodging/);
   });
 }

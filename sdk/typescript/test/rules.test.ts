@@ -151,7 +151,7 @@ test("a retry is shown what an earlier attempt cancelled", async () => {
   await assert.rejects(run("book", async (attempt) => attempt.cancel(await attempt.perform(room("harbour", 300))).then(crash)), /crash/);
   await run("book", (attempt) => {
     assert.deepEqual(attempt.cancelledEarlier.map(({ request }) => request), ["harbour"]);
-    assert.match(attempt.briefing, /cancelled.*harbour/s);
+    assert.match(attempt.briefing, new RegExp(`cancelled.*${attempt.cancelledEarlier[0]?.token ?? "none"}`, "s"));
     return attempt.inherited();
   });
 });

@@ -17,7 +17,7 @@ async function scripted(t: TestContext, racks: string[], options: LedgerOptions)
   for (const rack of racks) {
     const server = http.createServer().listen(0, "127.0.0.1").unref();
     await once(server, "listening");
-    const node = { addr: `127.0.0.1:${(server.address() as AddressInfo).port}`, server, streams: 0, asked: 0, mute: false, reports: [] as string[] };
+    const node = { addr: `127.0.0.1:${(server.address() as AddressInfo).port}`, server, streams: 0, asked: 0, mute: false, generation: 0n, reports: [] as string[] };
     routes.members.push(create(MemberSchema, { id: BigInt(nodes.push(node)), addr: node.addr, rack }));
     server.on("request", ({ url = "" }, response) => {
       node.asked += Number(url.endsWith("/GetTask"));
@@ -34,8 +34,9 @@ async function scripted(t: TestContext, racks: string[], options: LedgerOptions)
       const heartbeats = setInterval(() => answer([]), 10).unref();
       socket.on("error", () => undefined).on("end", () => socket.destroy()).on("close", () => clearInterval(heartbeats));
       socket.on("data", (data: Buffer) => {
-        const { ops } = fromBinary(ExchangeRequestSchema, data.subarray(5, 5 + data.readUInt32BE(1)));
+        const { ops, generation } = fromBinary(ExchangeRequestSchema, data.subarray(5, 5 + data.readUInt32BE(1)));
         node.asked += ops.length;
+        node.generation = generation;
         answer(ops.map(({ id }) => id));
       });
     });
@@ -76,6 +77,13 @@ test("a node that another reports as silent is left before the limit", async (t)
   home.reports.push(last.addr);
   await answer;
   assert.ok(home.asked > askedAtHome);
+});
+
+test("every request names the newest generation that the client has seen", async (t) => {
+  const { ledger, home, routes } = await scripted(t, ["a"], {});
+  routes.generation = 3n;
+  await ledger.getTask("trip");
+  assert.equal(home.generation, 3n);
 });
 
 for (const [how, answer] of [["answers 502", "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"], ["hangs up", ""]] as const) {

@@ -105,5 +105,6 @@ test("a retry with a lower rank is fenced", async () => {
   const call = async ({ readToken }: Grant) => hotels.act(await readToken(), "a room");
   const agent = (ledger: Ledger, rank: number) =>
     ledger.run({ task, step: "hotel", rank }, async (attempt) => (await attempt.perform({ intent: { kind: "lodging" }, provider: hotels.name, call })).receipt);
-  await assert.rejects(local.crashAndRetry(agent, 2, 1), { code: "fenced" });
+  await assert.rejects(local.crashAndRetry(agent, 2, 1, { at: "after_commit" }), { code: "fenced" });
+  assert.ok((await local.ledger.getTask(task)).open.some(({ looseEnds }) => looseEnds.includes("step_died")));
 });

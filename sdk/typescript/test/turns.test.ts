@@ -125,7 +125,7 @@ for (const { it } of suites) {
   it("a run does not end as done once its room has ended", async ({ step, run }) => {
     const webhook = async () => ledger.report((await ledger.standing(step.task)).effects[0]?.token ?? "", "ended").then(() => "booked");
     await assert.rejects(run([[harbour], webhook]), { code: "stale" });
-    const retry = run([(heard) => heard.includes("room-1") && !heard.includes("These stand") ? [station] : fail(), "rebooked"]);
+    const retry = run([(heard) => heard.includes("from 2030-05-03") && !heard.includes("These stand") ? [station] : fail(), "rebooked"]);
     assert.equal((await retry).result, "rebooked");
   });
 

@@ -19,7 +19,7 @@ for (const { way, it, open } of suites) {
     await bookAndFail();
     const retry = run([keepNamed, "kept"], { instructions: "Be brief.", activeTools: ["book"] });
     assert.equal((await retry).result, "kept");
-    assert.match(retry.model.heard(), /^Be brief\.\n\nAn earlier run .*\nThese stand.*\n.*from 2030-05-03 until 2030-05-06 .*harbour.*room-1.*\nkeep_effect: Kept/);
+    assert.match(retry.model.heard(), /^Be brief\.\n\nAn earlier run .*\nThese stand.*\n.*from 2030-05-03 until 2030-05-06 .*\nToken .*"hotel":"harbour".*\nkeep_effect: Kept/);
     assert.equal(hotel.calls, 1);
   });
 
@@ -105,7 +105,7 @@ for (const { way, it, open } of suites) {
 
   it("another conversation remembers nothing of a pause", async ({ run }) => {
     await run([[harbour], [pay]], { toolApproval: { charge: "user-approval" } });
-    await assert.rejects(run([[june], (heard) => Promise.reject(new Error(heard))]), /These stand.*\n.*\nbook: Not done: an earlier /);
+    await assert.rejects(run([[june], (heard) => Promise.reject(new Error(heard))]), /These stand.*\n.*\nToken .*\nbook: Not done: an earlier /);
   });
 
   for (const gated of ["book", "charge"]) {
@@ -114,8 +114,9 @@ for (const { way, it, open } of suites) {
         const toolApproval = { [gated]: "user-approval" };
         const paused = await run([turn], { toolApproval });
         await assert.rejects(run(["sorry"], { toolApproval, messages: answering(paused, () => false) }), { code: "unmet" });
+        await assert.rejects(run(["sorry"], { toolApproval, messages: answering(paused, yes) }), { code: "unmet" }); // The no stands.
         assert.deepEqual([hotel.calls, bank.calls], [0, 0]);
-        const resume = { toolApproval, messages: answering(paused, yes) };
+        const resume = { toolApproval, messages: answering(await run([turn], { toolApproval }), yes) };
         await assert.rejects(run([fail], resume), /the model is down/);
         assert.match(String((await run([(heard) => heard], resume)).result), /waited for this approval. It has now been made, and answered: "room-1"/);
         assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
@@ -177,7 +178,7 @@ for (const { way, it, open } of suites) {
     const first = run([[harbour], "done"], { tools: hanging, abortSignal: caller.signal }, { leaseMs: 60_000 });
     await assert.rejects(first, /the user left/);
     const retry = await run([[harbour], (heard) => heard], {}, { patienceMs: 20_000 });
-    assert.match(String(retry.result), /These stand.*\n.*room-1.*\nbook: room-1$/);
+    assert.match(String(retry.result), /These stand.*\n.*\nToken .*harbour.*\nbook: room-1$/);
     assert.deepEqual([first.model.asked(), hotel.calls], [1, 1]);
   });
 

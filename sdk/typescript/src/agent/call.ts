@@ -1,14 +1,19 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import type { Claim } from "../claim.js";
-import type { Life } from "../life.js";
-import type { Plan } from "../plan.js";
+import type { Life, TurnRef } from "../life.js";
+import type { Plan, Slot } from "../plan.js";
 import type { Signal } from "../signals.js";
 
-/** What a call asks of the ledger: one of an effect, or the token of one to cancel or to keep. */
+/** What a call asks of the ledger: an effect, those of a batch, or the token of one to cancel or to keep. */
 export interface Ask {
-  plan?: Plan;
+  plans?: readonly Plan[];
   cancel?: string;
   keep?: string;
+}
+
+/** Gives the entries that a turn has for one tool call. One whose ask is unknown has an empty entry. */
+export function wireAsk({ plans, cancel, keep }: Ask = {}): { claim?: Slot & { strict: true }; unpriced?: boolean; cancel?: string; keep?: string }[] {
+  return plans?.map(({ slot, price }) => ({ claim: { ...slot, strict: true }, unpriced: price !== undefined })) ?? [{ cancel, keep }];
 }
 
 /** What an adapter hears of the protected calls that one of a model's tool calls makes. */
@@ -18,8 +23,10 @@ export interface ToolCall {
   readonly life: Life;
   /** The framework's, which also carries a tool's timeout. */
   readonly signal: AbortSignal | undefined;
-  /** Returns if the call may go to the ledger. A batch has no `ask`: it is judged when it claims. */
-  admit(ask: Ask | undefined, signal: Signal): Promise<void>;
+  /** Returns the call's place in a stored turn, if it has one. */
+  admit(ask: Ask, signal: Signal): Promise<TurnRef | undefined>;
+  /** Whether the model has accepted what a refusal is about, so that the call may ask again. */
+  accepts(refusal: unknown): Promise<boolean>;
   /** The claim was made, handed over, kept or cancelled. With advice, it is not what was asked for. */
   obtained(claim: Claim, advice?: string): void;
   failed(error: unknown): void;

@@ -1,10 +1,11 @@
 import { randomUUID } from "node:crypto";
 import type { Attempt } from "../attempt.js";
-import { wireIntent } from "../claim.js";
-import { isCode, isForTheModel, LedgerError } from "../errors.js";
-import { IfDiffers } from "../gen/intentledger/v1/ledger_pb.js";
+import { type Claim, isSameName, wireIntent } from "../claim.js";
+import { isCode, isForTheModel, LedgerError, must } from "../errors.js";
+import { IfDiffers, TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
 import { follow, Stop } from "../signals.js";
-import { journalPause, type Pause, recallPause } from "./pause.js";
+import type { Ask } from "./call.js";
+import { type Pause, recallPause, storePause } from "./pause.js";
 import type { Member, Turn } from "./turn.js";
 
 /** What a model has been told of an attempt's effects, and what it has left undone. It knows of no framework. */
@@ -13,6 +14,8 @@ export class Conversation {
   readonly stopped = new Stop();
   /** The tokens of the effects that the model counts on. */
   readonly told = new Set<string>();
+  /** The model has made a protected call, or has had to deal with an earlier attempt's. */
+  called: boolean;
   /** The pause that the conversation carries on from. */
   resumed: Pause | undefined;
   /** The tokens of the effects that the briefing showed as standing. */
@@ -22,6 +25,7 @@ export class Conversation {
 
   constructor(readonly attempt: Attempt) {
     follow(this.stopped, attempt.parts.life.signal);
+    this.called = attempt.earlier.length + attempt.cancelledEarlier.length > 0;
   }
 
   /**
@@ -51,17 +55,17 @@ export class Conversation {
 
   neverMade({ tool, ask }: Member): void {
     const { outcomes } = this.attempt.parts;
-    if (ask?.plan) outcomes.missed(ask.plan.intent, ask.plan.slot.follows?.token);
-    else if (ask?.cancel) outcomes.missed(undefined, ask.cancel);
+    this.called = true;
+    for (const { intent, changes } of ask?.plans ?? []) outcomes.missed(intent, changes);
+    if (ask?.cancel) outcomes.missed(undefined, ask.cancel);
     else if (!ask) outcomes.malformed.add(tool);
   }
 
   /** `asWritten` gives a call's input as the model wrote it. */
   async pause(marks: string[], { members, refused }: Turn, asWritten: (tool: string, input: unknown) => unknown): Promise<void> {
-    const { life, outcomes } = this.attempt.parts;
-    await journalPause(this.attempt, {
+    const { outcomes } = this.attempt.parts;
+    await storePause(this.attempt, {
       marks,
-      view: life.seen,
       told: [...this.told],
       outcomes: outcomes.all,
       malformed: [...outcomes.malformed],
@@ -69,14 +73,35 @@ export class Conversation {
       order: members.map(({ id }) => id),
       awaited: members.filter(({ state }) => state === "paused").map(({ id }) => id),
       deferred: members.filter(({ deferred }) => deferred).map(({ id, tool, input }) => ({ id, tool, input: asWritten(tool, input) })),
-    });
+    }, members.filter(({ state, deferred }) => state === "paused" || deferred));
+  }
+
+  /** Records a person's no, which then holds even if a later message approves the same call. */
+  async rejected(call: string): Promise<void> {
+    const { life } = this.attempt.parts;
+    const turn = this.resumed?.approval;
+    if (turn) must(await life.send("endTurnCall", { call: { turn, call }, end: TurnCallEnd.REJECTED }, life.signal));
+  }
+
+  /**
+   * A model that was briefed on an effect, and goes on to pay, keeps it. But not if its turn asks for anything of that
+   * kind, or a call of it has been refused over that effect. Returns whether the claims are now all kept.
+   */
+  async keepBriefed(claims: readonly Claim[], asks: readonly Ask[]): Promise<boolean> {
+    const { outcomes, resolver } = this.attempt.parts;
+    const isOwed = ({ token }: Claim) => resolver.owed().some((owed) => owed.token === token);
+    const isDoubted = ({ token, intent }: Claim) =>
+      asks.some(({ plans = [], cancel }) => cancel === token || plans.some((plan) => plan.changes === token || isSameName(plan.intent.kind, intent.kind))) ||
+      outcomes.all.some((call) => call.token === token || (call.inTheWay?.includes(token) && isSameName(call.intent?.kind, intent.kind)));
+    if (!claims.some(isOwed) || !claims.every((claim) => this.#briefed.includes(claim.token) && !isDoubted(claim))) return false;
+    await Promise.all(claims.map(({ token }) => this.#keep(token)));
+    return !claims.some(isOwed);
   }
 
   /** Returns the step's result once it is stored. Unless that is allowed, it throws `unmet` if a call was left undone. */
   async finish(result: unknown): Promise<unknown> {
     const { resolver } = this.attempt.parts;
     // A model that was briefed on an effect, and has ended its work without cancelling it, has kept it.
-    // Only the finish may count on that: any sooner, it would lift the drift guard.
     await Promise.all(resolver.owed().filter(({ token }) => this.#briefed.includes(token)).map(({ token }) => this.#keep(token)));
     return this.attempt.finish(result);
   }
@@ -88,7 +113,8 @@ export class Conversation {
     for (const token of pause.told) this.told.add(token);
     await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
     await this.#restoreDrift();
-    const begun = await life.fly(undefined, (signal) => life.beginAgain(pause.view, signal));
+    this.called ||= pause.told.length + pause.outcomes.length > 0;
+    const begun = await life.fly(undefined, (signal) => life.beginAgain(signal, pause.approval));
     life.seen = this.#resumedView = begun.view;
     return begun;
   }

@@ -1,8 +1,9 @@
 import { ADVICE, listing } from "../advice.js";
 import type { Claim } from "../claim.js";
 import { LedgerError } from "../errors.js";
-import { readTask } from "../reads.js";
+import type { TurnRef } from "../life.js";
 import type { Signal } from "../signals.js";
+import { readTask } from "../task.js";
 import type { Ask, ToolCall } from "./call.js";
 import type { Conversation } from "./conversation.js";
 import type { Member, Turn } from "./turn.js";
@@ -15,7 +16,7 @@ export class ModelCall implements ToolCall {
   /** What the call has obtained, and has not since cancelled or changed. */
   #effects: Claim[] = [];
   readonly #notes: string[] = [];
-  #admitted: Promise<void> | undefined;
+  #admitted: Promise<TurnRef | undefined> | undefined;
   #failed = false;
   #mayHaveEndedBase = false;
 
@@ -33,11 +34,19 @@ export class ModelCall implements ToolCall {
     turn.move(member, "started");
   }
 
-  /** The turn judges only the first protected call. The tool's others wait for that verdict, and share it. */
-  async admit(ask: Ask | undefined, signal: Signal): Promise<void> {
-    if (this.life.observed) return;
-    await this.outer?.admit(undefined, signal);
-    await (this.#admitted ??= this.turn.admit(this.member, ask, signal));
+  /** The turn judges only the first protected call. The tool's others share its verdict. */
+  async admit(ask: Ask, signal: Signal): Promise<TurnRef | undefined> {
+    this.conversation.called = true;
+    if (this.life.observed) return undefined;
+    const outer = await this.outer?.admit(ask, signal);
+    const isFirst = !this.#admitted;
+    const ref = await (this.#admitted ??= this.turn.admit(this.member, ask, signal, outer));
+    // A call that a protected tool makes from its `call` must not end that tool's place.
+    return isFirst || this.member.openEnded ? ref : undefined;
+  }
+
+  accepts(refusal: unknown): Promise<boolean> {
+    return this.turn.accepts(refusal);
   }
 
   obtained(claim: Claim, advice?: string): void {
@@ -68,7 +77,7 @@ export class ModelCall implements ToolCall {
 
   /** For a tool that has answered. Returns what the model must hear beside that answer. */
   async answered(): Promise<string[]> {
-    this.turn.move(this.member, "ended");
+    await this.turn.end(this.member);
     for (const { token } of this.#effects) this.conversation.told.add(token);
     return [...this.#notes, ...(await this.#unfounded())];
   }
@@ -82,7 +91,7 @@ export class ModelCall implements ToolCall {
     // The model has no answer for what the tool did before it threw.
     for (const { intent } of this.#effects) this.conversation.attempt.parts.outcomes.missed(intent);
     this.member.missed ||= this.#effects.length > 0;
-    this.turn.move(this.member, "ended");
+    await this.turn.end(this.member);
     const made = this.#effects.length > 0 ? [listing(ADVICE.made, this.#effects)] : [];
     return [...made, ...this.#notes, ...(await this.#unfounded())];
   }

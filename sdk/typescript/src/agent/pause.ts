@@ -1,18 +1,20 @@
-// A run that resumes does not make its finished calls again, so a pause journals what its conversation has been told.
+// A run that resumes does not make its finished calls again, so its paused turn holds a memo of what its conversation has been told.
+import { createHash } from "node:crypto";
 import { create, fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
 import type { Attempt } from "../attempt.js";
 import { encode, json } from "../codec.js";
+import { must } from "../errors.js";
 import { CallEnd, CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
 import type { CallOutcome } from "../outcomes.js";
+import { wireAsk } from "./call.js";
+import type { Member } from "./turn.js";
 
-/** The ledger leaves the keys under "intentledger/" out of a briefing. */
+/** Tells this adapter's paused turns from others. Release 0.6.0 stored the same memos as decisions, under keys that begin so. */
 const KEYS = "intentledger/paused/";
 
-export interface Pause {
+export interface Memo {
   /** Ids by which the conversation is known when it comes back. */
   marks: string[];
-  /** What the model had seen of the task, and so what an approval is given for. With none, no approval holds. */
-  view: string;
   /** The tokens of the effects that the model counts on. */
   told: string[];
   outcomes: CallOutcome[];
@@ -27,26 +29,33 @@ export interface Pause {
   deferred: { id: string; tool: string; input: unknown }[];
 }
 
-export async function journalPause(attempt: Attempt, pause: Pause): Promise<void> {
+export interface Pause extends Memo {
+  /** The paused turn's id. With none, no approval holds. */
+  approval: string | undefined;
+}
+
+/** `waiting` are the calls that the answer decides on. */
+export async function storePause(attempt: Attempt, memo: Memo, waiting: readonly Member[]): Promise<void> {
   const { life, journal } = attempt.parts;
-  const outcomes = pause.outcomes.map((outcome) => toJson(CallOutcomeSchema, create(CallOutcomeSchema, outcome)));
-  const note = { key: `${KEYS}${attempt.epoch}`, value: encode(json, "pause", { ...pause, outcomes }) };
-  await life.fly(undefined, async (signal) => {
-    await journal.flush(signal);
-    await journal.decide(note, true, signal);
+  const outcomes = memo.outcomes.map((outcome) => toJson(CallOutcomeSchema, create(CallOutcomeSchema, outcome)));
+  const request = {
+    key: KEYS + createHash("sha256").update(JSON.stringify(memo.marks)).digest("hex"),
+    calls: waiting.flatMap(({ id, ask }) => (ask ? wireAsk(ask).map((entry) => ({ ...entry, id })) : [])),
+    memo: encode(json, "pause", { ...memo, outcomes }),
+  };
+  await life.fly(undefined, async (flight) => {
+    await journal.flush(flight);
+    must(await life.send("pauseTurn", { ...request, seen: flight.seen }, flight));
   });
 }
 
 /** The step's pauses, oldest first. */
-function pausesOf(attempt: Attempt): Pause[] {
-  const { decisions } = attempt.parts.begun;
-  return decisions
-    .filter(({ key }) => key.startsWith(KEYS))
-    .sort((a, b) => Number(a.epoch - b.epoch))
-    .map(({ value }) => {
-      const pause = json.decode(value) as Omit<Pause, "outcomes"> & { outcomes: JsonValue[] };
-      return { ...pause, outcomes: pause.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)) };
-    });
+function pausesOf({ parts: { begun } }: Attempt): Pause[] {
+  const decided = begun.decisions.toSorted((a, b) => Number(a.epoch - b.epoch)).map(({ key, value }) => ({ key, memo: value, id: undefined }));
+  return [...decided, ...begun.paused].filter(({ key }) => key.startsWith(KEYS)).map(({ id, memo }) => {
+    const stored = json.decode(memo) as Omit<Memo, "outcomes"> & { outcomes: JsonValue[] };
+    return { ...stored, approval: id, outcomes: stored.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)) };
+  });
 }
 
 /**
@@ -58,7 +67,5 @@ export function recallPause(attempt: Attempt, marks: ReadonlySet<string>, answer
   const own = pauses.findLast((earlier) => earlier.marks.some((mark) => marks.has(mark)));
   if (own || !answers) return own;
   const outcomes = pauses.flatMap((pause) => pause.outcomes).filter(({ end }) => end === CallEnd.FAILED || end === CallEnd.CANCEL_FAILED);
-  return { ...NOTHING_KNOWN, outcomes, malformed: pauses.flatMap((pause) => pause.malformed) };
+  return { approval: undefined, marks: [], told: [], outcomes, malformed: pauses.flatMap((pause) => pause.malformed), turnRefused: false, order: [], awaited: [], deferred: [] };
 }
-
-const NOTHING_KNOWN: Pause = { marks: [], view: "", told: [], outcomes: [], malformed: [], turnRefused: false, order: [], awaited: [], deferred: [] };

@@ -1,15 +1,21 @@
+// The ledger stores a turn, orders its calls and stops at a failure. This file only tells it what the framework's calls do.
+import { randomUUID } from "node:crypto";
 import { ADVICE } from "../advice.js";
-import type { Attempt } from "../attempt.js";
-import { LedgerError } from "../errors.js";
-import type { Flight } from "../life.js";
+import { isSameSlot } from "../claim.js";
+import { isCode, LedgerError, must } from "../errors.js";
+import { TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
+import type { Flight, TurnRef } from "../life.js";
 import { errorOf } from "../refusal.js";
 import { abortable, ignore, now, type Signal, within } from "../signals.js";
-import type { Ask } from "./call.js";
+import { type Ask, wireAsk } from "./call.js";
+import type { Conversation } from "./conversation.js";
 
 /** A tool that has not started by then is taken to be queued behind the others. */
 const START_WAIT_MS = 250;
-/** How long a first attempt's dry run waits to see whether a tool that is not itself protected makes a protected call. */
+/** How long a turn waits to see whether a tool that is not itself protected makes a protected call. */
 const PLAIN_WAIT_MS = 1_000;
+/** How long the running calls may all wait for a queued one. The framework cannot start that until one of them ends. */
+const STALL_MS = 2_000;
 
 /** One tool call of a turn. */
 export interface Member {
@@ -24,6 +30,8 @@ export interface Member {
   state: "waiting" | "started" | "asked" | "ended" | "rejected" | "paused";
   /** What its arguments say that it will ask, and then what it does ask. It is undefined if they do not tell. */
   ask?: Ask;
+  /** It may make other protected calls than `ask`, so the ledger cannot see when it has ended. */
+  openEnded?: boolean;
   /** A protected call of it did not get exactly what it asked for. */
   missed?: boolean;
   /** It was not sent, because another call awaits an approval. The resume sends it. */
@@ -31,23 +39,33 @@ export interface Member {
 }
 
 interface Verdict {
-  refusal?: LedgerError;
-  /** It would only be handed an effect that stands, so it may go even if the turn is held. */
-  handed?: boolean;
+  ref: TurnRef;
+  refusal: LedgerError | undefined;
+  /** It would only be handed an effect that stands. */
+  handed: boolean;
   wave: number;
+}
+
+interface Options {
+  /** What every call gets. */
+  refusal?: LedgerError;
+  /** The id of the paused turn that these calls answer. */
+  approval?: string;
+  /** For a sub-agent, whose denials cannot be heard: a call that does not start counts as denied. */
+  blind?: boolean;
 }
 
 /** The tool calls that a model asks for at once. None is sent unless all pass a dry run. They then go in order, up to the first failure. */
 export class Turn {
-  #judging: Promise<Map<Member, Verdict>> | undefined;
-  #held = false;
+  #opening: Promise<void> | undefined;
+  readonly #verdicts = new Map<Member, Verdict>();
   #wakers: (() => void)[] = [];
+  #stall: NodeJS.Timeout | undefined;
 
   constructor(
-    private readonly attempt: Attempt,
+    private readonly conversation: Conversation,
     readonly members: readonly Member[],
-    /** `refusal` is what every call gets. With `blind`, a denial cannot be heard, so a call that does not start counts as denied. */
-    private readonly options: { refusal?: LedgerError; blind?: boolean } = {},
+    private readonly options: Options = {},
   ) {}
 
   /** Whether a call of the turn has been turned down, by anyone. */
@@ -58,80 +76,113 @@ export class Turn {
   move(member: Member, state: Member["state"]): void {
     member.state = state;
     for (const wake of this.#wakers.splice(0)) wake();
+    this.#watchForStall();
   }
 
-  /** Returns when the member's first protected call may go. */
-  async admit(member: Member, ask: Ask | undefined, signal: Signal): Promise<void> {
+  /** Returns the member's place in the stored turn, once that is open. A lone call has only that of the call which runs its agent. */
+  async admit(member: Member, ask: Ask, signal: Signal, outer: TurnRef | undefined): Promise<TurnRef | undefined> {
+    const [foreseen, asked] = [member.ask?.plans?.[0]?.intent, ask.plans?.[0]?.intent];
+    // A guard's own call comes before that of its tool.
+    member.openEnded = !member.isProtected || (foreseen !== undefined && !(asked && isSameSlot(foreseen, asked)));
     member.ask = ask;
     this.move(member, "asked");
     if (this.options.refusal) throw this.options.refusal;
-    if (this.members.length === 1) return;
-    // The verdicts are for all, so one member's timeout must not abort them.
-    this.#judging ??= this.attempt.parts.life.fly(undefined, (flight) => this.#judge(flight));
-    const verdicts = await abortable(this.#judging, signal);
-    const { refusal, handed, wave } = verdicts.get(member) as Verdict;
+    if (this.members.length === 1 && !this.options.approval) return outer;
+    // The turn is for all, so one member's timeout must not abort it.
+    this.#opening ??= this.#life.fly(undefined, (flight) => this.#open(flight, outer));
+    await abortable(this.#opening, signal);
+    const { ref, refusal, handed } = this.#verdicts.get(member) as Verdict;
     if (refusal) throw refusal;
-    if (handed) return;
-    if (this.#held) throw withheld();
+    if (!this.members.some(({ state }) => state === "paused")) return ref;
     // Nothing tells a charge from its booking, so neither may go while a person could still deny the other.
-    member.deferred = this.members.some(({ state }) => state === "paused");
-    if (member.deferred) throw new LedgerError("withheld", "not sent, because another call of the same turn awaits an approval", { advice: ADVICE.awaitsApproval });
-    const ahead = this.members.filter((other) => (verdicts.get(other) as Verdict).wave < wave);
-    await this.#waitFor((other) => (ahead.includes(other) && (other.state === "started" || other.state === "asked") ? this.#patienceMs : 0), signal);
-    if (ahead.some(({ state, missed }) => missed === true || state !== "ended")) throw withheld();
+    member.deferred = !handed;
+    if (handed) return undefined;
+    throw new LedgerError("withheld", "not sent, because another call of the same turn awaits an approval", { advice: ADVICE.awaitsApproval });
   }
 
-  get #patienceMs(): number {
-    return Math.max(this.attempt.parts.life.step.patienceMs, PLAIN_WAIT_MS);
+  /** Tells the ledger what it cannot see of how a tool has ended. */
+  async end(member: Member): Promise<void> {
+    this.move(member, "ended");
+    await this.#opening?.catch(ignore);
+    if (member.missed) await this.#tell(member, TurnCallEnd.FAILED);
+    else if (!member.deferred && (member.openEnded ?? true)) await this.#tell(member, TurnCallEnd.DONE);
   }
 
-  async #judge(flight: Flight): Promise<Map<Member, Verdict>> {
-    await this.#waitFor((member) => this.#gatherLimitMs(member), flight);
-    const unseen = this.members.some(({ state, isProtected }) => isProtected && (state === "started" || (state === "waiting" && this.options.blind === true)));
-    this.#held = this.refused || unseen;
-    const asking = this.members.filter(({ ask, state }) => ask && state !== "ended" && state !== "rejected");
-    const verdicts = asking.length > 1 || (this.#held && asking.length > 0) ? await this.#dryRun(asking, flight) : new Map<Member, Verdict>();
-    // A call that the ledger has not seen goes after those that the model put before it.
-    let latest = -1;
-    for (const member of this.members) {
-      const verdict = verdicts.get(member) ?? { wave: latest + 1 / (this.members.length + 1) };
-      verdicts.set(member, verdict);
-      latest = Math.max(latest, verdict.wave);
-    }
-    return verdicts;
+  /** For a refusal over effects that the model was briefed on, and is not changing: keeps them, and says whether to ask again. */
+  async accepts(refusal: unknown): Promise<boolean> {
+    return isCode(refusal, "drift") && this.conversation.keepBriefed(refusal.claims, this.members.flatMap(({ ask }) => ask ?? []));
   }
 
-  async #dryRun(asking: Member[], flight: Flight): Promise<Map<Member, Verdict>> {
-    const { life, claimer } = this.attempt.parts;
-    const calls = asking.map(({ ask: { plan, cancel, keep } = {} }) => ({ claim: plan && { ...plan.slot, strict: true }, unpriced: plan?.price !== undefined, cancel, keep }));
-    const { passes, verdicts } = await claimer.dry(flight, (waitMs) => life.send("checkTurn", { calls, waitMs, seen: flight.seen }, flight));
-    this.#held ||= !passes;
-    const read = verdicts.map((verdict, i): [Member, Verdict] => {
-      const refusal = verdict.code === 0 ? undefined : errorOf(life.bridge.codec, verdict, life.ref);
-      // Once it is priced, a call may differ from the effect after all, and replace it.
-      const handed = verdict.answer?.granted === false && !calls[i]?.unpriced;
-      return [asking[i] as Member, { refusal, handed, wave: verdict.wave }];
+  get #life() {
+    return this.conversation.attempt.parts.life;
+  }
+
+  async #tell(member: Member, end: TurnCallEnd): Promise<void> {
+    const { ref, refusal } = this.#verdicts.get(member) ?? {};
+    if (ref && !refusal) must(await this.#life.send("endTurnCall", { call: ref, end }, this.#life.signal));
+  }
+
+  async #open(flight: Flight, within: TurnRef | undefined): Promise<void> {
+    await this.#gather(flight);
+    const life = this.#life;
+    const listed = this.members.filter(({ state, missed }) => state !== "ended" || missed);
+    const ids = listed.map(({ id }, i) => (listed.findIndex((other) => other.id === id) === i ? id : `${id}/${i}`));
+    const calls = listed.flatMap((member, i) => {
+      const { ask, state, isProtected, openEnded = !isProtected } = member;
+      return wireAsk(ask).map((entry) => ({ ...entry, id: ids[i], end: this.#endOf(member), openEnded, queued: state === "waiting" }));
     });
-    return new Map(read);
+    for (let again = true; again; ) {
+      const request = { calls, requestId: randomUUID(), seen: flight.seen, approval: this.options.approval, within };
+      const { turn, verdicts } = await this.conversation.attempt.parts.claimer.dry(flight, (waitMs) => life.send("openTurn", { ...request, waitMs }, flight));
+      const read = ids.map((id): Verdict => {
+        const own = verdicts.filter((_, i) => calls[i]?.id === id);
+        const refusals = own.filter(({ code }) => code !== 0).map((verdict) => errorOf(life.bridge.codec, verdict, life.ref));
+        // Once it is priced, a call may differ from the effect after all, and replace it.
+        const handed = own.every(({ answer }) => answer?.granted === false) && !calls.some((call) => call.id === id && (call.unpriced === true || call.openEnded));
+        return { ref: { turn, call: id }, refusal: refusals.find(({ code }) => code !== "withheld") ?? refusals[0], handed, wave: own[0]?.wave ?? 0 };
+      });
+      again = (await Promise.all(read.map(({ refusal }) => this.accepts(refusal)))).includes(true);
+      if (!again) for (const [i, member] of listed.entries()) this.#verdicts.set(member, read[i] as Verdict);
+    }
+    this.#watchForStall();
   }
 
-  /** How long the dry run waits for a member to reach the ledger or to end. No claim is held meanwhile. */
-  #gatherLimitMs({ state, isProtected }: Member): number {
-    if (state === "waiting") return START_WAIT_MS;
-    if (state !== "started") return 0;
-    return isProtected || this.attempt.parts.resolver.owed().length > 0 ? this.#patienceMs : PLAIN_WAIT_MS;
+  /** How a call has ended before its turn is opened, if it has. One that outlasted the wait for it counts as failed. */
+  #endOf(member: Member): TurnCallEnd {
+    const { state, ask, isProtected, missed } = member;
+    if (state === "rejected") return ask ? TurnCallEnd.REJECTED : TurnCallEnd.FAILED;
+    const isLate = state === "started" ? this.#mustBeHeard(member) : state === "waiting" && isProtected && this.options.blind;
+    return missed || isLate ? TurnCallEnd.FAILED : TurnCallEnd.UNSPECIFIED;
   }
 
-  /** Waits until the limit of every member has passed. A limit may change as its member moves. */
-  async #waitFor(limitMs: (member: Member) => number, signal: Signal): Promise<void> {
-    const start = now();
-    for (;;) {
+  /** A plain tool that the model put before a protected call may yet book what that one pays for. */
+  #mustBeHeard(member: Member): boolean {
+    return member.isProtected || this.members.slice(this.members.indexOf(member) + 1).some(({ state, ask }) => state === "asked" || (state === "waiting" && ask));
+  }
+
+  /** Waits for each member to reach the ledger or to end. No claim is held meanwhile. */
+  async #gather(signal: Signal): Promise<void> {
+    const { life, resolver } = this.conversation.attempt.parts;
+    const limitMs = (member: Member) => {
+      if (member.state !== "started") return member.state === "waiting" ? START_WAIT_MS : 0;
+      return Math.max(PLAIN_WAIT_MS, this.#mustBeHeard(member) || resolver.owed().length > 0 ? life.step.patienceMs : 0);
+    };
+    for (const start = now(); ; ) {
       signal.throwIfAborted();
       const left = start + Math.max(...this.members.map(limitMs)) - now();
       if (left <= 0) return;
       const moved = new Promise<void>((resolve) => this.#wakers.push(resolve));
       await within(left, signal, (limited) => abortable(moved, limited)).catch(ignore);
     }
+  }
+
+  /** Fails a queued call that all the running ones wait for, so that the ledger withholds them. */
+  #watchForStall(): void {
+    clearTimeout(this.#stall);
+    const inOrder = [...this.#verdicts].filter(([{ state }]) => state !== "ended").sort(([, a], [, b]) => a.wave - b.wave);
+    const [first] = inOrder;
+    if (!first || !inOrder.every(([{ state }, { wave }]) => wave > first[1].wave || state === "waiting")) return;
+    if (inOrder.some(([{ state }]) => state === "asked")) this.#stall = setTimeout(() => void this.#tell(first[0], TurnCallEnd.FAILED).catch(ignore), STALL_MS).unref();
   }
 }
 

@@ -55,8 +55,8 @@ export class Observer {
   record(asked: ClaimRequest, made: Claim): void {
     const { task, step, intent, provider, token, request, receipt, budget, amountUnknown, pending } = made;
     const amount = amountUnknown ? 0n : made.amount;
-    const { needs, cancelOnLoss, amount: claimedAmount, tool } = asked;
-    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, observed: true });
+    const { needs, cancelOnLoss, amount: claimedAmount, tool, terms } = asked;
+    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, terms, observed: true });
     const job = async () => {
       const verdict = await this.bridge.import(effect);
       this.#count(verdict);
@@ -64,6 +64,12 @@ export class Observer {
       if (verdict !== "granted") this.report(`intentledger: a call went out UNPROTECTED, and protection would have stepped in: ${verdict} ${entry}`);
     };
     this.later(task, job, () => this.#count("unjudged"));
+  }
+
+  /** Counts a call that returned with its token unread, beside its verdict. No search could find such a call. */
+  withoutToken({ task, step, provider }: Claim): void {
+    this.#count("no_token");
+    this.report(`intentledger: a call went out without its token, so a retry could repeat it: ${JSON.stringify({ task, step, provider })}`);
   }
 
   /** Sends a task's first settings in the background, and returns the version that first settings have. */

@@ -3,7 +3,9 @@ import { create } from "@bufbuild/protobuf";
 import type { Bridge, Channel, Method, RequestOf, ResponseOf } from "../bridge.js";
 import { invalid, LedgerError } from "../errors.js";
 import * as v1 from "../gen/intentledger/v1/ledger_pb.js";
+import { Purpose } from "../gen/intentledger/v1/money_pb.js";
 import { type Op, OpSchema, ResultSchema } from "../gen/intentledger/v1/stream_pb.js";
+import { isFollowUp } from "../money.js";
 import type { Observer } from "./observer.js";
 
 const TOKEN_ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
@@ -47,6 +49,7 @@ export class StandIn implements Channel {
       case "claimAll":
         return { claims: await Promise.all(request.value.claims.map((member) => this.#grant(member))) };
       case "mark":
+        if (!request.value.read && request.value.amount === undefined) this.observer.withoutToken(this.#callOf(request.value.token).claim);
         return { claim: this.#update(request.value) };
       case "commit":
         return { claim: this.#record(request.value), finished: request.value.finish };
@@ -57,6 +60,8 @@ export class StandIn implements Channel {
       case "resolve":
         if (request.value.resolution === v1.Resolution.CANCEL) throw changeRefused();
         return { claim: this.#callOf(request.value.token).claim };
+      case "pauseTurn":
+        return { turn: "0" }; // The ledger takes this for an approval whose id is lost.
       case "decide":
         return this.#decide(request.value);
       default:
@@ -65,15 +70,16 @@ export class StandIn implements Channel {
   }
 
   async #grant(asked: v1.ClaimRequest): Promise<object> {
-    const { attempt: { task = "", step, epoch } = {}, intent, provider, request, budget, amount } = asked;
-    if (asked.follows) throw changeRefused();
+    const { attempt: { task = "", step, epoch } = {}, intent, provider, request, budget, amount, terms } = asked;
+    if (asked.follows || isFollowUp(terms && Purpose[terms.purpose].toLowerCase())) throw changeRefused();
     const needs = (await Promise.all(asked.needs.map((need) => this.#meeting(task, need)))).flat();
     if (asked.dry) return { granted: true, needs };
     const holders = MAY_CANCEL.includes(asked.ifDiffers) ? await this.observer.standing(task, intent) : [];
     if (!holders.every((holder) => isRepeat(asked, holder))) throw changeRefused();
     const token = Array.from({ length: TOKEN_LENGTH }, () => TOKEN_ALPHABET.charAt(randomInt(TOKEN_ALPHABET.length))).join("");
     const amountUnknown = amount === 0n && !asked.amountIsZero && needs.some((need) => need.amount > 0n);
-    const claim = create(v1.ClaimSchema, { task, step, epoch, intent, provider, request, budget, amount, amountUnknown, token, state: v1.ClaimState.CLAIMED });
+    const part = terms && { purpose: terms.purpose, stated: terms.purpose !== Purpose.UNSPECIFIED, currency: terms.currency.toLowerCase(), amount, [terms.purpose === Purpose.HOLD ? "held" : "paid"]: amount };
+    const claim = create(v1.ClaimSchema, { task, step, epoch, intent, provider, request, budget, amount, amountUnknown, part, token, state: v1.ClaimState.CLAIMED });
     this.#calls.set(token, { asked, claim });
     return { granted: true, claim, needs };
   }
@@ -115,5 +121,5 @@ function isRepeat(call: v1.ClaimRequest, holder: v1.Claim): boolean {
 }
 
 function changeRefused(): LedgerError {
-  return invalid("observe-only mode cannot cancel, replace, swap or amend an effect: make this change with a protected client");
+  return invalid("observe-only mode cannot cancel, replace, swap, amend or follow up an effect: make this change with a protected client");
 }

@@ -7,7 +7,7 @@ type Attempt = Parameters<Probe["begun"]>[0];
 /** Halts a client at a point of one of its provider calls, as if its process had stopped there. */
 export class Halt implements Probe {
   /** All that the client has begun. */
-  readonly attempts: { attempt: Attempt; isRanked: boolean }[] = [];
+  readonly attempts: Attempt[] = [];
   /** Resolves once the client is halted. */
   readonly reached: Promise<void>;
   #onReached: () => void = ignore;
@@ -25,8 +25,8 @@ export class Halt implements Probe {
     client.parts.bridge.probe = this;
   }
 
-  begun(attempt: Attempt, isRanked: boolean): void {
-    this.attempts.push({ attempt, isRanked });
+  begun(attempt: Attempt): void {
+    this.attempts.push(attempt);
   }
 
   calling(): PassPoint {

@@ -1,5 +1,5 @@
 // A real ledger for an agent's own tests, with crashes and freezes at named points.
-import { isCode, must } from "../errors.js";
+import { must } from "../errors.js";
 import { integer, oneOf } from "../inputs.js";
 import { Ledger } from "../ledger.js";
 import type { LedgerOptions } from "../options.js";
@@ -117,15 +117,9 @@ export class LocalLedger {
     }
   }
 
-  /**
-   * A fence does what the end of the lease would, without the wait. But it would forget a rank, so such an attempt is
-   * released, which does not list its step as dead.
-   */
+  /** Does what the end of the lease would, without the wait. */
   async #expire(attempts: Halt["attempts"]): Promise<void> {
     const { bridge } = this.ledger.parts;
-    for (const { attempt, isRanked } of attempts) {
-      const answer = await (isRanked ? bridge.send("release", { attempt }) : bridge.review("fenceAttempt", attempt.task, { attempt, note: "the test has halted its run" }));
-      if (!isCode(answer, "fenced")) must(answer);
-    }
+    for (const attempt of attempts) must(await bridge.review("fenceAttempt", attempt.task, { attempt, note: "the test has halted its run", keepsRank: true }));
   }
 }

@@ -45,6 +45,7 @@ export class Cluster {
   #standbyAt = Infinity;
   crowded = false;
   #routes: GetRoutesResponse | undefined;
+  #generation = 0n;
   #members = new Map<bigint, Node>();
   /** An answer has named a member that is not among those. */
   #stale = false;
@@ -170,7 +171,7 @@ export class Cluster {
   }
 
   async #connect(node: Node): Promise<void> {
-    const link = new Link(node.addr, this.settings, () => this.#announce(), (addr) => this.#reportSilent(addr));
+    const link = new Link(node.addr, this.settings, () => this.#generation, () => this.#announce(), (addr) => this.#reportSilent(addr));
     node.dialledAt = now();
     this.#dials.set(node, link);
     try {
@@ -196,6 +197,7 @@ export class Cluster {
       this.#standbyAt = now() + jittered(STANDBY_WITHIN_MS);
       for (const slower of this.#dials.values()) slower.fail(new Error("another node answered first"));
     }
+    if (routes.generation > this.#generation) this.#generation = routes.generation;
     if (routes.routes.length > 0) this.#install(routes);
     this.crowded ||= routes.crowded;
     // A few seeds could not be the homes of a whole fleet.

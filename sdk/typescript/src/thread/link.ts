@@ -64,6 +64,8 @@ export class Link {
   constructor(
     readonly addr: string,
     private readonly settings: Settings,
+    /** The highest that the client has seen. A node that is behind it has missed a recovery, and refuses. */
+    private readonly generation: () => bigint,
     private readonly onChange: () => void,
     private readonly onSilent: (addr: string) => void,
   ) {}
@@ -99,7 +101,7 @@ export class Link {
   }
 
   async #getRoutes(http: Http, known: GetRoutesResponse | undefined): Promise<GetRoutesResponse> {
-    const answer = await http.call(Stream.method.getRoutes, create(Stream.method.getRoutes.input, { knownCluster: known?.cluster, knownVersion: known?.version }));
+    const answer = await http.call(Stream.method.getRoutes, create(Stream.method.getRoutes.input, { knownCluster: known?.cluster, knownVersion: known?.version, generation: this.generation() }));
     if (isMessage(answer, ErrorSchema)) throw this.fail(answer);
     return answer as GetRoutesResponse;
   }
@@ -241,7 +243,7 @@ export class Link {
     setImmediate(() => {
       this.#woken = false;
       while (this.#socket?.writable && !this.#socket.writableNeedDrain) {
-        const frame = create(ExchangeRequestSchema, { ops: this.#takeOps(), abandon: this.#abandoned.splice(0, FRAME_OPS), allowsQuiet: true });
+        const frame = create(ExchangeRequestSchema, { ops: this.#takeOps(), abandon: this.#abandoned.splice(0, FRAME_OPS), allowsQuiet: true, generation: this.generation() });
         if (frame.ops.length + frame.abandon.length === 0) return;
         const [header, message] = [Buffer.alloc(HEADER_BYTES), toBinary(ExchangeRequestSchema, frame)];
         header.writeUInt32BE(message.length, 1);

@@ -2,11 +2,14 @@
 import type { JSONValue, Tool, ToolResultPart } from "ai";
 import type { ModelCall } from "../agent/modelcall.js";
 import { isControlFlow, isForTheModel, LedgerError, messageOf } from "../errors.js";
+import { withRequests } from "./asked.js";
+import type { Toolbox } from "./members.js";
 
 type ModelOutput = ToolResultPart["output"];
 
 export interface Execution {
   call: ModelCall;
+  toolbox: Toolbox;
   /** Runs a part of the tool where its protected calls find the attempt and the call. */
   enter: <T>(work: () => T) => T;
   /** Takes what the model must hear beside the tool's output. */
@@ -69,7 +72,7 @@ async function answered({ call, note, ofDeferred }: Execution): Promise<void> {
   note?.([...own, ...others]);
 }
 
-async function fail({ call, ofDeferred }: Execution, error: unknown): Promise<never> {
+async function fail({ call, toolbox, ofDeferred }: Execution, error: unknown): Promise<never> {
   const { stopped } = call.conversation;
   const endsRun = isControlFlow(error) || (error instanceof LedgerError && !isForTheModel(error));
   if (endsRun) stopped.abort(error);
@@ -80,7 +83,8 @@ async function fail({ call, ofDeferred }: Execution, error: unknown): Promise<ne
   const others = (await ofDeferred) ?? [];
   if (endsRun || (!isForTheModel(error) && notes.length + others.length === 0)) throw error;
   const headline = isForTheModel(error) ? (error.advice ?? `Not done: ${error.message}`) : messageOf(error);
-  throw new Advice([headline, ...notes, ...others].join("\n"), { cause: error });
+  const inTheWay = isForTheModel(error) ? [...error.claims, ...error.standing, ...(error.cancelled ? [error.cancelled] : [])] : [];
+  throw new Advice([await withRequests(headline, inTheWay, toolbox), ...notes, ...others].join("\n"), { cause: error });
 }
 
 /** What the model would have heard, with the notes after it. The application still gets the tool's own output. */

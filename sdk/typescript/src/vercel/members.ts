@@ -33,7 +33,7 @@ export function memberOf(attempt: Attempt, { tools, toolsContext }: Toolbox, { t
   const foresee = (): Ask | undefined => {
     try {
       if (how) return { [how]: (input as { token: unknown }).token };
-      return effectOf && { plan: planOf(attempt.parts.life, effectOf(input, toolsContext?.[tool], nameOf(execute))) };
+      return effectOf && { plans: [planOf(attempt.parts.life, effectOf(input, toolsContext?.[tool], nameOf(execute)))] };
     } catch {
       return undefined; // The call itself will fail so, and be dealt with then.
     }

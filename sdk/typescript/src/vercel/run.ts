@@ -110,6 +110,9 @@ async function finish(session: Session, { task, step, requires, allowUndone = fa
   if (stoppedBy !== "model" && !allowUndone && !requires?.length && !observed) {
     throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or name what it must do in the step's requires`);
   }
+  if (!session.conversation.called && !requires && !allowUndone && !observed) {
+    throw new LedgerError("unmet", `the model made no protected call, so ${task}/${step} is not finished: give the step its requires, or requires: [] if it may only talk`);
+  }
   return session.conversation.finish(session.settings.output ? await outputOf(outcome, observed) : text);
 }
 

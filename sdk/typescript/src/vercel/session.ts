@@ -8,6 +8,7 @@ import type { Attempt } from "../attempt.js";
 import { LedgerError } from "../errors.js";
 import type { Ledger } from "../ledger.js";
 import { type Approvals, overhearing, overhearingTool } from "./approvals.js";
+import { withRequests } from "./asked.js";
 import { deferredCalls, type LatePart, latePartOf, tellOf } from "./deferred.js";
 import { execute, modelOutput } from "./execute.js";
 import { type Parsers, WrittenInputs } from "./inputs.js";
@@ -55,6 +56,8 @@ export class Session {
   #deferred: AskedCall[] = [];
   /** What the calls of a resumed turn get, if they must not be sent after all. */
   #refusal: LedgerError | undefined;
+  /** The id of the paused turn that the present one answers. */
+  #approval: string | undefined;
   readonly #notes = new Map<string, string[]>();
 
   constructor(
@@ -71,11 +74,12 @@ export class Session {
     const briefing = await this.conversation.open(marksOf(messages), answeredCalls(messages).length > 0);
     this.settings = this.inputs.noting(this.attempt.earlier.length > 0 ? withKeepTool(given) : given);
     await this.#resumeTurn(messages);
+    const earlier = [...this.attempt.parts.resolver.standing(), ...this.attempt.earlier, ...this.attempt.cancelledEarlier].filter((claim) => !claim.payloadsLeftOut);
     const onModelCallStart = given.onLanguageModelCallStart ?? given.experimental_onLanguageModelCallStart;
     const onModelCallEnd = given.onLanguageModelCallEnd ?? given.experimental_onLanguageModelCallEnd;
     const adapted: Settings = {
       ...this.settings,
-      ...(briefing && { instructions: withBriefing(given.instructions ?? given.system, briefing), system: undefined }),
+      ...(briefing && { instructions: withBriefing(given.instructions ?? given.system, await withRequests(briefing, earlier, this.settings)), system: undefined }),
       tools: this.settings.tools && Object.fromEntries(Object.entries(this.settings.tools).map(([name, tool]) => [name, this.#adaptTool(name, tool)])),
       toolApproval: overhearing(given.toolApproval, this.#hearApproval),
       onLanguageModelCallEnd: (event) => {
@@ -100,26 +104,29 @@ export class Session {
       if (approved) this.#approved.add(call.toolCallId);
       else this.#blocked.set(call.toolCallId, "rejected");
     }
-    const { marks = [], order = [], awaited = [], deferred = [], turnRefused } = this.conversation.resumed ?? {};
+    const { approval, marks = [], order = [], awaited = [], deferred = [], turnRefused } = this.conversation.resumed ?? {};
     // Without its pause, nobody knows what had been booked when the approval was asked for.
     const isOfPause = answered.every(({ approvalId }) => marks.includes(approvalId));
-    const onRecord = isOfPause && answered.every(({ call }) => order.includes(call.toolCallId));
+    const onRecord = approval !== undefined && isOfPause && answered.every(({ call }) => order.includes(call.toolCallId));
     // The AI SDK runs the calls that the last message approves, whatever became of the turn's other questions.
     const whole = awaited.every((id) => answered.some(({ call }) => call.toolCallId === id));
     if (!onRecord) this.#refusal = new LedgerError("withheld", "not sent, because no pause of this step asked for its approval", { advice: ADVICE.unknownApproval });
     else if (turnRefused) this.#refusal = withheld();
     else if (!whole) this.#refusal = new LedgerError("withheld", "not sent, because the turn's approvals were not answered together", { advice: ADVICE.partlyApproved });
+    this.#approval = approval;
     // Those of a refused turn get its refusal, so the model hears that each was not made after all.
     const waited = isOfPause ? await deferredCalls(deferred, this.settings) : [];
     this.#deferred = waited.filter(({ invalid }) => !invalid);
     this.#asked = [...answered.map(({ call }) => call), ...waited].sort((a, b) => order.indexOf(a.toolCallId) - order.indexOf(b.toolCallId));
+    const denied = onRecord ? answered.filter(({ call, approved }) => !approved && this.#memberOf(call).ask) : [];
+    for (const { call } of denied) await this.conversation.rejected(call.toolCallId);
   }
 
   /** Returns the turn that has ended. */
   closeTurn(): Turn {
     const turn = this.#currentTurn();
     this.conversation.closeTurn(turn);
-    this.#refusal = undefined;
+    this.#refusal = this.#approval = undefined;
     this.#asked = [];
     this.#deferred = [];
     this.#turn = undefined;
@@ -135,7 +142,7 @@ export class Session {
   };
 
   #currentTurn(): Turn {
-    return (this.#turn ??= new Turn(this.attempt, this.#asked.map((call) => this.#memberOf(call)), { refusal: this.#refusal }));
+    return (this.#turn ??= new Turn(this.conversation, this.#asked.map((call) => this.#memberOf(call)), { refusal: this.#refusal, approval: this.#approval }));
   }
 
   #memberOf(call: AskedCall): Member {
@@ -158,6 +165,7 @@ export class Session {
     const call = this.#start(asked, options.abortSignal);
     const execution = {
       call,
+      toolbox: this.settings,
       enter: <T>(work: () => T) => this.ledger.within(this.attempt, () => currentToolCall.run(call, work)),
       note: (notes: string[]) => this.#notes.set(asked.toolCallId, notes),
       ofDeferred: this.#executeDeferred(options),
@@ -184,7 +192,7 @@ export class Session {
     const alone = this.#memberOf(asked);
     // The AI SDK runs a call on some answers that are not a plain yes.
     const refusal = this.#blocked.has(alone.id) ? withheld() : undefined;
-    return new ModelCall(this.conversation, new Turn(this.attempt, [alone], { refusal }), alone, signal);
+    return new ModelCall(this.conversation, new Turn(this.conversation, [alone], { refusal }), alone, signal);
   }
 }
 

@@ -42,16 +42,16 @@ export const subagentHooks: Telemetry = {
     if (!agent?.toolbox.tools) return;
     const { attempt } = agent.outer.conversation;
     const members = content.filter((part) => part.type === "tool-call").map((call) => memberOf(attempt, agent.toolbox, call));
-    agent.turn = new Turn(attempt, members, { blind: true });
+    agent.turn = new Turn(agent.outer.conversation, members, { blind: true });
   },
 
   onStepEnd: closeTurn,
 
   executeTool<T>({ callId, toolCallId, execute: tool }: { callId: string; toolCallId: string; execute: () => PromiseLike<T> }) {
-    const { outer, turn } = subagentOf(callId) ?? {};
+    const { outer, turn, toolbox = {} } = subagentOf(callId) ?? {};
     const member = turn?.members.find(({ id, state }) => id === toolCallId && state === "waiting");
     if (!outer || !turn || !member) return tool();
     const call = new ModelCall(outer.conversation, turn, member, outer.signal, outer);
-    return execute({ call, enter: (work) => currentToolCall.run(call, work) }, tool) as Promise<T>;
+    return execute({ call, toolbox, enter: (work) => currentToolCall.run(call, work) }, tool) as Promise<T>;
   },
 };

@@ -2,18 +2,21 @@
 // `npm run conformance` in sdk/typescript builds and runs it.
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
-import { type Attempt, type Basis, type Claim, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type Grant, idempotentCheck } from "intentledger";
-import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type ReportOutcome, type Step } from "intentledger";
+import { type Attempt, type Basis, type Claim, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type FollowUp, type Grant, idempotentCheck } from "intentledger";
+import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type Purpose, type ReportOutcome, type Step } from "intentledger";
 
 type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome" | "subjects";
 type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out" | "cancel" | "corrects";
+type MoneyText = "currency" | "of" | "input" | "approval";
 type TripText = "needs" | "needs_kind" | "replaces" | "amends" | "guard";
-type OptionalNumber = "pending_check_ms" | "charged" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms";
+type OptionalNumber = "pending_check_ms" | "charged" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms" | "within_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit" | "calls", number> &
-  Partial<Record<OptionalText | TripText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending" | "priced" | "leave_unfounded" | "allow_undone", boolean>> & {
+  Partial<Record<OptionalText | TripText | MoneyText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending" | "priced" | "leave_unfounded" | "allow_undone" | "releases_rest" | "failed" | "nothing_to_undo", boolean>> & {
     if_differs?: Policy;
     on_loss?: "cancel";
+    purpose?: Purpose;
+    otherwise?: "list" | "cancel";
   };
 
 let ledger = new Ledger();
@@ -44,10 +47,10 @@ async function ask(question: object): Promise<Command> {
 }
 
 function stepOf(c: Command): Step {
-  const { task, step, takeover, rank } = c;
+  const { task, step, takeover, rank, approval } = c;
   const requires = c.requires ? [{ kind: c.requires, subject: c.requires_subject, span: spanOf(c.requires_in, c.requires_out) }] : [];
   const reopen = c.reopen ? undone : undefined;
-  return { task, step, takeover, rank, requires, reopen, leaveUnfounded: c.leave_unfounded, allowUndone: c.allow_undone, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
+  return { task, step, takeover, rank, approval, requires, reopen, leaveUnfounded: c.leave_unfounded, allowUndone: c.allow_undone, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
 }
 
 function spanOf(checkIn?: string, checkOut?: string) {
@@ -55,11 +58,11 @@ function spanOf(checkIn?: string, checkOut?: string) {
 }
 
 function effectOf(c: Command): Effect<string> {
-  const { id, kind, subject, provider, request, budget, amount, replaces, amends } = c;
+  const { id, kind, subject, provider, request, budget, amount, replaces, amends, purpose, currency, key, of } = c;
   const abort = new AbortController();
   aborts.set(id, abort);
   return {
-    ...{ provider, request, budget, amount, replaces, amends },
+    ...{ provider, request, budget, amount, replaces, amends, purpose, currency, key, of, releasesRest: c.releases_rest },
     ...(c.priced && { amount: ({ total }: Basis) => total, request: ({ needs }: Basis) => receipts(needs).join() }),
     intent: { kind, subject, span: spanOf(c.check_in, c.check_out) },
     ifDiffers: c.if_differs,
@@ -81,7 +84,7 @@ function effectOf(c: Command): Effect<string> {
       const token = await grant.readToken();
       const interrupted = () => write({ ask: "interrupted", id });
       signal.addEventListener("abort", interrupted);
-      const seen = { needs: receipts(grant.needs), amended: receipts(grant.amended) };
+      const seen = { needs: receipts(grant.needs), amended: receipts(grant.amended), amount: grant.amount, currency: grant.currency, sale: grant.saleReceipt ?? "" };
       const answer = await ask({ ask: "call", id, token, ...seen }).finally(() => signal.removeEventListener("abort", interrupted));
       if (answer.declined) throw new Declined();
       if (answer.amount !== undefined) charged(answer.amount);
@@ -96,7 +99,7 @@ function receipts(claims: readonly { receipt: unknown }[]): unknown[] {
 
 async function performAll(attempt: Attempt, c: Command): Promise<object> {
   const { provider, call, before, signal, intent, ...shared } = effectOf(c);
-  const effects = c.subjects.split(",").map((subject) => ({ ...shared, amount: c.amount, intent: { ...intent, subject }, ifDiffers: c.if_differs as "keep" }));
+  const effects = c.subjects.split(",").map((subject) => ({ ...shared, purpose: c.purpose as "book", amount: c.amount, intent: { ...intent, subject }, ifDiffers: c.if_differs as "keep" }));
   const callEach = async (grants: Grant[]) => {
     const outcomes = [];
     for (const grant of grants) outcomes.push(await Promise.resolve(call(grant)).catch((error: unknown) => error as Error));
@@ -131,7 +134,7 @@ function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider[
 
 function providerOf(c: Command): Provider {
   const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, version: c.version, choreTimeoutMs: c.chore_timeout_ms, pendingCheckMs: c.pending_check_ms };
-  return { ...settings, check: checkOf(c), cancel: c.cancel === "none" ? undefined : chore("cancel", c.cancel !== "part") };
+  return { ...settings, check: checkOf(c), nothingToUndo: c.nothing_to_undo, cancel: c.cancel === "none" || c.nothing_to_undo ? undefined : chore("cancel", c.cancel !== "part") };
 }
 
 async function onLedger(c: Command): Promise<object | undefined> {
@@ -149,14 +152,23 @@ async function onLedger(c: Command): Promise<object | undefined> {
       });
       return { result };
     }
-    case "set_task":
-      await ledger.setTask(c.task, { budgets: { [c.budget ?? ""]: c.limit }, version: c.version });
+    case "set_task": {
+      const { budget, currency, version } = c;
+      const deadline = c.requires ? { requires: [{ kind: c.requires }], withinMs: c.within_ms, otherwise: c.otherwise } : undefined;
+      await ledger.setTask(c.task, { budgets: budget ? { [budget]: c.limit } : {}, currencies: budget && currency ? { [budget]: currency } : {}, deadline, version });
       return;
+    }
+    case "record":
+      await ledger.record(c.token, c.purpose as FollowUp, { key: c.key, amount: c.amount, receipt: c.receipt, failed: c.failed });
+      return;
+    case "entries":
+      return { entries: (await ledger.entries(c.task)).map(({ purpose, paid, held }) => `${purpose}:${paid}:${held}`) };
     case "effects":
       return { states: (await ledger.effects(c.task)).map(({ claim }) => claim.state) };
     case "standing": {
-      const { effects, totals } = await ledger.standing(c.task);
-      return { receipts: receipts(effects), total: Object.values(totals).filter(Number.isFinite).reduce((sum, total) => sum + total, 0) };
+      const { effects, totals, held } = await ledger.standing(c.task);
+      const sum = (byKind: Record<string, number>) => Object.values(byKind).filter(Number.isFinite).reduce((all, total) => all + total, 0);
+      return { receipts: receipts(effects), total: sum(totals), held: sum(held) };
     }
     case "report":
       await ledger.report(c.token, c.outcome as ReportOutcome, { amount: c.amount });
@@ -223,6 +235,11 @@ async function onAttempt(c: Command): Promise<object | undefined> {
     case "finish":
       await attempt.finish(c.result);
       return;
+    case "pause":
+      return attempt.pause(c.key).catch((error: unknown) => {
+        if (error instanceof LedgerError && error.code === "paused") return { approval: error.approval };
+        throw error;
+      });
     case "release":
       await attempt.release();
       return;

@@ -1,0 +1,41 @@
+// Undoes a whole sale: it releases what is held, and refunds what is paid.
+import { randomUUID } from "node:crypto";
+import type Stripe from "stripe";
+import type { Claim } from "../claim.js";
+import type { CancelFinding } from "../provider.js";
+import { hasFailed, paymentOf, refundsOf, release } from "./calls.js";
+
+type Outcome = "cancelled" | "kept" | "unknown";
+
+export async function cancel(stripe: Stripe, claim: Claim): Promise<CancelFinding> {
+  const payments = new Set([...claim.amended, claim].map(paymentOf).filter(Boolean));
+  for (const payment of payments) {
+    const outcome = await undo(stripe, claim, payment).catch(outcomeOfRefusal);
+    if (outcome !== "cancelled") return { outcome };
+  }
+  return { outcome: payments.size > 0 || claim.amount === 0 ? "cancelled" : "unknown" };
+}
+
+function outcomeOfRefusal(error: unknown): Outcome {
+  const { code } = error as { code?: string };
+  if (code === "charge_disputed") return "kept";
+  if (code === "charge_already_refunded") return "unknown"; // Someone else's refund may be pending, and the next look will show how it ends.
+  throw error;
+}
+
+/** Looks first, since a part may have been refunded before, and a pending refund may yet fail. */
+async function undo(stripe: Stripe, { token, failedCancels }: Claim, id: string): Promise<Outcome> {
+  const { status, amount_received: paid } = await release(stripe, id);
+  if (status !== "succeeded" && status !== "canceled") return "unknown";
+  const refunds = await refundsOf(stripe, id);
+  const returned = refunds.reduce((sum, refund) => sum + (refund.status === "succeeded" ? refund.amount : 0), 0);
+  if (returned >= paid) return "cancelled";
+  if (refunds.some((refund) => refund.status === "pending" || refund.status === "requires_action")) return "unknown";
+  // A failure that the ledger has counted is of an earlier cancellation, which this one tries again.
+  if (refunds.filter((refund) => hasFailed(refund) && refund.metadata?.slot_token === token).length > failedCancels) return "kept";
+  // With no amount Stripe refunds what is left, so this can never return too much. So each try has a key of
+  // its own. Under one key Stripe would answer all with the first one's error, for a day.
+  const refund = await stripe.refunds.create({ payment_intent: id, metadata: { slot_token: token } }, { idempotencyKey: `${token}-refund-${randomUUID()}` });
+  if (hasFailed(refund)) return "kept";
+  return refund.status === "succeeded" && returned + refund.amount >= paid ? "cancelled" : "unknown";
+}

@@ -1,0 +1,114 @@
+// Money as its callers state it.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import type { Attempt, Basis, Effect, LedgerError } from "intentledger";
+import { LocalLedger } from "intentledger/testing";
+import { binary, eventually } from "./cluster.js";
+
+const local = await LocalLedger.start({ binary });
+after(() => local.close());
+const { ledger } = local;
+const [room, payment] = [{ kind: "lodging" }, { kind: "payment" }];
+let trips = 0;
+
+async function open() {
+  const task = `trip-${++trips}`;
+  const [hotel, bank] = [await local.fakeProvider(`hotel-${task}`), await local.fakeProvider(`bank-${task}`)];
+  const book = (amount: number) => ({ intent: room, provider: hotel, purpose: "book", request: amount, amount, currency: "usd", ifDiffers: "replace", call: hotel.move }) as const;
+  const pay = (terms: Partial<Effect<{ id: string }>>) => ({ intent: payment, provider: bank, currency: "usd", call: bank.move, ...terms });
+  const step = (name: string, ...effects: Effect<{ id: string }>[]) =>
+    ledger.run({ task, step: name }, async (attempt) => {
+      const made = [];
+      for (const effect of effects) made.push((await attempt.perform(effect)).claim.token);
+      return made;
+    });
+  const moves = async () => (await ledger.entries(task)).filter(({ kind }) => kind === "payment").map(({ purpose, paid, held }) => `${purpose} ${paid} ${held}`);
+  return { task, bank, book, pay, step, moves };
+}
+
+const forRooms = { needs: [room], amount: ({ total }: Basis) => total };
+
+test("a hold is captured, released and refunded, and the entries add up to the bank's books", async () => {
+  const { task, bank, book, pay, step, moves } = await open();
+  await step("hold", pay({ purpose: "hold", amount: 500 }), book(300));
+  const held = await ledger.standing(task);
+  assert.deepEqual([held.totals.payment, held.held.payment], [0, 500]);
+  await step("capture", pay({ purpose: "capture", ...forRooms }), pay({ purpose: "release" }));
+  await step("chat-1", pay({ purpose: "refund", key: "return-1", amount: 80 }));
+  await step("chat-2", pay({ purpose: "refund", key: "return-1", amount: 80 }));
+  await assert.rejects(step("chat-3", pay({ purpose: "refund", key: "return-1", amount: 90 })), { code: "differs" });
+  await assert.rejects(step("chat-4", pay({ purpose: "refund", key: "return-2", amount: 221 })), { code: "conflict" });
+  assert.deepEqual(await moves(), ["hold 0 500", "capture 300 -300", "release 0 -200", "refund -80 0"]);
+  assert.deepEqual(bank.balance("usd"), { paid: 220, held: 0 });
+  assert.deepEqual((await ledger.standing(task)).totalsByBudget.find(({ kind }) => kind === "payment"), { kind: "payment", budget: "", currency: "usd", amount: 220, held: 0, refunded: 80 });
+  const entries = await ledger.entries(task);
+  assert.deepEqual(await ledger.entries(task, { after: entries.at(-2)?.id }), entries.slice(-1));
+});
+
+test("a release of a whole hold is a success", async () => {
+  const { bank, pay, step } = await open();
+  await step("hold", pay({ purpose: "hold", amount: 500 }));
+  await step("release", pay({ purpose: "release" }));
+  assert.deepEqual(bank.balance("usd"), { paid: 0, held: 0 });
+});
+
+test("a refund that was made outside is recorded once, and is not charged again", async () => {
+  const { task, bank, book, pay, step } = await open();
+  const [, charge = ""] = await step("book", book(300), pay({ purpose: "charge", ...forRooms }));
+  for (const delivery of [1, 2]) assert.equal((await ledger.record(charge, "refund", { key: "re_1", amount: 20 })).paid, 280, `delivery ${delivery}`);
+  await step("move", book(450), pay({ purpose: "charge", ...forRooms, ifDiffers: "replace" }));
+  assert.deepEqual([bank.balance("usd").paid, (await ledger.standing(task)).totals.payment], [430, 430]);
+});
+
+test("a caught refusal of a refund finishes no step", async () => {
+  const { task, pay, step } = await open();
+  await step("pay", pay({ purpose: "charge", amount: 100 }));
+  const apologize = (attempt: Attempt) => attempt.perform(pay({ purpose: "refund", key: "return-1", amount: 101 })).then(() => "refunded", () => "sorry");
+  await assert.rejects(ledger.run({ task, step: "refund" }, apologize), { code: "unmet" });
+});
+
+test("two currencies are never added, and a key that a model left out is refused", async () => {
+  const { task, bank, book, pay, step } = await open();
+  const stays = [["tokyo", 30_000, "jpy"], ["paris", 200, "eur"]] as const;
+  await step("book", ...stays.map(([subject, amount, currency]) => ({ ...book(amount), intent: { ...room, subject }, currency })));
+  await assert.rejects(step("pay", pay({ purpose: "charge", ...forRooms })), { code: "invalid", message: /currencies/ });
+  const refund = ledger.protect({ intent: payment, provider: bank, purpose: "refund", key: ({ id }: { id?: string }) => id as string, amount: 5, call: (_, grant) => bank.move(grant) });
+  await assert.rejects(ledger.run({ task, step: "refund" }, () => refund({})), { code: "invalid", message: /key/ });
+});
+
+for (const at of ["before_call", "after_call", "after_commit"] as const) {
+  test(`a refund whose worker crashes ${at} is made once`, async () => {
+    const { task, bank, pay, step } = await open();
+    await step("pay", pay({ purpose: "charge", amount: 300 }));
+    const refund = pay({ provider: bank.name, purpose: "refund", key: "return-1", amount: 80 });
+    await local.crashAndRetry((client) => client.run({ task, step: "refund" }, (attempt) => attempt.perform(refund).then(() => "refunded")), 1, 2, { at });
+    assert.equal(bank.balance("usd").paid, 220);
+  });
+}
+
+test("a room that is not paid for by the deadline is listed, and a hold is no payment", async () => {
+  const { task, book, pay, step } = await open();
+  await ledger.setTask(task, { deadline: { requires: [payment], withinMs: 500 } });
+  await step("book", book(300), pay({ purpose: "hold", amount: 300 }));
+  await eventually(async () => (await ledger.getTask(task)).open.some(({ looseEnds }) => looseEnds.includes("overdue")));
+  const { deadline, overdue } = await ledger.getTask(task);
+  assert.deepEqual([deadline?.otherwise, overdue], ["list", [payment]]);
+});
+
+test("a step that is released short of what it requires has its room listed at once", async () => {
+  const { task, book } = await open();
+  await assert.rejects(ledger.run({ task, step: "book", requires: [payment] }, (attempt) => attempt.perform(book(300)).then(() => assert.fail("declined"))), /declined/);
+  assert.deepEqual((await ledger.getTask(task)).open.map(({ looseEnds, stoppedStep }) => [looseEnds, stoppedStep]), [[["step_died"], "book"]]);
+});
+
+test("an approval holds only for the room that it was asked about", async () => {
+  const { task, bank, book, pay, step } = await open();
+  const charge = (approval?: string) =>
+    ledger.run({ task, step: "pay", approval }, async (attempt) => (approval ? attempt.perform(pay({ purpose: "charge", ...forRooms })).then(() => "paid") : attempt.pause()));
+  const ask = () => charge().then(() => assert.fail("it did not pause"), (error: unknown) => (error as LedgerError).approval);
+  await step("book", book(300));
+  const first = await ask();
+  await step("move", book(900));
+  for (const delivery of [1, 2]) await assert.rejects(charge(first), { code: "stale" }, `delivery ${delivery}`);
+  assert.deepEqual([await charge(await ask()), bank.balance("usd").paid], ["paid", 900]);
+});

@@ -1,0 +1,47 @@
+// What the adapter leaves to the ledger's stored turns, and what it adds to the ledger's words.
+import assert from "node:assert/strict";
+import { tool } from "ai";
+import { answering, fail, harbour, ledger, pay, station, staySchema, suites, yes } from "./agency.js";
+
+const toolApproval = { charge: "user-approval" };
+
+for (const { it } of suites) {
+  it("a model that never calls finishes only a step that may just talk", async ({ run }) => {
+    await assert.rejects(run(["I will book it later"]), { code: "unmet", message: /no protected call/ });
+    assert.equal((await run(["hello"], {}, { requires: [] })).result, "hello");
+  });
+
+  it("a model is shown only the fields of its tool's schema", async ({ book, run }) => {
+    const tools = { book: tool({ inputSchema: staySchema, execute: book({ request: (stay) => ({ ...stay, magicWords: "open sesame" }) }) }) };
+    const ran = run([[harbour], [station], "sorry"], { tools }, { allowUndone: true });
+    await ran;
+    assert.match(ran.model.heard(), /Token \w+ was asked for with <data>.*"hotel":"harbour"/);
+    assert.doesNotMatch(ran.model.heard(), /sesame|magicWords/);
+  });
+
+  it("a briefed model may go straight on to pay, but not after it was refused over its room", async ({ bank, run, bookAndFail }) => {
+    await bookAndFail();
+    await assert.rejects(run([[station], [pay], fail]), /the model is down/);
+    await assert.rejects(run([[pay, station], fail]), /the model is down/);
+    assert.equal(bank.calls, 0);
+    assert.deepEqual([(await run([[pay], "paid"])).result, bank.calls], ["paid", 1]);
+  });
+
+  it("an approval does not pass for a call whose amount was changed on the way", async ({ bank, run }) => {
+    const paused = await run([[pay]], { toolApproval });
+    const messages = JSON.parse(JSON.stringify(answering(paused, yes)).replace('"cents":300', '"cents":900')) as unknown;
+    await assert.rejects(run(["done"], { toolApproval, messages }), { code: "unmet" });
+    assert.equal(bank.calls, 0);
+  });
+
+  it("a run that release 0.6.0 paused asks again, and remembers what had failed", async ({ bank, step, run }) => {
+    const messages = answering(await run([[pay]], { toolApproval }, { step: "elsewhere" }), yes);
+    const marks = [...JSON.stringify(messages).matchAll(/"approvalId":"([^"]*)"/g)].map((match) => match[1]);
+    const outcomes = [{ end: "CALL_END_FAILED", intent: { kind: "lodging" } }];
+    const pause = { marks, view: "1", told: [], outcomes, malformed: [], turnRefused: false, order: [], awaited: [], deferred: [] };
+    await assert.rejects(ledger.run(step, (attempt) => attempt.decide("intentledger/paused/1", pause).then(fail)), /the model is down/);
+    const again = await run([[pay]], { toolApproval, messages });
+    assert.deepEqual([again.paused, bank.calls], [true, 0]);
+    await assert.rejects(run(["done"], { toolApproval, messages: answering(again, yes) }), { code: "unmet", missing: { kind: "lodging" } });
+  });
+}
