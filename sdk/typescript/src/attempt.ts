@@ -140,7 +140,7 @@ export class Attempt {
     try {
       const claim = await this.#resolve(token, "keep", options?.signal, rebase);
       if (claim.state !== "committed") throw new LedgerError("not_performed", `the effect did not happen: claim ${token} is ${claim.state}`, { advice: ADVICE.notPerformed });
-      this.#outcomes.succeeded(CallEnd.KEPT, token);
+      this.#outcomes.succeeded(CallEnd.KEPT, claim);
       toolCallOf(this.#life)?.obtained(claim);
       return claim;
     } catch (error) {

@@ -166,6 +166,12 @@ function exact(n: bigint): number | bigint {
   return Number.isSafeInteger(Number(n)) ? Number(n) : n;
 }
 
+/** Compares names less leniently than the ledger does. */
+export function overlap(a: Intent, b: Intent): boolean {
+  const spansMeet = !a.span || !b.span || (a.span.from < b.span.to && b.span.from < a.span.to);
+  return isSameName(a.kind, b.kind) && (!a.subject || !b.subject || isSameName(a.subject, b.subject)) && spansMeet;
+}
+
 /** Whether the ledger would take the intent. */
 export function namesSlot(intent: Intent): boolean {
   try {

@@ -5,7 +5,7 @@
 // - A call that is `drift` asks again once a parallel call has got on, which may have repeated what was owed.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { ADVICE } from "./advice.js";
-import { type Claim, type Intent, isSameName } from "./claim.js";
+import { type Claim, type Intent, isSameName, overlap } from "./claim.js";
 import { isCode, LedgerError } from "./errors.js";
 import { IfDiffers } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Plan } from "./plan.js";
@@ -143,9 +143,4 @@ function mayChange({ intent, changes, slot: { ifDiffers } }: Plan, needs: readon
   if (changes === undefined && (ifDiffers === IfDiffers.REFUSE || ifDiffers === IfDiffers.KEEP)) return false;
   const changed = changes === undefined ? intent : { ...intent, span: undefined }; // Its base may have another span.
   return needs.some((need) => overlap(changed, need));
-}
-
-function overlap(a: Intent, b: Intent): boolean {
-  const spansMeet = !a.span || !b.span || (a.span.from < b.span.to && b.span.from < a.span.to);
-  return isSameName(a.kind, b.kind) && (!a.subject || !b.subject || isSameName(a.subject, b.subject)) && spansMeet;
 }

@@ -1,17 +1,19 @@
-import type { MessageInitShape } from "@bufbuild/protobuf";
-import { type Intent, namesSlot, wireIntent } from "./claim.js";
+import { type Claim, type Intent, isSameSlot, namesSlot, overlap, wireIntent } from "./claim.js";
 import { isCode, LedgerError } from "./errors.js";
-import { CallEnd, type IntentSchema } from "./gen/intentledger/v1/ledger_pb.js";
+import { CallEnd } from "./gen/intentledger/v1/ledger_pb.js";
 
 export interface CallOutcome {
   end: CallEnd;
-  intent?: MessageInitShape<typeof IntentSchema>;
+  intent?: Intent & { span?: { from: bigint; to: bigint } };
   token?: string;
   inTheWay?: string[];
 }
 
 /** The failures that were handed to a model as text. No code of the caller's has dealt with those. */
 export const advised = new WeakSet<LedgerError>();
+
+/** The ledger's limit on the calls that one Finish tells of. */
+const MAX_OUTCOMES = 2_000;
 
 /** Stands for the caller's own code among the names of tools. */
 const PLAIN_CODE = "";
@@ -36,9 +38,11 @@ export class Outcomes {
     return !this.allowUndone && (this.all.length > 0 || this.malformed.size > 0);
   }
 
-  succeeded(end: CallEnd.OBTAINED | CallEnd.KEPT, token: string): void {
+  succeeded(end: CallEnd.OBTAINED | CallEnd.KEPT, { token, intent, state }: Claim): void {
     this.malformed.delete(PLAIN_CODE);
-    if (this.all.length > 0) this.all.push({ end, token });
+    // After the release of a whole hold, nothing stands by which the ledger could see that earlier tries are made good.
+    if (state === "compensated") this.all = this.all.filter((call) => !isFailureIn(call, intent));
+    else if (this.all.length > 0) this.all.push({ end, token, intent: wireIntent(intent) });
   }
 
   /** `token` is the effect that the call tried to change. With no intent, the call was a cancel. */
@@ -72,14 +76,35 @@ export class Outcomes {
       const call = tool === PLAIN_CODE ? "a call" : `a call of ${JSON.stringify(tool)}`;
       throw new LedgerError("unmet", `the step's need is unmet: ${call} was left undone in ${step}`, { cause: this.lastFailure });
     }
-    return [...this.all, ...this.#accepted().map((token) => ({ end: CallEnd.KEPT, token }))];
+    const calls = [...this.all, ...this.#accepted().map((token) => ({ end: CallEnd.KEPT, token }))];
+    return calls.length > MAX_OUTCOMES ? withoutSettled(calls) : calls;
   }
 
   /** Code that was told what stands, and ends its work, keeps that. But not the very effect that it failed to change. */
   #accepted(): string[] {
     if (this.allowUndone === false) return [];
     const claims = this.#shown.flatMap((refusal) => (advised.has(refusal) ? [] : refusal.claims));
-    const isToChange = (token: string) => this.all.some((call) => call.token === token && call.end !== CallEnd.OBTAINED && call.end !== CallEnd.KEPT);
+    const isToChange = (token: string) => this.all.some((call) => call.token === token && isFailure(call));
     return claims.filter(({ state, token }) => state === "committed" && !isToChange(token)).map(({ token }) => token);
   }
+}
+
+export function isFailure({ end }: CallOutcome): boolean {
+  return end === CallEnd.FAILED || end === CallEnd.CANCEL_FAILED;
+}
+
+function isFailureIn(call: CallOutcome, slot: Intent | undefined): boolean {
+  return isFailure(call) && call.intent !== undefined && slot !== undefined && isSameSlot(call.intent, slot);
+}
+
+/** Shortens the record of a step of thousands of calls. It drops each failure whose very slot was obtained later, and then each success that can make no other good. */
+function withoutSettled(calls: CallOutcome[]): CallOutcome[] {
+  let open: CallOutcome[] = [];
+  for (const call of calls) {
+    if (isFailure(call)) open.push(call);
+    else if (call.end === CallEnd.OBTAINED) open = open.filter((failure) => failure.token !== undefined || !isFailureIn(failure, call.intent));
+  }
+  const mayMend = ({ token = "", intent }: CallOutcome, failure: CallOutcome) =>
+    token === failure.token || failure.inTheWay?.includes(token) === true || (intent !== undefined && failure.intent !== undefined && overlap(intent, failure.intent));
+  return calls.filter((call) => (isFailure(call) ? open.includes(call) : open.some((failure) => mayMend(call, failure))));
 }

@@ -113,7 +113,7 @@ export class Performer {
   #performed<R>({ granted, differs, amendedTo, advice }: Answer, held: Claim): Performed<R> {
     const standing = amendedTo ?? held;
     this.resolver.accountFor(standing.token);
-    this.outcomes.succeeded(differs ? CallEnd.KEPT : CallEnd.OBTAINED, standing.token);
+    this.outcomes.succeeded(differs ? CallEnd.KEPT : CallEnd.OBTAINED, standing);
     toolCallOf(this.life)?.obtained(standing, differs ? advice : undefined);
     return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs, ...(amendedTo && { amendedTo: amendedTo as Claim<unknown, R> }) };
   }

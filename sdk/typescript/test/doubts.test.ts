@@ -25,6 +25,17 @@ test("a second choice makes a failure good, and so does what a refusal has shown
   assert.equal(await ledger.run({ ...step, step: "again" }, settle), "room-1");
 });
 
+test("a step of thousands of calls finishes once its one failure is made good", async () => {
+  const { step, stay } = await trip();
+  await ledger.run(step, async (attempt) => {
+    const guest = (n: number) => ({ ...stay, intent: { kind: "lodging", subject: `guest-${n}` } });
+    await assert.rejects(attempt.perform({ ...guest(0), call: soldOut }));
+    for (let from = 1; from < 2_100; from += 100) await Promise.all(Array.from({ length: 100 }, (_, i) => attempt.perform(guest(from + i))));
+    await assert.rejects(attempt.finish(), { code: "unmet", missing: guest(0).intent });
+    await attempt.perform(guest(0));
+  });
+});
+
 test("an agent that runs its tools in an earlier attempt finishes no later step", async () => {
   const { hotel, step, stay } = await trip();
   const book = ledger.protect({ ...stay, call: (_: string, grant) => hotel.book(grant) });

@@ -1,7 +1,7 @@
 // Money as its callers state it.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import type { Attempt, Basis, Effect, LedgerError } from "intentledger";
+import { type Attempt, type Basis, Declined, type Effect, type LedgerError } from "intentledger";
 import { LocalLedger } from "intentledger/testing";
 import { binary, eventually } from "./cluster.js";
 
@@ -45,10 +45,11 @@ test("a hold is captured, released and refunded, and the entries add up to the b
   assert.deepEqual(await ledger.entries(task, { after: entries.at(-2)?.id }), entries.slice(-1));
 });
 
-test("a release of a whole hold is a success", async () => {
-  const { bank, pay, step } = await open();
+test("a release of a whole hold is a success, and makes an earlier try good", async () => {
+  const { task, bank, pay, step } = await open();
   await step("hold", pay({ purpose: "hold", amount: 500 }));
-  await step("release", pay({ purpose: "release" }));
+  const release = pay({ purpose: "release" });
+  await ledger.run({ task, step: "release" }, (attempt) => attempt.perform({ ...release, call: () => Promise.reject(new Declined()) }).catch(() => attempt.perform(release)).then(() => "released"));
   assert.deepEqual(bank.balance("usd"), { paid: 0, held: 0 });
 });
 

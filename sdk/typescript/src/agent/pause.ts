@@ -4,8 +4,8 @@ import { create, fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
 import type { Attempt } from "../attempt.js";
 import { encode, json } from "../codec.js";
 import { must } from "../errors.js";
-import { CallEnd, CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
-import type { CallOutcome } from "../outcomes.js";
+import { CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
+import { type CallOutcome, isFailure } from "../outcomes.js";
 import { wireAsk } from "./call.js";
 import type { Member } from "./turn.js";
 
@@ -66,6 +66,6 @@ export function recallPause(attempt: Attempt, marks: ReadonlySet<string>, answer
   const pauses = pausesOf(attempt);
   const own = pauses.findLast((earlier) => earlier.marks.some((mark) => marks.has(mark)));
   if (own || !answers) return own;
-  const outcomes = pauses.flatMap((pause) => pause.outcomes).filter(({ end }) => end === CallEnd.FAILED || end === CallEnd.CANCEL_FAILED);
+  const outcomes = pauses.flatMap((pause) => pause.outcomes).filter(isFailure);
   return { approval: undefined, marks: [], told: [], outcomes, malformed: pauses.flatMap((pause) => pause.malformed), turnRefused: false, order: [], awaited: [], deferred: [] };
 }
