@@ -29,6 +29,7 @@ func (a *actor) audit() {
 		a.auditClosure(t)
 	}
 	a.auditTours()
+	a.auditBills()
 	a.closed = true
 	a.demand(healWithin, a.unansweredCall)
 	a.demand(healWithin, a.levelToRise)

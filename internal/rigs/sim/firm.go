@@ -39,11 +39,13 @@ type stepRun struct {
 	running    int
 	done       bool
 
-	tour    *tour    // It is a step of this, and a traveller runs it.
-	wants   *booking // It claims exactly this one's slot.
-	changes *booking // It cancels this, and books another of its kind.
-	reopens bool     // It runs again, once, if it is UNDONE.
-	reopen  uint64   // The finish that it overrides.
+	tour     *tour // It is a step of this, and a traveller runs it.
+	bill     *bill // Or of this, and a cashier makes these payments.
+	payments []*payment
+	wants    *booking // It claims exactly this one's slot.
+	changes  *booking // It cancels this, and books another of its kind.
+	reopens  bool     // It runs again, once, if it is UNDONE.
+	reopen   uint64   // The finish that it overrides.
 }
 
 func (w *world) unique(prefix string) string {
@@ -68,6 +70,9 @@ func (w *world) startClients() {
 	}
 	if w.touring {
 		w.employ("tour desk", (*actor).planTours)
+	}
+	if hasBills(w.result.Seed) {
+		w.employ("cash desk", (*actor).planBills)
 	}
 	w.spawn("reader", (*actor).read)
 	if w.closes {
@@ -170,6 +175,8 @@ func (w *world) deliver(s *stepRun) {
 	w.employ(fmt.Sprintf("%s/%s.%d", s.task, s.step, rank), func(a *actor) {
 		if g := (&agent{actor: a, stepRun: s, clock: a.IntN(2)}); s.tour != nil {
 			traveller{g}.run()
+		} else if s.bill != nil {
+			cashier{g}.run()
 		} else {
 			g.run(rank)
 		}

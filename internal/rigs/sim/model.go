@@ -169,7 +169,7 @@ func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
 	switch {
 	case op.GetRenew() != nil:
 		return m.expectRenewal(op.GetRenew())
-	case op.GetGetTask() != nil || op.GetListEffects() != nil || op.GetGetStanding() != nil || review.GetDescribe() != nil || review.GetHistory() != nil:
+	case op.GetGetTask() != nil || op.GetListEffects() != nil || op.GetGetStanding() != nil || op.GetListEntries() != nil || review.GetDescribe() != nil || review.GetHistory() != nil:
 		t := m.task(name)
 		windows = []*window{{task: t, read: c, answers: []*wire.Reply{t.answer(c)}, ends: []uint64{t.End()}}}
 	case op.GetReport() != nil:

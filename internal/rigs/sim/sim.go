@@ -56,6 +56,7 @@ const (
 	checkAge          = "age"
 	checkBound        = "bound"
 	checkBudget       = "budget"
+	checkMoney        = "money"
 	checkLinearizable = "linearizability"
 	checkAgreement    = "agreement"
 	checkLevel        = "level"

@@ -32,6 +32,7 @@ type world struct {
 	promises  *promises
 	firm
 	tourism
+	till *till // nil unless the run has bills
 	office
 	restoration
 	clocks

@@ -111,7 +111,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 		return "A capture, an addition or a refund of it has failed at " + p + ". Its totals no longer count that call.",
 			"Have a step make the call again, with the same key. To do without it, settle this as KEPT."
 	case v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR:
-		return "The charge before it was amended to a lower total, which was taken for a refund. That may have been the capture of a hold or a new price, and this charge too low.",
+		return "This charge leaves out a refund of the one before it. That refund has since failed or changed, or was guessed from a lower total and may have been a capture or a new price.",
 			"If it is too low, have a step add the rest. Then settle it as KEPT. To avoid this, state each call's purpose."
 	case v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN:
 		return "Nobody has said what it cost, so no step can amend it or need it.",

@@ -59,14 +59,19 @@ func (t rulebook) undoneBy(s *step) *objection {
 
 // mayChange is nil if a step may take an effect away, or else amend it.
 func (t rulebook) mayChange(s *step, c *claim, takesAway bool) *objection {
-	return t.laterClaimTo(c, c, s, takesAway)
+	return t.laterClaimPast(t.keepsPlan, c, s, takesAway)
 }
 
 // mayCancel is mayChange for a cancel. A later step's capture or refund is no request for the payment to stay, so the cancel passes those.
 func (t rulebook) mayCancel(s *step, effect *claim) *objection {
+	return t.laterClaimPast(t.onlySettles, effect, s, true)
+}
+
+// laterClaimPast is laterClaimTo for an effect's last part, and for those before it as long as their makers do not count.
+func (t rulebook) laterClaimPast(onlySettles func(*claim) bool, effect *claim, s *step, takesAway bool) *objection {
 	for part := effect; ; part = t.baseOf(part) {
-		settles := t.onlySettles(part)
-		if o := t.laterClaimTo(effect, part, s, true); o != nil && (!settles || o.laterStep != part.stepName) {
+		settles := onlySettles(part)
+		if o := t.laterClaimTo(effect, part, s, takesAway); o != nil && (!settles || o.laterStep != part.stepName) {
 			return o
 		}
 		if !settles {

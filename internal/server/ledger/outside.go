@@ -10,7 +10,7 @@ import (
 // A report with terms tells of a follow-up that was made outside the ledger, such as a refund in the provider's dashboard.
 // It becomes the one claim of a step of its own, which begins and finishes in this write.
 
-// partMadeOutside returns the part that a report with terms is about, and records it if it is new. Otherwise it returns a refusal.
+// partMadeOutside returns the part that a report with terms is about, and records it if it is new. Otherwise it returns the answer.
 func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.Result) {
 	if at := x.graph.amendedBy(named.at); at != 0 && named.commitSeq == 0 {
 		named = x.claimAt(at)
@@ -29,6 +29,9 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 	switch {
 	case inTheWay.state.pending() || sale.flags.has(flagPending): // That may be the very call.
 		return nil, x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{inTheWay}, "%v, and is not final; report this again once it is", inTheWay)
+	case sale.state == compensated && sale.commitSeq != 0:
+		x.doubtCancellation(sale, r)
+		return nil, x.reported(sale)
 	case sale.state != committed:
 		why = "it does not stand"
 	case x.graph.amendments(sale.at) >= MaxAmendments:
@@ -40,6 +43,15 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 		return nil, x.refuse(v1.Reason_REASON_CONFLICT, []*claim{sale}, "%v, and the %s cannot be recorded: %s", sale, nameOf(terms.Purpose), why)
 	}
 	return x.recordOutside(sale, terms, r), nil
+}
+
+// doubtCancellation lists a sale that has gone, if a report tells of a move that was not its cancellation. The sale
+// that took its place was priced without that.
+func (x *call) doubtCancellation(sale *claim, r *v1.ReportRequest) {
+	isItsOwn := r.Terms.Purpose == purposeRelease || r.Terms.Purpose == purposeRefund && r.GetAmount() == sale.totals().paid-x.feeOf(sale)
+	if !isItsOwn || r.Outcome == v1.Report_REPORT_ENDED {
+		x.setFlags(sale, sale.flags|flagUnproven)
+	}
 }
 
 // partReported finds a part by a report's key, or by its receipt, which a call through the ledger may have had.

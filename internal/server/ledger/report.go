@@ -31,9 +31,9 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	}
 	before := x.history.End()
 	if isFollowUp(r.Terms.GetPurpose()) {
-		var refusal *v1.Result
-		if c, refusal = x.partMadeOutside(c, r); c == nil {
-			return refusal
+		var answer *v1.Result
+		if c, answer = x.partMadeOutside(c, r); c == nil {
+			return answer
 		}
 		r = &v1.ReportRequest{Outcome: r.Outcome, Amount: new(max(r.GetAmount(), -r.GetAmount()))}
 		if c.purpose() == unstated || *r.Amount == 0 { // Such a part knows only totals.
@@ -63,6 +63,10 @@ func (x *call) report(r *v1.ReportRequest) *v1.Result {
 	if x.history.End() != before {
 		x.unwind()
 	}
+	return x.reported(c)
+}
+
+func (x *call) reported(c *claim) *v1.Result {
 	if !x.answer {
 		return nil
 	}

@@ -1,0 +1,104 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// existing adds up the claims whose effects are known to exist, and the fees, without reading an entry.
+func (s *script) existing() (sum int64) {
+	counted := map[string]bool{}
+	for _, e := range s.events(1000, false) {
+		if sum += e.Fee; e.Claim == nil || counted[e.Claim.Token] {
+			continue
+		}
+		c := s.Claim(e.Claim.Token)
+		counted[c.Token] = true
+		switch stateName(c.State) {
+		case "CLAIMED", "IN_DOUBT", "VOID", "COMPENSATED", "AMENDED":
+		default:
+			switch purpose := c.Part.GetPurpose(); {
+			case c.CommitSeq != 0 || c.Follows.GetHow() != v1.Succession_SUCCESSION_AMEND:
+				sum += c.Amount
+			case c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE: // A follow-up that is FOUND counts once it is adopted.
+			case purpose == v1.Purpose_PURPOSE_REFUND:
+				sum -= c.Part.Amount
+			case purpose == v1.Purpose_PURPOSE_ADD || purpose == v1.Purpose_PURPOSE_CAPTURE:
+				sum += c.Part.Amount
+			}
+		}
+	}
+	return sum
+}
+
+func sumOf(entries []*v1.Entry) (sum int64) {
+	for _, e := range entries {
+		sum += e.Paid + e.Held
+	}
+	return sum
+}
+
+// The commands are careless, and mix stated and guessed parts. A third of each run is from before entries.
+func TestEntriesNeverChangeAndAddUpAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	openings := 0
+	for seed := range uint64(60) {
+		s := newScript(newReplica(t, eager))
+		s.env.Level = 4
+		g := &looseTrip{Rand: rand.New(rand.NewPCG(seed, 44)), epochs: map[string]int{}, ids: []string{"none"}, steps: map[string]string{}}
+		var log []string
+		var listed []*v1.Entry
+		for n := range 450 {
+			line := g.next(n)
+			if n == 150 {
+				s.play("raise-level")
+			} else if n < 150 && (strings.Contains(line, " for=") || strings.HasPrefix(line, "set") || strings.Contains(line, "requires")) {
+				continue
+			}
+			answer := s.play("%s", line)
+			if w := strings.Fields(line); w[0] == "begin" {
+				epoch := g.epochs[w[1]]
+				_, _ = fmt.Sscanf(answer, "epoch %d", &epoch) // A refusal leaves it as it was.
+				g.epochs[w[1]] = epoch
+			}
+			if id := fmt.Sprint("c", n); s.tokens[id] != "" {
+				g.ids = append(g.ids, id)
+			}
+			if log = append(log, line+" => "+answer); n < 150 || n%10 != 0 {
+				continue
+			}
+			s.reopen()
+			entries := s.entries()
+			if len(entries) < len(listed) || !slices.EqualFunc(listed, entries[:len(listed)], (*v1.Entry).EqualVT) || sumOf(entries) != s.existing() {
+				t.Fatalf("seed %d: the entries come to %d and the claims to %d, or an entry has changed\n%s\n%s", seed, sumOf(entries), s.existing(), strings.Join(log, "\n"), s.play("entries"))
+			}
+			listed = entries
+		}
+		openings += len(slices.DeleteFunc(listed, func(e *v1.Entry) bool { return e.Source != v1.Source_SOURCE_OPENING }))
+	}
+	if openings < 60 {
+		t.Errorf("only %d entries were from before the upgrade", openings)
+	}
+}
+
+func TestTheEntriesOfStoredTasksAddUpToWhatTheyHad(t *testing.T) {
+	t.Parallel()
+	files, _ := filepath.Glob("testdata/old/*.txt")
+	var total int64
+	for _, file := range files {
+		if s := storedTask(t, strings.TrimSuffix(filepath.Base(file), ".txt"), nil); !s.Shrunk() {
+			if total += s.existing(); sumOf(s.entries()) != s.existing() {
+				t.Errorf("%s: the entries come to %d, and the claims to %d", file, sumOf(s.entries()), s.existing())
+			}
+		}
+	}
+	if total == 0 {
+		t.Errorf("none of %d stored tasks has any money", len(files))
+	}
+}
