@@ -1,7 +1,8 @@
-"""Flight, hotel and payment, through a crash and two changes of hotel. docs/trips.md explains it."""
+"""Flight, hotel and payment, through a crash, changes of hotel and a refund. docs/trips.md explains it."""
 
 import uuid
 from contextlib import suppress
+from functools import partial
 
 import intentledger as il
 
@@ -27,23 +28,27 @@ ledger.set_provider(agency)
 ledger.serve(agency)
 
 FLIGHT, ROOM, PAYMENT = il.Intent("flight"), il.Intent("lodging"), il.Intent("payment")
+protect = partial(il.protect, provider=agency, currency="usd")
 
 
-@il.protect(provider=agency, intent=FLIGHT, budget="usd", amount=lambda number: PRICES[number])
+@protect(intent=FLIGHT, purpose="book", budget="travel", amount=lambda number: PRICES[number])
 def book_flight(grant, number):
     return sell(grant.token, number, grant.amount)
 
 
-@il.protect(provider=agency, intent=ROOM, budget="usd", amount=lambda hotel: PRICES[hotel], if_differs="keep_or_swap")
+@protect(intent=ROOM, purpose="book", budget="travel", amount=lambda hotel: PRICES[hotel], if_differs="keep_or_swap")
 def book_hotel(grant, hotel):
     return sell(grant.token, hotel, grant.amount)
 
 
-@il.protect(
-    provider=agency, intent=PAYMENT, needs=[FLIGHT, ROOM], amount=lambda needs: il.total(needs), if_differs="replace"
-)
+@protect(intent=PAYMENT, purpose="charge", needs=[FLIGHT, ROOM], amount=il.total, if_differs="replace")
 def pay(grant):
     return sell(grant.token, "card", grant.amount)
+
+
+@protect(intent=PAYMENT, purpose="refund", key=lambda case: case, amount=lambda dollars: dollars)
+def refund(grant, case, dollars):
+    return sell(grant.token, "refund", -grant.amount)
 
 
 def arrange(hotel, crash=False):
@@ -59,7 +64,7 @@ def show(title):
 
 
 trip = f"trip-{uuid.uuid4()}"  # Normally the business's own name for it.
-ledger.set_task(trip, budgets={"usd": 2000})
+ledger.set_task(trip, budgets={"travel": 2000})
 with suppress(ConnectionError):
     ledger.run(trip, "book", lambda _: arrange("Harbour", crash=True))
 show("After the crash: ")
@@ -79,3 +84,9 @@ print([(claim.intent.kind, claim.loose_ends) for claim in ledger.get_task(trip).
 ledger.run(trip, "change-2/pay", lambda _: pay())
 show("After the payment agent:")
 print(ledger.get_task(trip).open)
+
+for chat in "chat-1", "chat-2":
+    ledger.run(trip, chat, lambda _: refund("complaint-7", 50))
+ledger.run(trip, "change-3", lambda _: arrange("Harbour"))
+show("After the refund:")
+print([entry.paid for entry in ledger.entries(trip) if entry.kind == "payment"])

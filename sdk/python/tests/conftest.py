@@ -1,5 +1,7 @@
 """A real cluster for all tests. The rules that every SDK shares are in test/conformance."""
 
+import asyncio
+import inspect
 import os
 import random
 import socket
@@ -11,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from intentledger import Finding, Ledger, Provider, checks
+from intentledger import AsyncAttempt, AsyncLedger, Finding, Ledger, Provider, checks
 
 ROOT = Path(__file__).parents[3]
 
@@ -68,6 +70,36 @@ def cluster(binary, tmp_path_factory):
 def ledger():
     with Ledger() as ledger:
         yield ledger
+
+
+class Awaited:
+    """Lets a blocking test drive the asyncio API."""
+
+    def __init__(self, target):
+        self._target = target
+
+    def __getattr__(self, name):
+        def as_async(argument):
+            async def call(grant):
+                return argument(grant)
+
+            return call if inspect.isroutine(argument) else argument
+
+        def run(*args, **kwargs):
+            result = asyncio.run(getattr(self._target, name)(*map(as_async, args), **kwargs))
+            return Awaited(result) if isinstance(result, AsyncAttempt) else result
+
+        return run
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def client(request, ledger):
+    if request.param == "blocking":
+        yield ledger
+        return
+    client = Awaited(AsyncLedger())
+    yield client
+    client.close()
 
 
 @pytest.fixture

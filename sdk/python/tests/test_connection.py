@@ -11,6 +11,7 @@ import pytest
 from conftest import Hotel, dev_cluster, eventually, free_ports
 
 from intentledger import Denied, Intent, Invalid, Ledger, Unavailable
+from intentledger._core.http import Http
 from intentledger._core.link import Link
 
 
@@ -114,6 +115,23 @@ def test_a_proxy_that_fails_the_upgrade_still_carries_a_step(cluster, task, stat
         with Ledger(f"127.0.0.1:{proxy.server_port}") as ledger:
             assert ledger.run(task, "step", lambda _: "done") == "done"
         proxy.shutdown()
+
+
+def test_a_node_that_has_missed_a_recovery_runs_nothing(cluster, monkeypatch, task):
+    call = Http.call
+
+    async def as_after_a_recovery(http, *request):
+        routes = await call(http, *request)
+        if hasattr(routes, "generation"):
+            routes.generation = 7
+        return routes
+
+    monkeypatch.setattr(Http, "call", as_after_a_recovery)
+    with Ledger(cluster[0], timeout=1) as ledger, pytest.raises(Unavailable):
+        ledger.begin(task, "step")
+    monkeypatch.undo()
+    with Ledger() as ledger:
+        assert ledger.history(task) == []
 
 
 def test_a_parked_request_is_sent_once_however_long_it_waits(task, monkeypatch):

@@ -33,7 +33,7 @@ class Shop:
     def __init__(self, ledger, task, server, timeout=30, transport=stripe.RequestsClient):
         http = transport(timeout=timeout)
         client = stripe.StripeClient(API_KEY, base_addresses={"api": server.url}, http_client=http)
-        self.ledger, self.task, self.payments = ledger, task, Payments(client, task, server.key_life)
+        self.ledger, self.task, self.payments = ledger, task, Payments(client, task, key_life=server.key_life)
         ledger.set_provider(self.payments.provider)
 
     def serve(self):

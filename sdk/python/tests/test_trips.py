@@ -1,7 +1,6 @@
 """Effects that need, replace, swap and amend each other, answer late, or go in a group."""
 
 import asyncio
-import inspect
 import pickle
 import threading
 import time
@@ -15,36 +14,6 @@ import intentledger as il
 from intentledger._adapter.tools import keep_effect
 
 ROOM, CHARGE = il.Intent("lodging"), il.Intent("payment")
-
-
-class Awaited:
-    """Lets a blocking test drive the asyncio API."""
-
-    def __init__(self, target):
-        self._target = target
-
-    def __getattr__(self, name):
-        def as_async(argument):
-            async def call(grant):
-                return argument(grant)
-
-            return call if inspect.isroutine(argument) else argument
-
-        def run(*args, **kwargs):
-            result = asyncio.run(getattr(self._target, name)(*map(as_async, args), **kwargs))
-            return Awaited(result) if isinstance(result, il.AsyncAttempt) else result
-
-        return run
-
-
-@pytest.fixture(params=["blocking", "asyncio"])
-def client(request, ledger):
-    if request.param == "blocking":
-        yield ledger
-        return
-    client = Awaited(il.AsyncLedger())
-    yield client
-    client.close()
 
 
 @pytest.fixture

@@ -15,6 +15,7 @@ from ._grant import Grant as Grant
 from ._model import Amended as Amended
 from ._model import Budget as Budget
 from ._model import Claim as Claim
+from ._model import Deadline as Deadline
 from ._model import Event as Event
 from ._model import Follows as Follows
 from ._model import Intent as Intent
@@ -26,6 +27,8 @@ from ._model import day as day
 from ._model import free as free
 from ._model import nights as nights
 from ._model import total as total
+from ._money import Entry as Entry
+from ._money import Part as Part
 from ._options import EffectOptions as EffectOptions
 from ._options import Item as Item
 from ._protect import protect as protect

@@ -14,7 +14,8 @@ from ._core.worker import Server
 from ._engine import Engine, interrupted_by
 from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Event, Intent, Performed, Standing, Task
+from ._model import Claim, Deadline, Event, Intent, Performed, Standing, Task
+from ._money import Entry, FollowUp
 from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._tracing import span
@@ -132,10 +133,18 @@ class AsyncLedger(BaseLedger):
         return AsyncWorker(self._engine, await self._engine.arun(_base.serve_job(provider, asyncio.get_running_loop())))
 
     async def set_task(
-        self, task: str, *, budgets: Mapping[str, int] | None = None, gate: tasks.Gate = "task", version: int = 0
+        self,
+        task: str,
+        *,
+        budgets: Mapping[str, int] | None = None,
+        currencies: Mapping[str, str] | None = None,
+        deadline: Deadline | None = None,
+        gate: tasks.Gate = "task",
+        version: int = 0,
     ) -> int:
         """As `Ledger.set_task`."""
-        return await self._engine.arun(_base.set_task_job(task, dict(budgets or {}), gate, version))
+        settings = tasks.task_settings(task, budgets, currencies, deadline, gate, version)
+        return await self._engine.arun(_base.set_task_job(settings))
 
     async def get_task(self, task: str) -> Task:
         """As `Ledger.get_task`."""
@@ -156,6 +165,26 @@ class AsyncLedger(BaseLedger):
     async def standing(self, task: str) -> Standing:
         """As `Ledger.standing`."""
         return await self._engine.arun(cluster_job(tasks.standing, task))
+
+    async def entries(self, task: str, after: int = 0) -> list[Entry]:
+        """As `Ledger.entries`."""
+        return await self._engine.arun(cluster_job(tasks.entries, task, after))
+
+    async def record(
+        self,
+        token: str,
+        purpose: FollowUp,
+        *,
+        key: str,
+        amount: int | None = None,
+        receipt: Any = None,
+        failed: bool = False,
+        releases_rest: bool = False,
+        task: str = "",
+    ) -> Claim:
+        """As `Ledger.record`."""
+        request = tasks.outside_report(token, purpose, key, amount, receipt, failed, releases_rest)
+        return await self._engine.arun(cluster_job(tasks.record, request, task))
 
     async def report(
         self, token: str, outcome: tasks.Report, *, receipt: Any = None, amount: int | None = None, task: str = ""

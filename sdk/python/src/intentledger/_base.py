@@ -127,10 +127,10 @@ def set_provider_job(provider: Provider, version: int | None) -> Work[int]:
     return send
 
 
-def set_task_job(task: str, budgets: dict[str, int], gate: tasks.Gate, version: int) -> Work[int]:
+def set_task_job(settings: pb.SetTaskRequest) -> Work[int]:
     async def send(job: Job) -> int:
-        request = partial(tasks.set_task, job.cluster, task, budgets, gate, version)
-        if job.observer is not None and not version:
+        task, request = settings.task, partial(tasks.set_task, job.cluster, settings)
+        if job.observer is not None and not settings.settings_version:
             return job.observer.set_task(task, request)
         if job.observer is not None and (refusal := await job.scope.wait(job.observer.await_settings(task))):
             raise refusal

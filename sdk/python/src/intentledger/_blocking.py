@@ -15,7 +15,8 @@ from ._core.worker import Server
 from ._engine import Engine, Job
 from ._grant import Grant
 from ._input import payload
-from ._model import Claim, Event, Intent, Performed, Standing, Task
+from ._model import Claim, Deadline, Event, Intent, Performed, Standing, Task
+from ._money import Entry, FollowUp
 from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._tracing import span
@@ -186,13 +187,22 @@ class Ledger(BaseLedger):
         return Worker(self._engine, self._engine.run(_base.serve_job(provider, None)))
 
     def set_task(
-        self, task: str, *, budgets: Mapping[str, int] | None = None, gate: tasks.Gate = "task", version: int = 0
+        self,
+        task: str,
+        *,
+        budgets: Mapping[str, int] | None = None,
+        currencies: Mapping[str, str] | None = None,
+        deadline: Deadline | None = None,
+        gate: tasks.Gate = "task",
+        version: int = 0,
     ) -> int:
         """Replaces the settings of that `version`, and returns the new one.
 
         Repeating what stands, or the task's first settings, changes nothing and always succeeds.
+        `currencies` are by budget. With no `deadline`, the task keeps the one that it has.
         """
-        return self._engine.run(_base.set_task_job(task, dict(budgets or {}), gate, version))
+        settings = tasks.task_settings(task, budgets, currencies, deadline, gate, version)
+        return self._engine.run(_base.set_task_job(settings))
 
     def get_task(self, task: str) -> Task:
         """An unknown task is empty."""
@@ -217,6 +227,30 @@ class Ledger(BaseLedger):
     def standing(self, task: str) -> Standing:
         """The effects in force, with their actual amounts and totals. `effects` is a log, and its sum overcharges."""
         return self._engine.run(cluster_job(tasks.standing, task))
+
+    def entries(self, task: str, after: int = 0) -> list[Entry]:
+        """Every move of money in a task, in order. `after` is the id of the last one that the caller has."""
+        return self._engine.run(cluster_job(tasks.entries, task, after))
+
+    def record(
+        self,
+        token: str,
+        purpose: FollowUp,
+        *,
+        key: str,
+        amount: int | None = None,
+        receipt: Any = None,
+        failed: bool = False,
+        releases_rest: bool = False,
+        task: str = "",
+    ) -> Claim:
+        """Records a follow-up that was made outside the ledger, such as a refund by hand. Repeats are harmless.
+
+        `token` is any part of its sale, and `key` the provider's id for it. With `failed`, it has failed since.
+        Raises Unresolved while another call of that sale is under way, so have the provider send its webhook again.
+        """
+        request = tasks.outside_report(token, purpose, key, amount, receipt, failed, releases_rest)
+        return self._engine.run(cluster_job(tasks.record, request, task))
 
     def report(
         self, token: str, outcome: tasks.Report, *, receipt: Any = None, amount: int | None = None, task: str = ""

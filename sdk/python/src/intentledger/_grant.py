@@ -8,10 +8,11 @@ from ._core.latch import Latch
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import whole
 from ._model import Amended, Claim
+from ._money import HasPart, part_from
 from .errors import Ended, Invalid, OverBudget
 
 
-class Grant:
+class Grant(HasPart):
     """The right to make one provider call, which must carry `token` as its key or reference.
 
     Read the token only when the call is about to leave. At an idempotent or fencing provider, a tool that
@@ -32,6 +33,7 @@ class Grant:
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._claim: Claim | None = None
+        self.part = part_from(None, "", 0)
 
     @classmethod
     def _of(cls, answers: Sequence[pb.ClaimResponse], *, needs_token: bool) -> list["Grant"]:
@@ -40,7 +42,7 @@ class Grant:
         for answer in answers:
             claim = Claim(answer.claim)
             grant = cls(claim.token, claim.fence, needs_token=needs_token)
-            grant._claim, grant._needs = claim, [Claim(c) for c in answer.needs]
+            grant._claim, grant.part, grant._needs = claim, claim.part, [Claim(c) for c in answer.needs]
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
             grants.append(grant)
@@ -65,12 +67,22 @@ class Grant:
 
     @property
     def amount(self) -> int:
-        """The amount that was claimed, which is what a check that repeats the call will send."""
-        return 0 if self._claim is None else self._claim.amount
+        """What to send to the provider. It is less than was asked for if the ledger has taken refunds off."""
+        return self.part.amount
+
+    @property
+    def sale(self) -> str:
+        """The token of the sale that the call follows up. For a call that opens one, this reads its own."""
+        return self.part.sale if self.amended else self.token
+
+    @property
+    def sale_receipt(self) -> Any:
+        """For a follow-up: the receipt of the call that opened its sale, such as the hold that it captures."""
+        return None if self._claim is None else self._claim.sale_receipt
 
     @property
     def refunded(self) -> int:
-        """What amendments gave back of the effects that this one replaces."""
+        """What was given back of the effects that this one replaces."""
         return 0 if self._claim is None else self._claim.refunded
 
     @property

@@ -7,19 +7,24 @@ from ._model import Intent, Span
 from ._values import encode
 from .errors import Invalid
 
-_MAX_SECONDS = (2**32 - 1) // 1000
 
-
-def millis(name: str, seconds: float) -> int:
+def millis(name: str, seconds: float, bits: int = 32) -> int:
     """Rounds up, so that no bound or lease becomes shorter than stated."""
-    if not isinstance(seconds, int | float) or not 0 <= seconds <= _MAX_SECONDS:
-        raise Invalid(f"{name} must be a number from 0 to {_MAX_SECONDS}, not {seconds!r}")
+    longest = ((1 << bits) - 1) // 1000
+    if not isinstance(seconds, int | float) or not 0 <= seconds <= longest:
+        raise Invalid(f"{name} must be a number from 0 to {longest}, not {seconds!r}")
     return math.ceil(seconds * 1000)
 
 
 def whole(name: str, value: int, bits: int = 63) -> int:
     if not isinstance(value, int) or isinstance(value, bool) or not 0 <= value < 1 << bits:
         raise Invalid(f"{name} must be an integer from 0 to {(1 << bits) - 1}, not {value!r}")
+    return value
+
+
+def text(name: str, value: str) -> str:
+    if not isinstance(value, str):
+        raise Invalid(f"{name} must be a str, not {value!r}")
     return value
 
 

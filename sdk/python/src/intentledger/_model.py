@@ -1,14 +1,15 @@
 """The values in the SDK's signatures."""
 
 import time
-from collections.abc import Iterable
-from dataclasses import dataclass
-from datetime import date
+from collections.abc import Iterable, Sequence
+from dataclasses import KW_ONLY, dataclass
+from datetime import date, datetime, timedelta
 from functools import cached_property
 from typing import Any, Literal, NamedTuple, cast
 
 from . import _clock
 from ._gen.intentledger.v1 import ledger_pb as pb
+from ._money import HasPart, part_from
 from ._values import decode
 
 State = Literal[
@@ -69,11 +70,12 @@ class Follows(NamedTuple):
     how: Literal["replace", "swap", "amend"]
 
 
-class Amended:
+class Amended(HasPart):
     """An earlier part of an effect. `amount` was the effect's total after it."""
 
     def __init__(self, message: pb.Amended) -> None:
         self.token, self.amount = message.token, message.amount
+        self.part = part_from(message.part, message.token, message.amount)
         self.receipt_left_out = message.receipt_left_out
         """The answer had no room for it. Reading `receipt` then raises, so that no cancel passes over this part."""
         self._receipt = message.receipt
@@ -88,7 +90,7 @@ class Amended:
         return f"<Amended {self.token} {self.amount}>"
 
 
-class Claim:
+class Claim(HasPart):
     """The ledger's record of one provider call."""
 
     def __init__(self, message: pb.Claim | None, born: float | None = None) -> None:
@@ -104,8 +106,14 @@ class Claim:
         self.amount_unknown, self.request_unknown = message.amount_unknown, message.request_unknown
         """Reading `amount` or `request` then raises, so that nothing is sent on a made-up 0."""
         self._amount = message.amount
+        self.part = part_from(message.part, message.token, message.amount)
+        """This call's own terms. A check that repeats it sends `part.amount`, since `amount` is the sale's total."""
         self.refunded = message.refunded
-        """What amendments gave back, of it and of the effects that it replaces."""
+        """What was given back, of it and of the effects that it replaces."""
+        self.lineage = message.lineage or message.token
+        """The first token of the room or payment that this continues, across changes and cancellations."""
+        self.stopped_step = message.stopped_step
+        """With the loose end "step_died": the step to retry."""
         self.loose_ends = [end.name.lower() for end in message.loose_ends]
         """Why it is listed for a person."""
         self.why, self.remedy = message.why, message.remedy
@@ -169,6 +177,11 @@ class Claim:
         """The request that first made the effect. An amendment's own `request` has only its change."""
         return self.request if self._original_request is None else decode(self._original_request)
 
+    @property
+    def sale_receipt(self) -> Any:
+        """The receipt of the call that opened its sale, such as the hold that it captures."""
+        return self._amended[0].receipt if self._amended else self.receipt
+
     @cached_property
     def receipt(self) -> Any:
         return decode(self.raw_receipt)
@@ -192,15 +205,18 @@ class Needs(list[Claim]):
     """The effects that a call needs, oldest first, as a function that prices it is given them."""
 
     refunded = 0
-    """What amendments gave back of the charge that the call would replace."""
+    """What was given back of the charge that the call would replace. It is 0 if the ledger takes that off itself."""
 
 
-def total(effects: Iterable[Claim]) -> int:
-    """The sum of their amounts. Raises ValueError if they have different budgets, which may be different currencies."""
-    effects = list(effects)
-    if len(budgets := {effect.budget for effect in effects}) > 1:
+def total(needs: Iterable[Claim]) -> int:
+    """The sum of their amounts. Raises ValueError if their currencies differ, or with none named, their budgets."""
+    needs = list(needs)
+    currencies = {need.currency for need in needs}
+    if len(named := currencies - {""}) > 1:
+        raise ValueError(f"amounts in {sorted(named)} cannot be added")
+    if "" in currencies and len(budgets := {need.budget for need in needs}) > 1:
         raise ValueError(f"amounts of the budgets {sorted(budgets)} cannot be added")
-    return sum(effect.amount for effect in effects)
+    return sum(need.amount for need in needs)
 
 
 @dataclass(frozen=True)
@@ -237,13 +253,17 @@ class Standing:
     effects: list[Claim]
     """In the order of their commits. Some may be pending, unfounded, being cancelled or duplicates."""
     totals: dict[str, int]
-    """Of their actual amounts, by kind. A kind with an unknown amount, or with several budgets, is left out."""
+    """What is paid, by kind. A kind with an unknown amount, or with several budgets or currencies, is left out."""
     needs: dict[str, list[str]]
     """By an effect's token, the tokens of the standing effects that it needs."""
     uncommitted: int
     """How many claims are under way or in doubt. Their effects may exist too."""
     totals_by_budget: dict[tuple[str, str], int]
-    """By kind and budget. One with an unknown amount is left out."""
+    """By kind and budget. One with an unknown amount, or with several currencies, is left out."""
+    totals_by_currency: dict[tuple[str, str], int]
+    """By kind and currency."""
+    held: dict[str, int]
+    """As `totals`, for what is held and not yet paid. A kind with no hold is left out."""
 
 
 class Budget(NamedTuple):
@@ -253,12 +273,31 @@ class Budget(NamedTuple):
 
 
 @dataclass(frozen=True)
+class Deadline:
+    """Effects that a task must have in time. A hold or a pending payment does not count."""
+
+    requires: Sequence[Intent]
+    """With none, the task has no deadline."""
+    _: KW_ONLY
+    within: float | timedelta | None = None
+    """In seconds from when it is first set, so that a retry does not move it. Give this or `at`."""
+    at: datetime | None = None
+    otherwise: Literal["list", "cancel"] = "list"
+    """Whether the effects that stand are then listed for a person, or the task is closed and they are cancelled."""
+
+
+@dataclass(frozen=True)
 class Task:
     """A task's budgets, and its claims that are under way, unresolved or listed for a person."""
 
     budgets: dict[str, Budget]
     open: list[Claim]
     version: int
+    currencies: dict[str, str]
+    """By budget, for those that have one."""
+    deadline: Deadline | None
+    overdue: list[Intent]
+    """What the deadline requires and the task lacks, once it has passed."""
 
 
 @dataclass(frozen=True)

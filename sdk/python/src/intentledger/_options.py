@@ -8,8 +8,10 @@ from typing import Any, Literal, Required, TypedDict, get_args
 from ._core.effect import Effect
 from ._core.makers import Maker
 from ._gen.intentledger.v1 import ledger_pb as pb
-from ._input import checked_intent, payload, whole
+from ._gen.intentledger.v1 import money_pb
+from ._input import checked_intent, payload, text, whole
 from ._model import Claim, IfDiffers, Intent, Needs, Performed, intent_message
+from ._money import FollowUp, Purpose
 from ._provider import Provider, needs_token
 from ._sameness import definition_of, held_by, hidden_in, tool_name
 from ._tracing import trace_id
@@ -34,6 +36,17 @@ class EffectOptions(TypedDict, total=False):
     budget: str
     amount: int | Callable[[Needs], int] | None
     """In minor units. It and `request` may be functions of the list of effects that the call needs."""
+    purpose: Purpose | None
+    """What the call does with money. `amount` is then the call's own, such as 80 for a refund of 80."""
+    currency: str
+    key: str
+    """Names a follow-up, such as by the id of a return. A call with the same key, from any step, is a repeat."""
+    of: Ref | None
+    """For a follow-up: any part of its sale. By default that is the sale in the intent's slot."""
+    releases_rest: bool
+    """For a capture: the provider gives up the rest of the hold."""
+    net: bool
+    """The amount already leaves out earlier refunds. Otherwise the ledger takes them off a charge that has needs."""
     if_differs: IfDiffers
     """What to do if the slot holds an effect with another provider, request or amount. Default "refuse"."""
     needs: Sequence[Need]
@@ -59,6 +72,8 @@ class Item:
     request: Any = None
     budget: str = ""
     amount: int | None = None
+    purpose: Literal["book", "charge", "hold"] | None = None
+    currency: str = ""
     if_differs: Literal["refuse", "keep"] = "refuse"
     needs: Sequence[Need] = ()
     on_loss: OnLoss = "list"
@@ -66,7 +81,7 @@ class Item:
 
 def described(attempt: pb.Attempt, call: Callable[..., Any], options: EffectOptions) -> EffectOptions:
     """A call that states no `request` or `tool`, nor by its `needs` what it is for, repeats only its own step's."""
-    if options.get("request") is not None or "tool" in options:
+    if options.get("request") is not None or "tool" in options or options.get("purpose") in get_args(FollowUp):
         return options
     maker = Maker(definition_of(call), (attempt.step, attempt.epoch))
     name = "" if options.get("needs") else _step_as_tool(attempt)
@@ -98,6 +113,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         decisions=[pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()],
         needs=need_messages(options.get("needs", ())),
         cancel_on_loss=on_loss == "cancel",
+        terms=_terms(options),
         follows=_follows(options.get("replaces"), options.get("amends"), if_differs),
     )
     terms, finish = (options.get("request"), options.get("amount")), options.get("finish", False)
@@ -115,17 +131,40 @@ def _with_terms(claim: pb.ClaimRequest, request: Any, amount: Any) -> pb.ClaimRe
     claim.request = payload("request", request, is_request=True)
     claim.tool = tool_name(claim.tool, hidden_in(request))
     claim.decimals = decimals_in(request, claim.request)
-    claim.amount, claim.amount_is_zero = whole("amount", 0 if amount is None else amount), amount == 0
+    claim.amount, claim.amount_is_zero = _amount(claim, 0 if amount is None else amount), amount == 0
     return claim
 
 
+def _amount(claim: pb.ClaimRequest, amount: int) -> int:
+    """Only a change of price may be below 0."""
+    falls = isinstance(amount, int) and amount < 0 and claim.terms is not None and claim.terms.purpose.name == "ADD"
+    return -whole("amount", -amount) if falls else whole("amount", amount)
+
+
+def _terms(options: EffectOptions) -> money_pb.Terms | None:
+    purpose, of = options.get("purpose"), options.get("of")
+    if purpose is not None:
+        _check_choice("purpose", purpose, get_args(Purpose))
+    terms = money_pb.Terms(
+        purpose=money_pb.Purpose[(purpose or "unspecified").upper()],
+        currency=text("currency", options.get("currency", "")),
+        key=text("key", options.get("key", "")),
+        of="" if of is None else _token("of", of),
+        releases_rest=bool(options.get("releases_rest")),
+        net=bool(options.get("net")),
+    )
+    return terms if terms.to_binary() else None
+
+
 def _priced(claim: pb.ClaimRequest, terms: tuple[Any, Any], needs: Needs) -> pb.ClaimRequest:
+    if claim.terms is not None and claim.terms.purpose and not claim.terms.net:
+        needs.refunded = 0
     try:
         request, amount = (term(needs) if callable(term) else term for term in terms)
     except (ValueError, LookupError) as e:  # Such as an unknown amount, or two currencies.
         raise Invalid(f"the call cannot be priced from its needs: {e}") from e
     if callable(terms[1]):
-        whole("amount", amount)
+        _amount(claim, amount)
     claim.priced_on = [pb.Priced(token=need.token, amount=need._amount) for need in needs]
     return _with_terms(claim, request, amount)
 

@@ -15,6 +15,7 @@ from ._grant import Grant
 from ._injected import default_request
 from ._input import checked_intent
 from ._model import IfDiffers, Intent, Performed
+from ._money import Purpose
 from ._options import EffectOptions, Need, OnLoss, Ref
 from ._provider import Provider
 from ._sameness import UnstatedTool
@@ -64,6 +65,12 @@ def protect(
     intent: Intent | Callable[..., Intent],
     provider: str | Provider | Callable[..., str | Provider],
     amount: int | Callable[..., int] | None = None,
+    purpose: Purpose | None = None,
+    currency: str | Callable[..., str] = "",
+    key: str | Callable[..., str] = "",
+    of: Ref | Callable[..., Ref | None] | None = None,
+    releases_rest: bool = False,
+    net: bool = False,
     budget: str | Callable[..., str] = "",
     if_differs: IfDiffers = "refuse",
     needs: Sequence[Need] | Callable[..., Sequence[Need]] = (),
@@ -80,7 +87,7 @@ def protect(
     show. It returns its receipt, which must be JSON, since a retry gets the stored one. If it returns a
     Pending, so does every call until the provider has confirmed the effect.
 
-    All options but `if_differs` and `on_loss` may be functions of any of the tool's
+    Options that are no choice or flag may be functions of any of the tool's
     arguments, which they ask for by name. `amount` and `request` may also ask for `needs`, the effects that the
     call needs. The request is by default all of the arguments, less those that a framework injects for one run.
     The function's name then counts too, and so do the text and numbers that it closes over. With `name`, only that
@@ -104,17 +111,19 @@ def protect(
         intent_of = from_arguments("intent", intent, signature)
         guard = from_arguments("before", cast(Any, before), signature)
         sources: dict[str, Any] = dict(provider=provider, budget=budget, needs=needs, replaces=replaces, amends=amends)
+        sources |= dict(currency=currency, key=key, of=of)
         options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
         options_of["amount"] = _from_arguments_and_needs("amount", amount, signature)
         options_of["request"] = _from_arguments_and_needs("request", request, signature)
         constants: dict[str, Any] = dict(if_differs=if_differs, on_loss=on_loss, tool=name or "")
-        unstated = UnstatedTool(tool) if request is None and name is None else None
+        constants |= dict(purpose=purpose, releases_rest=releases_rest, net=net)
+        unstated = UnstatedTool(tool) if request is None and name is None and not key else None
         if request is None:
             options_of["request"] = default_request(tool, signature)
 
         def plan(arguments: Mapping[str, Any]) -> tuple[Intent, EffectOptions]:
             try:
-                options = {name: of(arguments) for name, of in options_of.items()}
+                options = {option: value_of(arguments) for option, value_of in options_of.items()}
                 wanted = intent_of(arguments)
             except ValueError as e:  # Such as a date that a model made up.
                 raise Invalid(f"the arguments of {tool.__name__}: {e}") from e

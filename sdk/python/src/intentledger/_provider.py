@@ -85,6 +85,8 @@ class Provider:
     """Finds out whether the call under the claim's token acted. With none, doubts wait for a person."""
     cancel: Chore | None = None
     """Undoes the claim's effect. It must be safe to repeat. While no worker has one, effects count as kept."""
+    nothing_to_undo: bool = False
+    """Its effects, such as mails, need no cancel. A close that cancels then lists none of them for a person."""
     check_batch: Callable[[list[Claim]], Sequence[Finding] | Awaitable[Sequence[Finding]]] | None = None
     """Replaces `check` where one request covers several claims. One finding for each, in order."""
     needs_token: bool = False
@@ -112,6 +114,8 @@ class Provider:
         for name in ("late_call_bound", "pending_check", "chore_timeout", "timeout", "max_batches"):
             if (value := getattr(self, name)) is not None and millis(name, value) == 0:
                 raise Invalid(f"{name} must be above 0")
+        if self.nothing_to_undo and self.cancel is not None:
+            raise Invalid(f"provider {self.name!r} has nothing to undo, so it takes no cancel")
         if traits_of(self).needs_token:
             object.__setattr__(self, "needs_token", True)
 
@@ -137,6 +141,7 @@ def provider_message(p: Provider) -> pb.SetProviderRequest:
     return pb.SetProviderRequest(
         name=p.name,
         needs_token=p.needs_token,
+        nothing_to_undo=p.nothing_to_undo,
         keys_per_item=p.keys_per_item,
         pending_check_ms=0 if p.pending_check == Provider.pending_check else millis("pending_check", p.pending_check),
         max_checks=whole("max_checks", p.max_checks, 32),

@@ -20,6 +20,7 @@ import intentledger as il
 from intentledger import _current
 
 BLOCKING = {"blocking": True, "asyncio": False}[sys.argv[1]]
+SINGLE = "provider", "replaces", "amends", "key", "of", "releases_rest"  # The options that a batch item lacks.
 ledger = il.Ledger() if BLOCKING else il.AsyncLedger()
 attempts, answers, commands = {}, {}, {}
 kept_grants, undone_refusals, true_time = [], [], time.time
@@ -72,6 +73,7 @@ def call_question(c, grant):
     if "charged" in c:
         grant.charged = c["charged"]
     seen = {name: [effect.receipt for effect in getattr(grant, name)] for name in ("needs", "amended")}
+    seen |= {"amount": grant.amount, "currency": grant.currency, "sale": grant.sale_receipt or ""}
     return {"ask": "call", "id": c["id"], "token": grant.token, **seen}
 
 
@@ -161,7 +163,7 @@ def provider_of(c):
         "idempotent": il.checks.idempotent(repeat, search=search, **keys),
     }
     check = checks.get(c.get("kind"), asking(about("check"), finding))
-    settings = options(c, "late_call_bound_ms", "chore_timeout_ms", "pending_check_ms")
+    settings = options(c, "late_call_bound_ms", "chore_timeout_ms", "pending_check_ms", "nothing_to_undo")
     cancel = None if c.get("cancel") == "none" else asking(about("cancel"), finding)
     return il.Provider(c["provider"], check=check, cancel=cancel, **settings)
 
@@ -175,6 +177,17 @@ def options(c, *names):
 
 def intent_of(c, kind, subject, check_in, check_out):
     return il.Intent(c[kind], c.get(subject, ""), il.nights(c[check_in], c[check_out]) if check_in in c else None)
+
+
+def settings_of(c):
+    settings = options(c, "version")
+    if "budget" in c:
+        settings["budgets"] = {c["budget"]: c["limit"]}
+    if "currency" in c:
+        settings["currencies"] = {c["budget"]: c["currency"]}
+    if "requires" in c:
+        settings["deadline"] = il.Deadline([il.Intent(c["requires"])], **options(c, "within_ms", "otherwise"))
+    return settings
 
 
 def refuse(grant=None):
@@ -201,16 +214,16 @@ def perform(attempt, c):
     if c.get("fail") == "guard":
         return guarded(attempt, il.protect(provider=c["provider"], intent=intent, before=refuse)(call_of(c)))
     if c.get("guard") == "wait":
-        terms = terms_of(c) | options(c, "provider", "replaces", "amends") | {"request": lambda: c["request"]}
+        terms = terms_of(c) | options(c, *SINGLE) | {"request": lambda: c["request"]}
         return guarded(attempt, il.protect(intent=intent, before=guard_of(c), **terms)(call_of(c)))
     call = (refuse if BLOCKING else arefuse) if c.get("fail") == "unread" else call_of(c)
-    return attempt.perform(intent, call, **terms_of(c), **options(c, "provider", "replaces", "amends"))
+    return attempt.perform(intent, call, **terms_of(c), **options(c, *SINGLE))
 
 
 def terms_of(c):
     """The options that a single call and an item of a batch share."""
     needs = [c["needs"]] if "needs" in c else [il.Intent(c["needs_kind"])] if "needs_kind" in c else []
-    terms = options(c, "request", "budget", "amount", "if_differs", "on_loss") | {"needs": needs}
+    terms = options(c, "request", "budget", "amount", "if_differs", "on_loss", "purpose", "currency") | {"needs": needs}
     if c.get("priced"):
         terms |= {"amount": il.total, "request": lambda needs: ",".join(need.receipt for need in needs)}
     return terms
@@ -302,7 +315,12 @@ async def do(c):
             await sdk(ledger.report, c["token"], c["outcome"], **options(c, "amount"))
         case "standing":
             standing = await sdk(ledger.standing, c["task"])
-            return {"receipts": [claim.receipt for claim in standing.effects], "total": sum(standing.totals.values())}
+            sums = {"total": sum(standing.totals.values()), "held": sum(standing.held.values())}
+            return {"receipts": [claim.receipt for claim in standing.effects], **sums}
+        case "record":
+            await sdk(ledger.record, c["token"], c["purpose"], **options(c, "key", "amount", "receipt", "failed"))
+        case "entries":
+            return {"entries": [f"{e.purpose}:{e.paid}:{e.held}" for e in await sdk(ledger.entries, c["task"])]}
         case "run":
             return {"result": await sdk(ledger.run, c["task"], c["step"], work_of(c), **step)}
         case "decide":
@@ -330,7 +348,7 @@ async def do(c):
         case "cancel":
             await sdk(a.cancel, c["token"])
         case "set_task":
-            await sdk(ledger.set_task, c["task"], budgets={c["budget"]: c["limit"]}, **options(c, "version"))
+            await sdk(ledger.set_task, c["task"], **settings_of(c))
         case "serve":
             provider = provider_of(c)
             await sdk(ledger.set_provider, provider)

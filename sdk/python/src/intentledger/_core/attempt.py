@@ -55,11 +55,13 @@ class Step:
         whole("rank", self.rank, 64)
         if not isinstance(self.requires, Sequence):
             raise Invalid(f"requires must be a list of intents, not {self.requires!r}")
-        for intent in self.requires:
-            checked_intent(intent)
+        self.required()
         if isinstance(self.reopen, Undone) and (self.reopen.task, self.reopen.step) != (self.task, self.name):
             raise Invalid(f"reopen has the refusal of {self.reopen.task}/{self.reopen.step}, which is another step")
         whole("reopen, if it is not an Undone,", self.finish_to_override(), 64)
+
+    def required(self) -> list[pb.Intent]:
+        return [intent_message(checked_intent(intent)) for intent in self.requires]
 
     def finish_to_override(self) -> int:
         return self.reopen.finish if isinstance(self.reopen, Undone) else self.reopen or 0
@@ -80,7 +82,7 @@ class AttemptState:
         self.earlier = [Claim(c) for c in begun.inherited]
         self.unsettled = [c.token for c in self.earlier if c.state != "committed"]
         self.drift = DriftGuard(self.earlier, step.patience)
-        self.requires = [intent_message(checked_intent(intent)) for intent in step.requires]
+        self.requires = step.required()
         self.calls = CallRecord(step.allow_undone)
         self.observed = False
         """It is in observe-only mode."""

@@ -60,6 +60,8 @@ class Link:
         self.in_use = True
         """False once it has failed, and while it is set aside as silent."""
         self.used = False
+        self.generation = 0
+        """The highest that its client has seen. A node that has missed that recovery ends the stream."""
         self._reported = False  # Another node has said that this one is silent, and nothing has come from it since.
         self._cut: asyncio.Timeout | None = None
         self.failure: LedgerError | None = None
@@ -202,7 +204,7 @@ class Link:
             ops = self._take_ops()
             abandon, self._abandoned = self._abandoned[:_MESSAGE_OPS], self._abandoned[_MESSAGE_OPS:]
             if ops or abandon:
-                yield wire.ExchangeRequest(ops=ops, abandon=abandon, allows_quiet=True)
+                yield wire.ExchangeRequest(ops=ops, abandon=abandon, allows_quiet=True, generation=self.generation)
             else:
                 self._wake.clear()
                 await self._wake.wait()

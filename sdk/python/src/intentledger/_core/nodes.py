@@ -59,7 +59,7 @@ class Nodes:
         self._members: dict[int, _Node] = {}
         self._starts: list[int] = []
         self._leaders: list[_Node | None] = []  # By partition. A wrong hint costs only a hop.
-        self._mixed, self.crowded = "", False
+        self._mixed, self.crowded, self._generation = "", False, 0
         self._changed = asyncio.Event()
         self._later = asyncio.get_running_loop().call_later
         self._next_look = self._later(0, self._look, 0)
@@ -176,6 +176,7 @@ class Nodes:
     async def _connect(self, node: _Node) -> None:
         link = Link(node.address, self._settings, self._announce, self._report_silent)
         known = wire.GetRoutesRequest(known_cluster=self._routes.cluster, known_version=self._routes.version)
+        known.generation = self._generation
         try:
             node.failure = await link.run(node.turn, known, lambda routes: self._linked(node, link, routes))
         finally:
@@ -206,6 +207,9 @@ class Nodes:
         if self.crowded and node not in self._seeds and next(iter(self._up.values()), None) in self._seeds:
             self._up = {link: node} | self._up  # A few seeds could not be the homes of a whole fleet.
         node.link, node.failure, node.known, self._up[link] = link, None, True, node
+        self._generation = max(self._generation, routes.generation)
+        for each in self._up:
+            each.generation = self._generation
         self._announce()
 
     def _install(self, routes: wire.GetRoutesResponse) -> None:

@@ -10,9 +10,12 @@ import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import cast
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import review_pb
+from .._model import Claim
+from .._money import FollowUp
 from ..errors import Conflict, LedgerError, TaskClosed, Unavailable
 from . import task as tasks
 from .cluster import Cluster
@@ -113,6 +116,24 @@ class Observer:
         if not self.later(call.task, lambda: self._import(call)):
             self._counts["unjudged"] += 1
 
+    def record_follow_up(self, call: Claim, *, unclear: bool) -> None:
+        """It is recorded as made outside the ledger. One whose end is unclear cannot be, so it is only logged."""
+        made = [p.part for p in call.amended if p.purpose == call.purpose and not p.part.failed]
+        if earlier := [part for part in made if call.key in ("", part.key)]:
+            self._judged("repeat" if call.part.amount in (earlier[-1].amount, 0) else "differs", call)
+        elif unclear or not self.later(call.task, lambda: self._report(call)):
+            self._judged("unjudged", call)
+
+    async def _report(self, call: Claim) -> None:
+        purpose, key, amount = cast(FollowUp, call.purpose), call.key or call.token, call.part.amount or None
+        report = tasks.outside_report(call.sale, purpose, key, amount, call.receipt, False, call.part.releases_rest)
+        try:
+            await tasks.record(self._cluster, report, call.task)
+        except LedgerError:
+            self._judged("unjudged", call)
+            raise
+        self._judged("granted", call)
+
     async def _import(self, call: review_pb.ImportRequest) -> None:
         assert call.intent is not None
         try:
@@ -124,10 +145,14 @@ class Observer:
         except LedgerError:
             self._counts["unjudged"] += 1
             raise
-        if verdict != "granted":
+        self._judged(verdict, call)
+
+    def _judged(self, verdict: str, call: Claim | review_pb.ImportRequest) -> None:
+        if verdict != "granted" and call.intent is not None:
             entry = {"task": call.task, "step": call.step, "kind": call.intent.kind, "provider": call.provider}
-            message = "intentledger: a call went out UNPROTECTED, and protection would have stepped in: %s %s"
-            _log.warning(message, verdict, entry | {"token": call.token})
+            what = "it is not on record" if verdict == "unjudged" else "protection would have stepped in"
+            message = "intentledger: a call went out UNPROTECTED, and %s: %s %s"
+            _log.warning(message, what, verdict, entry | {"token": call.token})
         self._counts[verdict] += 1
 
     def token_unread(self, task: str, step: str) -> None:

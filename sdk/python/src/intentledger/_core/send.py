@@ -159,16 +159,22 @@ async def _commit(a: AttemptState, scope: Scope, token: str, receipt: Receipt, *
     if answer.finished:
         a.finished(receipt.data)
     claim = Claim(answer.claim)
-    if answer.finished and claim.state in ("cancelling", "compensated"):  # This is the answer to a resent Commit.
+    if answer.finished and claim.state in ("cancelling", "compensated") and not _released_all(claim):
+        # This is the answer to a resent Commit.
         undone = Undone(f"{a.step.task}/{a.step.name} finished, and {token} has been undone since", [claim])
         undone.task, undone.step, undone.finish, undone.result = a.step.task, a.step.name, a.ref.epoch, claim.receipt
         raise undone
     return claim
 
 
+def _released_all(claim: Claim) -> bool:
+    """The release of a whole hold leaves nothing standing, which is its success."""
+    return claim.state == "compensated" and claim.purpose == "release" and not claim.ended
+
+
 async def _conclude(a: AttemptState, wait: Wait, call: Call, claim: Claim, outcome: Outcome) -> Claim:
     """Waits for a check, a confirmation or a cancellation if one is due, and returns the effect if it stands."""
-    if claim.state in ("committed", "amended"):
+    if claim.state in ("committed", "amended") or _released_all(claim):
         return claim
     error = None if isinstance(outcome, Receipt) else outcome
     a.calling.discard(wait.scope)
@@ -188,7 +194,7 @@ async def _conclude(a: AttemptState, wait: Wait, call: Call, claim: Claim, outco
         if claim.state == "committed":  # The call was made after all, and the amount on record is not the tool's.
             raise Invalid(f"the call under {claim.token} was made, but its amount was not recorded: {error}")
         raise Unsent(error)
-    if claim.state == "committed":
+    if claim.state == "committed" or _released_all(claim):
         return claim
     if error is not None:
         raise NotPerformed.after(error, "the effect did not happen") from error

@@ -6,13 +6,15 @@ import math
 import secrets
 from contextlib import suppress
 from dataclasses import replace
-from typing import Any, cast
+from typing import Any, cast, get_args
 
 from protobuf import Message
 
 from .._gen.intentledger.v1 import ledger_pb as pb
+from .._gen.intentledger.v1 import money_pb
 from .._gen.intentledger.v1.review_pb import ImportRequest
 from .._model import Claim
+from .._money import FollowUp
 from ..errors import Invalid, LedgerError, NotFound
 from . import step as steps
 from .attempt import AttemptState, Step
@@ -43,6 +45,26 @@ def _repeats(call: pb.ClaimRequest, held: Claim) -> bool:
     return same_call and (held.amount_unknown or call.amount in (0, held.amount)) and not held.unfounded
 
 
+def _part(terms: money_pb.Terms, amount: int) -> money_pb.Part:
+    part = money_pb.Part(purpose=terms.purpose, stated=bool(terms.purpose), amount=amount, key=terms.key)
+    part.currency, part.releases_rest = terms.currency.lower(), terms.releases_rest
+    return part
+
+
+def _follow_up(claim: pb.Claim, sale: pb.Claim) -> None:
+    """Gives a call what its tool may read of its sale."""
+    assert claim.part is not None
+    last = pb.Amended(token=sale.token, receipt=sale.receipt, amount=sale.amount, request=sale.request, part=sale.part)
+    claim.amended, shown = [*sale.amended, last], Claim(sale)
+    claim.part.sale, claim.part.currency = shown.sale, claim.part.currency or shown.currency
+
+
+def _reprice(claim: pb.Claim, amount: int) -> None:
+    claim.amount = amount
+    if claim.part is not None:
+        claim.part.amount = -amount if claim.part.amount < 0 else amount
+
+
 class _StandIn:
     """As much of a Cluster as an attempt uses."""
 
@@ -65,7 +87,7 @@ class _StandIn:
             case pb.ClaimAllRequest():
                 return pb.ClaimAllResponse(claims=[await self._grant(member) for member in request.claims])
             case pb.MarkRequest() if request.has_field("amount"):
-                self._claims[request.token].amount = request.amount
+                _reprice(self._claims[request.token], request.amount)
             case pb.CommitRequest():
                 return pb.CommitResponse(claim=self._commit(request), finished=request.finish)
             case pb.FailRequest():
@@ -87,8 +109,20 @@ class _StandIn:
         claim = pb.Claim(token=token, task=self._task, step=self._step, epoch=1, state=pb.ClaimState.CLAIMED)
         claim.intent, claim.provider, claim.request = r.intent, r.provider, r.request
         claim.budget, claim.amount = r.budget, r.amount
+        if r.terms is not None:
+            claim.part = _part(r.terms, r.amount)
+        if r.terms is not None and r.terms.purpose.name.lower() in get_args(FollowUp):
+            _follow_up(claim, await self._sale(r))
         self._asked[token], self._claims[token] = r, claim
         return pb.ClaimResponse(granted=True, claim=claim, needs=needs)
+
+    async def _sale(self, r: pb.ClaimRequest) -> pb.Claim:
+        (standing,) = await self._observer.standing(self._task, [r.intent])
+        named = r.terms.of if r.terms is not None else ""
+        sales = [c for c in standing if named in ("", c.token, *(part.token for part in c.amended))]
+        if len(sales) != 1:
+            raise Invalid(f"observe-only mode has {len(sales)} sales on record that this call could follow up")
+        return sales[0]
 
     async def _refuse_change(self, r: pb.ClaimRequest) -> None:
         """This mode cancels nothing, so a change would leave the old effect standing beside the new."""
@@ -113,7 +147,7 @@ class _StandIn:
         claim = self._claims[r.token] = copy.copy(self._claims[r.token])
         claim.state, claim.receipt, claim.pending = pb.ClaimState.COMMITTED, r.receipt, r.pending
         if r.has_field("amount"):
-            claim.amount = r.amount
+            _reprice(claim, r.amount)
         self._record(claim, unclear=False)
         return claim
 
@@ -126,13 +160,16 @@ class _StandIn:
 
     def _record(self, claim: pb.Claim, *, unclear: bool) -> None:
         """An unclear call has an unknown amount, which lists it for a person."""
+        if claim.amended:
+            self._observer.record_follow_up(Claim(claim), unclear=unclear)
+            return
         asked = self._asked[claim.token]
         call = ImportRequest(task=self._task, step=self._step, token=claim.token, observed=True)
         call.intent, call.provider, call.request = asked.intent, asked.provider, asked.request
         call.receipt, call.budget, call.amount = claim.receipt, claim.budget, 0 if unclear else claim.amount
         call.amount_unknown, call.pending = unclear, claim.pending
         call.needs, call.cancel_on_loss, call.claimed_amount = asked.needs, asked.cancel_on_loss, asked.amount
-        call.tool, call.decimals = asked.tool, asked.decimals
+        call.tool, call.decimals, call.terms = asked.tool, asked.decimals, asked.terms
         self._observer.record(call)
 
     def _resolve(self, r: pb.ResolveRequest) -> pb.Claim:

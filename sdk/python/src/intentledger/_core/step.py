@@ -67,6 +67,7 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             lease_ms=millis("lease", step.lease),
             takeover=takeover and not lost,
             rank=step.rank,
+            requires=step.required(),
             reopen=step.finish_to_override(),
             wait_ms=wait.next_ms() if looked else 0,
         )

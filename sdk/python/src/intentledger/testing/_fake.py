@@ -1,10 +1,13 @@
 """A provider in memory."""
 
 import threading
+from collections import Counter
 from typing import Any, TypeVar
 
 from .. import checks
+from .._grant import Grant
 from .._model import Claim
+from .._money import Part
 from .._provider import Finding, Provider
 from ..errors import Declined
 
@@ -21,6 +24,7 @@ class FakeProvider:
         self.provider = Provider(name, check=checks.fencing(self._find_or_bar), cancel=self._cancel)
         self._lock = threading.Lock()
         self._receipts: dict[str, Any] = {}
+        self._parts: dict[str, Part] = {}
         self._barred: set[str] = set()
 
     def act(self, token: str, receipt: T) -> T:
@@ -32,6 +36,32 @@ class FakeProvider:
                 raise Declined(f"token {token} is barred")
             stored: T = self._receipts.setdefault(token, receipt)
             return stored
+
+    def pay(self, grant: Grant) -> str:
+        """A tool that moves money as its grant's purpose says. `paid` and `held` then have the sums."""
+        receipt = self.act(grant.token, grant.token)
+        with self._lock:
+            self._parts[grant.token] = grant.part
+        return receipt
+
+    def paid(self) -> int:
+        """What the calls of `pay` that stand have taken, less their refunds."""
+        signs = {"hold": 0, "release": 0, "refund": -1}
+        return sum(signs.get(part.purpose, 1) * part.amount for part in self._standing_parts())
+
+    def held(self) -> int:
+        """What their holds still set aside."""
+        held: Counter[str] = Counter()
+        for part in self._standing_parts():
+            if part.purpose == "release" or part.releases_rest:
+                held[part.sale] = 0
+            else:
+                held[part.sale] += {"hold": 1, "capture": -1}.get(part.purpose, 0) * part.amount
+        return held.total()
+
+    def _standing_parts(self) -> list[Part]:
+        with self._lock:
+            return [part for token, part in self._parts.items() if token in self._receipts]
 
     def standing(self) -> list[Any]:
         """The receipts of the effects that have not been cancelled, oldest first."""

@@ -1,0 +1,49 @@
+"""Undoes a whole sale: it releases what is held, and refunds what is paid."""
+
+import uuid
+from typing import Any
+
+import stripe
+
+from .._model import Claim
+from .._provider import Finding
+from ._calls import FAILED, payment_of, refunds_of, release, tag
+
+
+def cancel(client: stripe.StripeClient, claim: Claim) -> Finding:
+    payments = sorted({*map(payment_of, claim.amended), payment_of(claim)} - {""})
+    try:
+        for payment in payments:
+            if (finding := _undo(client, claim, payment)).outcome != "cancelled":
+                return finding
+    except stripe.InvalidRequestError as e:
+        if e.code not in ("charge_already_refunded", "charge_disputed"):
+            raise
+        # Someone else's refund may be pending, and the next look will show how it ends.
+        return Finding("kept" if e.code == "charge_disputed" else "unknown")
+    return Finding("cancelled" if payments or not claim.amount else "unknown")
+
+
+def _undo(client: stripe.StripeClient, claim: Claim, name: str) -> Finding:
+    """Looks first, since a part may have been refunded before, and a pending refund may yet fail.
+
+    What was paid comes from Stripe, since the claim's amount may be unknown.
+    """
+    payment = release(client, name)
+    if payment.status not in ("succeeded", "canceled"):
+        return Finding("unknown")
+    paid, refunds = payment.amount_received, refunds_of(client, name)
+    returned = sum(r.amount for r in refunds if r.status == "succeeded")
+    if returned >= paid:
+        return Finding("cancelled")
+    if any(r.status in ("pending", "requires_action") for r in refunds):
+        return Finding("unknown")
+    if sum(r.status in FAILED and tag(r, "slot_token") == claim.token for r in refunds) > claim.part.failed_cancels:
+        return Finding("kept")
+    # With no amount Stripe refunds what is left, so this can never return too much. So each try has a key of
+    # its own. Under one key Stripe would answer all with the first one's error, for a day.
+    params: Any = {"payment_intent": name, "metadata": {"slot_token": claim.token}}
+    refund = client.v1.refunds.create(params, {"idempotency_key": f"{claim.token}-refund-{uuid.uuid4()}"})
+    if refund.status in FAILED:
+        return Finding("kept")
+    return Finding("cancelled" if refund.status == "succeeded" and returned + refund.amount >= paid else "unknown")

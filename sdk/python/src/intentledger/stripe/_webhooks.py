@@ -1,0 +1,50 @@
+"""Passes Stripe's events on to the ledger.
+
+Events come late, twice and out of order. So an event only names an object, which is then read afresh.
+"""
+
+from contextlib import suppress
+
+import stripe
+
+from .._blocking import Ledger
+from ..errors import NotFound, TaskClosed
+from ._calls import FAILED, OWN_CANCELLATION, refunds_of, tag
+
+
+def handle(client: stripe.StripeClient, ledger: Ledger, event: stripe.Event) -> None:
+    with suppress(NotFound, TaskClosed):  # Another ledger made it, or its task has shrunk to a tombstone.
+        if event.type in ("payment_intent.canceled", "payment_intent.succeeded"):
+            _payment_ended(ledger, client.v1.payment_intents.retrieve(event.data.object["id"]))
+        elif event.type in ("refund.created", "refund.updated", "refund.failed"):
+            _refund_moved(client, ledger, client.v1.refunds.retrieve(event.data.object["id"]))
+
+
+def _payment_ended(ledger: Ledger, payment: stripe.PaymentIntent) -> None:
+    if not (token := tag(payment, "slot_token")):
+        return
+    if payment.status == "canceled" and payment.cancellation_reason != OWN_CANCELLATION:
+        ledger.report(token, "ended")
+    elif payment.status == "succeeded" and payment.capture_method == "manual" and not tag(payment, "capture_token"):
+        amount, receipt = payment.amount_received, {"id": payment.id}
+        ledger.record(token, "capture", key=payment.id, amount=amount, receipt=receipt, releases_rest=True)
+
+
+def _refund_moved(client: stripe.StripeClient, ledger: Ledger, refund: stripe.Refund) -> None:
+    payment, failed = str(refund.payment_intent or ""), refund.status in FAILED
+    receipt = {"id": refund.id, "payment": payment}
+    if token := tag(refund, "slot_token"):  # A cancellation made it.
+        if failed and _keeps_some(client, payment):  # Otherwise a later try has made up for it.
+            ledger.report(token, "undo_failed")
+    elif token := tag(refund, "refund_token"):
+        if failed:
+            ledger.report(token, "ended")
+        elif refund.status == "succeeded":
+            ledger.report(token, "confirmed", receipt=receipt)
+    elif payment and (token := tag(client.v1.payment_intents.retrieve(payment), "slot_token")):
+        ledger.record(token, "refund", key=refund.id, amount=refund.amount, receipt=receipt, failed=failed)
+
+
+def _keeps_some(client: stripe.StripeClient, payment: str) -> bool:
+    returned = sum(refund.amount for refund in refunds_of(client, payment) if refund.status not in FAILED)
+    return returned < client.v1.payment_intents.retrieve(payment).amount_received
