@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -108,4 +109,27 @@ func TestANodeThatLacksARecoveryTurnsAwayAClientThatHasSeenIt(t *testing.T) {
 	s.putBackUnnoticed(before)
 	_, err := s.api.Stream.GetRoutes(t.Context(), seen)
 	wantCode(t, err, connect.CodeUnavailable)
+}
+
+// The nodes cannot tell a wait before the restore from clocks that are ahead, and erasure cannot be undone.
+func TestTheTimeSinceABackupEndsNoRetention(t *testing.T) {
+	t.Parallel()
+	const retention = 20 * time.Second
+	old, dir := newSite(t, onePartition), t.TempDir()
+	old.mustBook("trip", 10)
+	read(t, old.api.Review.CloseTask, &v1.CloseTaskRequest{Task: "trip", RetentionMs: uint64(retention.Milliseconds())})
+	old.backUp(dir)
+	closedAt := time.UnixMilli(read(t, old.api.Review.DescribeTask, &v1.DescribeTaskRequest{Task: "trip"}).Closure.ClosedAtMs)
+	left := retention - timeOf(t, dir).Sub(closedAt)
+	time.Sleep(retention)
+
+	began := time.Now()
+	restored := restore(t, dir, oneNode, "--replicas", "1")
+	restored.releaseHold()
+	until(t, "it is erased in the end", func() bool {
+		return read(t, restored.api.Review.DescribeTask, &v1.DescribeTaskRequest{Task: "trip"}).Closure.ShrunkAtMs != 0
+	})
+	if kept := time.Since(began); kept < left {
+		t.Errorf("it was kept for %v of the %v that were left", kept, left)
+	}
 }

@@ -255,3 +255,18 @@ func TestALateCallIsFoundThoughAllNodesRestartWithClocksThatAreAhead(t *testing.
 		s.within(time.Minute, "a recheck finds it", func() bool { return s.counted("claim: VOID to STRAY") > 0 })
 	})
 }
+
+func TestANewDiskBesideClocksThatBootAheadErasesNothing(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		preferred, _, _ := s.trio()
+		closed := s.closeAfterBooking(time.Minute)
+		s.sleep(3 * time.Second)
+		each(s.machines, (*machine).kill)
+		setClock(week, s.machines...)
+		preferred.wipe()
+		each(s.machines, (*machine).start)
+		s.settle()
+		s.sleep(15 * time.Second) // It takes its leadership back.
+		s.keeps(closed)
+	})
+}

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -85,9 +86,23 @@ func (k *Keeper) Hear(e *wire.Envelope) {
 		peer.spoke, peer.word, peer.agreed = true, e.Clock, OffsetOf(e.Clock.GetAgreedMs(), k.steady)
 	}
 	k.peers[e.From] = peer
+	k.inherit(e.Clock)
 	if s := k.Seen; e.Clock != nil && len(s.GetGaps()) > 0 && s.Gaps[len(s.Gaps)-1].ToMs > e.Clock.SeenFromMs && k.knowsSteps(e.Clock) {
 		k.Seen = &wire.SeenTime{FromMs: s.FromMs, NowMs: s.NowMs, Gaps: without(s.Gaps, e.Clock.SeenFromMs, e.Clock.AgreedMs), Steps: s.Steps}
 	}
+}
+
+// inherit extends a young record backwards by a peer's. A node with a new disk would otherwise believe the clocks about all earlier time.
+func (k *Keeper) inherit(word *wire.ClockWord) {
+	s := k.Seen
+	if s != nil && len(word.GetGaps()) > 0 && word.RecordFromMs < s.FromMs {
+		k.Seen = &wire.SeenTime{FromMs: word.RecordFromMs, NowMs: s.NowMs, Gaps: union(s.Gaps, without(word.Gaps, s.FromMs, math.MaxInt64)), Steps: s.Steps}
+	}
+}
+
+// BeginAfter is for the first record of a cluster that was restored. Nobody saw the time pass since its backup.
+func (k *Keeper) BeginAfter(backupMs int64) {
+	k.Seen = &wire.SeenTime{FromMs: backupMs, NowMs: backupMs}
 }
 
 // knowsSteps is false if a peer has left its steps out, since it takes this node to have them, and is wrong.
@@ -102,6 +117,9 @@ func (k *Keeper) Word(to uint64) *wire.ClockWord {
 	}
 	word := &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen), SkippedDigest: k.stepsDigest}
 	word.BackFromMs = k.Seen.Steps.GetBackFromMs()
+	if word.RecordFromMs = k.Seen.FromMs; k.peers[to].word.GetRecordFromMs() > k.Seen.FromMs {
+		word.Gaps = without(k.Seen.Gaps, k.peers[to].word.RecordFromMs, math.MaxInt64)
+	}
 	if k.peers[to].word.GetSkippedDigest() != k.stepsDigest {
 		word.Skipped = k.Seen.Steps.GetSkipped()
 	}

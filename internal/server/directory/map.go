@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
@@ -156,4 +158,24 @@ func inRack(d *wire.Directory, set []uint64, rack string) (count int) {
 		}
 	}
 	return count
+}
+
+// Catalog returns what a backup holds of the directory.
+func (m *Map) Catalog() *v1.Catalog {
+	catalog := &v1.Catalog{}
+	for _, p := range m.Providers {
+		// The map has corrected what format 1 stored, such as a bound of 0, which a restore would refuse.
+		catalog.Providers = append(catalog.Providers, &v1.CatalogProvider{Namespace: p.Namespace, Settings: m.Settings(nameOf(p))})
+	}
+	for _, k := range m.Keys {
+		catalog.Keys = append(catalog.Keys, &v1.CatalogKey{Key: k.Key, Hash: k.Hash})
+	}
+	return catalog
+}
+
+// BackupTime is that of the backup which the cluster was made to take. Its name ends with "@" and the time.
+func (m *Map) BackupTime() (_ time.Time, restored bool) {
+	_, stamp, _ := strings.Cut(m.RestoredFrom, "@")
+	at, err := time.Parse(time.RFC3339Nano, stamp)
+	return at, err == nil
 }

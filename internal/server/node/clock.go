@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"intentledger/internal/server/clock"
@@ -46,6 +47,11 @@ func (n *control) tickClock() {
 	}
 	if n.now >= n.readingsStaleUntil {
 		n.voteOnTime()
+	}
+	if n.keeper.Seen == nil && slices.Contains(n.stored.Founders, n.Run) {
+		if backupTime, restored := n.stored.BackupTime(); restored {
+			n.keeper.BeginAfter(backupTime.UnixMilli())
+		}
 	}
 	if stepped := n.keeper.Count(n.now); stepped {
 		n.saveSeenAt = n.now

@@ -215,6 +215,8 @@ type ClockWord struct {
 	Skipped       []*TimeGap             `protobuf:"bytes,4,rep,name=skipped,proto3" json:"skipped,omitempty"`                                    // From the sender's ClockSteps. It is left out for a peer that has told the same digest.
 	SkippedDigest uint64                 `protobuf:"fixed64,5,opt,name=skipped_digest,json=skippedDigest,proto3" json:"skipped_digest,omitempty"` // 0 if there are none, and from nodes before 0.5.0.
 	BackFromMs    int64                  `protobuf:"varint,6,opt,name=back_from_ms,json=backFromMs,proto3" json:"back_from_ms,omitempty"`         // From the sender's ClockSteps. A node that was down may not have seen the time go back.
+	RecordFromMs  int64                  `protobuf:"varint,80,opt,name=record_from_ms,json=recordFromMs,proto3" json:"record_from_ms,omitempty"`  // Where the sender's SeenTime begins. 0 from nodes before 0.7.0.
+	Gaps          []*TimeGap             `protobuf:"bytes,81,rep,name=gaps,proto3" json:"gaps,omitempty"`                                         // Of that record, for a peer whose own begins later.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,20 @@ func (x *ClockWord) GetBackFromMs() int64 {
 	return 0
 }
 
+func (x *ClockWord) GetRecordFromMs() int64 {
+	if x != nil {
+		return x.RecordFromMs
+	}
+	return 0
+}
+
+func (x *ClockWord) GetGaps() []*TimeGap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_wire_clock_proto protoreflect.FileDescriptor
 
 const file_wire_clock_proto_rawDesc = "" +
@@ -309,7 +325,7 @@ const file_wire_clock_proto_rawDesc = "" +
 	"\askipped\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\askipped\"7\n" +
 	"\aTimeGap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xe7\x01\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xbd\x02\n" +
 	"\tClockWord\x12\x1b\n" +
 	"\tagreed_ms\x18\x01 \x01(\x03R\bagreedMs\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12 \n" +
@@ -318,7 +334,9 @@ const file_wire_clock_proto_rawDesc = "" +
 	"\askipped\x18\x04 \x03(\v2\x1a.intentledger.wire.TimeGapR\askipped\x12%\n" +
 	"\x0eskipped_digest\x18\x05 \x01(\x06R\rskippedDigest\x12 \n" +
 	"\fback_from_ms\x18\x06 \x01(\x03R\n" +
-	"backFromMsB#Z!intentledger/internal/server/wireb\x06proto3"
+	"backFromMs\x12$\n" +
+	"\x0erecord_from_ms\x18P \x01(\x03R\frecordFromMs\x12.\n" +
+	"\x04gaps\x18Q \x03(\v2\x1a.intentledger.wire.TimeGapR\x04gapsB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_clock_proto_rawDescOnce sync.Once
@@ -344,11 +362,12 @@ var file_wire_clock_proto_depIdxs = []int32{
 	1, // 1: intentledger.wire.SeenTime.steps:type_name -> intentledger.wire.ClockSteps
 	2, // 2: intentledger.wire.ClockSteps.skipped:type_name -> intentledger.wire.TimeGap
 	2, // 3: intentledger.wire.ClockWord.skipped:type_name -> intentledger.wire.TimeGap
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 4: intentledger.wire.ClockWord.gaps:type_name -> intentledger.wire.TimeGap
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_clock_proto_init() }
