@@ -12,6 +12,7 @@ import (
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
 )
 
 var losses = map[string]func(*machine){"empty disk": (*machine).wipe, "old disk": (*machine).restore}
@@ -290,5 +291,48 @@ func TestOneLostDiskNeedsNoOperatorAfterItsPeersRebooted(t *testing.T) {
 		leader.start()
 		s.recovers(3*time.Second, 1, b, c)
 		s.lists(trip, token)
+	})
+}
+
+// The peer has stored the number that the rebooted node proposed, and is too starved to say so in time.
+// That number may hide another process's at the peer, so the vouch must lapse.
+func TestAVouchThatLapsesOverALateAnswerCanBeRepeated(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		trip := s.tripIn(1)
+		token := s.book(trip)
+		gone, rebooted, starved := s.trio()
+		gone.cutPower()
+		rebooted.cutPower()
+		s.drops = func(from, _ *machine, _ *wire.GroupMessage) bool { return from == starved }
+		rebooted.start()
+		s.sleep(3 * time.Second)
+		s.vouch(rebooted, true)
+		s.drops = nil
+		s.refuses(3*time.Second, trip, rebooted, starved)
+		s.vouch(rebooted, true)
+		s.recovers(5*time.Second, 1, rebooted, starved)
+		s.release(rebooted)
+		s.lists(trip, token, s.book(trip))
+	})
+}
+
+func TestAnEmptyNodeInALostOnesPlaceLetsARebootedNodeServeWithNoHold(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		trip := s.tripIn(1)
+		token := s.book(trip)
+		gone := pick(s.dice, s.machines...)
+		rebooted := pick(s.dice, s.others(gone)...)
+		gone.cutPower()
+		rebooted.cutPower()
+		rebooted.start()
+		s.refuses(3*time.Second, trip, s.others(gone)...)
+		warnings := s.try(rebooted, statusCommand(), 3*patience).GetStatus().GetWarnings()
+		s.expect(strings.Contains(strings.Join(warnings, "\n"), "start an empty node"), "the status warns only of %q", warnings)
+
+		gone.wipe()
+		gone.start()
+		s.recovers(5*time.Second, 1, s.others(gone)...)
+		s.lists(trip, token, s.book(trip))
+		s.expect(!s.model.anyHeld(), "it is held")
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/replica"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
@@ -154,5 +155,18 @@ func warnOfHold(status *v1.StatusResponse) {
 func (n *control) warnOfKeys(status *v1.StatusResponse) {
 	if slices.ContainsFunc(n.dir.Keys, func(k *wire.StoredKey) bool { return k.Key.GetSuspended() }) {
 		status.Warnings = append(status.Warnings, "some API keys are suspended; see intentledger key list, and confirm or revoke each")
+	}
+}
+
+// warnOfAwaitedNodes names the way out that needs no hold, for replicas that wait for the word of a node that is down.
+func warnOfAwaitedNodes(status *v1.StatusResponse) {
+	for _, node := range status.Nodes {
+		awaits := func(p *v1.PartitionStatus) bool {
+			return !p.Serving && slices.ContainsFunc(p.Replicas, func(r *v1.ReplicaStatus) bool { return slices.Contains(replica.Awaited(r), node.Member.Name) })
+		}
+		if !node.Up && slices.ContainsFunc(status.Partitions, awaits) {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("partitions wait for word from %q. Bring it back. If it is the only node that is gone for good, "+
+				"and no other disk is an old copy, start an empty node under its name and addresses. Otherwise see intentledger vouch", node.Member.Name))
+		}
 	}
 }

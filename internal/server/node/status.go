@@ -85,6 +85,7 @@ func (n *control) status(c *Call) {
 		n.confirmLeaders(status, groups, func() {
 			tidy(status, groups)
 			warnOfHold(status)
+			warnOfAwaitedNodes(status)
 			n.warnOfKeys(status)
 			warnOfLevels(status)
 			c.Finish(&wire.Reply{Status: status})

@@ -41,6 +41,17 @@ func (r *Replica) unreachedVoter() uint64 {
 // Blank reports whether the replica has lost its data, or never had any, and is not rebuilt yet.
 func (r *Replica) Blank() bool { return r.standing.Blank() }
 
+const wordFrom, inCaseItIsOld, and = "word from ", ", in case its disk is old or empty", " and "
+
+// Awaited names the voters whose word a replica waits for, by its Status.
+func Awaited(status *v1.ReplicaStatus) []string {
+	names, waits := strings.CutSuffix(status.WaitsFor, inCaseItIsOld)
+	if !waits {
+		return nil
+	}
+	return strings.Split(strings.TrimPrefix(names, wordFrom), and)
+}
+
 // WaitsFor says in words what keeps the replica from taking full part, or is empty.
 func (r *Replica) WaitsFor(name func(uint64) string) string {
 	names := func(ids []uint64) string {
@@ -48,7 +59,7 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 		for i, id := range ids {
 			words[i] = name(id)
 		}
-		return strings.Join(words, " and ")
+		return strings.Join(words, and)
 	}
 	vouched := r.standing.Vouched()
 	switch {
@@ -61,7 +72,7 @@ func (r *Replica) WaitsFor(name func(uint64) string) string {
 	case !vouched && len(r.standing.Unreported()) == 0:
 		return "word of who belongs to its group"
 	case !vouched:
-		return "word from " + names(r.standing.Unreported()) + ", in case its disk is old or empty"
+		return wordFrom + names(r.standing.Unreported()) + inCaseItIsOld
 	case r.standing.Blank():
 		return "a leader to give it the group's data"
 	case !r.standing.Good():
