@@ -103,6 +103,7 @@ func (o *nodeOptions) divideMemory(text string) error {
 	}
 	o.memory = memory.Divide(int64(limit), runtime.GOMAXPROCS(0))
 	o.host.StoreCacheBytes, o.host.IdleBytes = o.memory.StoreCache, int(o.memory.IdleTasks)
+	o.host.MendBytes = int(o.memory.Mending)
 	return nil
 }
 

@@ -417,3 +417,28 @@ func TestEachLogLosesASectorAtAnotherPlace(t *testing.T) {
 		s.mendsItself(books{[]*trip{task}, [][]string{tokens}})
 	})
 }
+
+func TestATaskThatIsTooLargeToMendWaitsForOneNodeWithMoreMemory(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		for _, m := range s.machines {
+			m.tuning.Replica.PageBytes, m.tuning.Replica.MendBytes = 200, 1000
+		}
+		s.restart(s.machines...)
+		s.settle()
+		b := s.fill(1, 1, 100)
+		for i, m := range s.machines {
+			chunks := s.chunks(m, b.trips[0])
+			s.spoil(m, b.trips[0], chunks[i*(len(chunks)-1)/2])
+		}
+		s.restart(s.machines...)
+		each(s.machines, (*machine).scrub)
+		s.refuses(15*time.Second, b.trips[0], s.machines...)
+		for _, m := range s.machines {
+			s.expect(strings.Contains(s.waitsFor(m, m), "more --memory"), "it waits for %s", s.waitsFor(m, m))
+		}
+		roomy := pick(s.dice, s.machines...)
+		roomy.tuning.Replica.MendBytes = 0
+		s.restart(roomy)
+		s.mendsItself(b)
+	})
+}

@@ -41,16 +41,18 @@ type Config struct {
 	Name, Rack              string
 	Addr                    string // advertised to clients
 	PeerListen              string
-	PeerAddr                string        // advertised to other nodes
-	Join                    []string      // peer addresses
-	RepairAfter             time.Duration // 0 for the default
-	ScrubEvery, EraseWithin time.Duration // 0 for the defaults
-	Restored                bool          // the data folder was put back from a copy
-	StoreCacheBytes         int64         // 0 for the default
-	IdleBytes               int           // for tasks with no work under way; 0 for the default
-	MemoryShort             func() bool   // called from any goroutine; nil means never
-	GrowthPerS              func() int    // as in node.Config
-	Shards                  int           // 0 for one to every two cores
+	PeerAddr                string            // advertised to other nodes
+	Join                    []string          // peer addresses
+	RepairAfter             time.Duration     // 0 for the default
+	ScrubEvery, EraseWithin time.Duration     // 0 for the defaults
+	Restored                bool              // the data folder was put back from a copy
+	StoreCacheBytes         int64             // 0 for the default
+	CacheFilled             func(bytes int64) // as in storage.Options
+	MendBytes               int               // as in replica.Tuning
+	IdleBytes               int               // for tasks with no work under way; 0 for the default
+	MemoryShort             func() bool       // called from any goroutine; nil means never
+	GrowthPerS              func() int        // as in node.Config
+	Shards                  int               // 0 for one to every two cores
 	PeerTLS                 func() *tls.Config
 	Log                     *slog.Logger
 }

@@ -73,7 +73,7 @@ func (r *reopenings) count(now time.Time) error {
 
 // openDisk opens the folder, and reports the damage that this finds.
 func (h *Host) openDisk() (*storage.Disk, error) {
-	disk, err := storage.Options{CacheBytes: h.config.StoreCacheBytes}.Open(h.config.Dir, h.config.PeerAddr)
+	disk, err := storage.Options{CacheBytes: h.config.StoreCacheBytes, CacheFilled: h.config.CacheFilled}.Open(h.config.Dir, h.config.PeerAddr)
 	if err != nil {
 		return nil, err
 	}

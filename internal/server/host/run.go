@@ -10,6 +10,7 @@ import (
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/replica"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
@@ -71,7 +72,8 @@ func (r *nodeRun) startNode() (err error) {
 		Self: r.self(), Join: c.Join, RepairAfter: c.RepairAfter, Disk: r.disk, Env: r, Loops: loops,
 		ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Restored: r.restored.Load(),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log, AdmitForward: r.admitForward,
-		MemoryShort: c.MemoryShort, GrowthPerS: c.GrowthPerS, Tuning: node.Tuning{IdleBytes: c.IdleBytes},
+		MemoryShort: c.MemoryShort, GrowthPerS: c.GrowthPerS,
+		Tuning: node.Tuning{IdleBytes: c.IdleBytes, Replica: replica.Tuning{MendBytes: c.MendBytes}},
 	}, 0, r.began.UnixMilli())
 	if err != nil {
 		return err

@@ -48,6 +48,7 @@ type Governor struct {
 	runway runway
 	short  atomic.Bool
 	growth atomic.Int64
+	cached atomic.Int64
 }
 
 // Govern applies a budget, and follows the heap until ctx ends. GOGC and GOMEMLIMIT are left
@@ -76,6 +77,18 @@ func (g *Governor) GrowthPerS() int {
 	return int(g.growth.Load())
 }
 
+// NoteCache takes the size of the store's cache. Any goroutine may call it.
+func (g *Governor) NoteCache(bytes int64) { g.cached.Store(bytes) }
+
+// owedToCache is the part of the heap that the cache has yet to take. It is empty while new attempts
+// are let in, and would then take the room that their claims need.
+func (g *Governor) owedToCache() uint64 {
+	if cacheOutsideHeap {
+		return 0
+	}
+	return uint64(max(g.budget.StoreCache-g.cached.Load(), 0))
+}
+
 func (g *Governor) follow(ctx context.Context) {
 	paced := os.Getenv("GOGC") == ""
 	collected := readHeap()
@@ -85,7 +98,7 @@ func (g *Governor) follow(ctx context.Context) {
 		g.runway.keepAhead(int64(h.held), int64(h.goal))
 		switch since := h.at.Sub(collected.at); {
 		case h.cycles != collected.cycles:
-			g.judge(h.live + h.stacks)
+			g.judge(h.live + h.stacks + g.owedToCache())
 			if paced {
 				wanted := float64(h.allocated-collected.allocated) * float64(collectEvery) / float64(since)
 				debug.SetGCPercent(gcPercent(float64(h.live), wanted, float64(g.budget.RoomyHeap)))

@@ -155,6 +155,7 @@ type Config struct {
 // Tuning sizes what a leader sends, and spaces checkpoints. Zero is the default.
 type Tuning struct {
 	MessageBytes, PageBytes int
+	MendBytes               int // the most of one task's pieces that a mending may gather, or 0 for any number
 	CheckpointEvery         time.Duration
 	CopyBytesPerS           int // for the host's MayCopy
 }
@@ -245,6 +246,7 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 		tuning: Tuning{
 			MessageBytes:    cmp.Or(c.Tuning.MessageBytes, maxMessageBytes),
 			PageBytes:       cmp.Or(c.Tuning.PageBytes, pageBytes),
+			MendBytes:       c.Tuning.MendBytes,
 			CheckpointEvery: cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
 		},
 	}

@@ -45,6 +45,8 @@ type Options struct {
 	// CacheBytes is the most memory for the state's blocks and unflushed writes. A small state takes
 	// less: see blockCache. The default is 128 MiB.
 	CacheBytes int64
+	// CacheFilled, which may be nil, hears how much of that is in use, after each flush and compaction.
+	CacheFilled func(bytes int64)
 }
 
 func (o Options) withDefaults() Options {

@@ -165,6 +165,7 @@ func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 	var found []error
 	for try := 1; ; try++ {
 		kv := newPebble(f.sub(stateDir), found, o.withDefaults().CacheBytes)
+		kv.cacheFilled = o.CacheFilled
 		d, err := f.mountWith(kv, witness, o, keptBefore)
 		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
 		if !repairable || try == maxTries {

@@ -44,6 +44,8 @@ type pebbleKV struct {
 	losses     losses
 	hasSuspect atomic.Bool
 
+	cacheFilled func(bytes int64) // May be nil.
+
 	failed    context.Context // Its cause is the first failure.
 	fail      context.CancelCauseFunc
 	halted    context.Context // Ends in halt, which may be holding Pebble's locks.
@@ -145,6 +147,9 @@ func (p *pebbleKV) followShape(ctx context.Context, cache *blockCache) {
 	for ctx.Err() == nil {
 		m := p.db.Metrics()
 		cache.fit(m.Total().TablesSize)
+		if p.cacheFilled != nil {
+			p.cacheFilled(m.BlockCache.Size + int64(m.MemTable.Size+m.MemTable.ZombieSize))
+		}
 		p.pacer.compactionsLate.Store(int(m.Levels[0].Sublevels) > p.options.L0CompactionThreshold)
 		select {
 		case <-p.reshaped:

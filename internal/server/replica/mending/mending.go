@@ -80,6 +80,7 @@ type Config struct {
 	State     *storage.GroupState
 	Tasks     ledger.Env // for laying out the tasks; it needs no store
 	PageBytes int
+	MostBytes int // of one task's pieces in memory, or 0 for any number
 }
 
 // Mending works through ranges of keys in passes, and through a pass one assembly at a time.
@@ -108,6 +109,7 @@ type Mending struct {
 
 	paused      []storage.KeyRange // what to ask sources[0] for, if no snapshot comes
 	pausedUntil time.Duration      // 0 if it has never paused
+	tooLarge    bool               // a task has passed MostBytes, so only a snapshot will do
 
 	request *wire.SalvageRequest // the one that is out, to sources[0]
 	wait    bulk.Wait
@@ -132,7 +134,7 @@ func (m *Mending) Renews() bool { return m.renewal != nil }
 // A node's replicas take turns at their passes. That bounds the pages on its links, and the pieces in its memory.
 func (m *Mending) Tick() {
 	now := m.replica.Now()
-	if now < m.resumeAt {
+	if now < m.resumeAt || m.tooLarge {
 		return
 	}
 	switch hasTurn := m.replica.MayPull(); {
@@ -154,7 +156,7 @@ func (m *Mending) awaitPage(now time.Duration, peer uint64) {
 }
 
 // WantsSnapshot reports whether the mending has paused at a large task. Any state that shows the replica's mark would do.
-func (m *Mending) WantsSnapshot() bool { return m.paused != nil }
+func (m *Mending) WantsSnapshot() bool { return m.paused != nil || m.tooLarge }
 
 // Offered says that a snapshot is to be had, though the node may have no room for it yet.
 func (m *Mending) Offered() { m.pausedUntil = m.replica.Now() + snapshotWait }
@@ -172,11 +174,16 @@ func (m *Mending) awaitSnapshot(now time.Duration) {
 
 // goOn asks a source for more of one task.
 func (m *Mending) goOn(keys []storage.KeyRange) {
-	if m.gathered > largeTaskPages*m.config.PageBytes && m.pausedUntil == 0 && !m.Renews() {
+	switch {
+	case m.Renews():
+		m.askSource(keys)
+	case m.config.MostBytes > 0 && m.gathered > m.config.MostBytes:
+		m.assembly, m.tooLarge = nil, true
+	case m.gathered > largeTaskPages*m.config.PageBytes && m.pausedUntil == 0:
 		m.paused, m.pausedUntil = keys, m.replica.Now()+snapshotWait
-		return
+	default:
+		m.askSource(keys)
 	}
-	m.askSource(keys)
 }
 
 func (m *Mending) backOff(d time.Duration) time.Duration { return d << min(m.failedPasses, 4) }
@@ -309,6 +316,8 @@ func (m *Mending) WaitsFor(name func(member uint64) string) string {
 	switch {
 	case m.renewal != nil:
 		return "its peers' states, in place of entries that its log has lost"
+	case m.tooLarge:
+		return "a snapshot, since one of its damaged tasks is too large for its memory; if no replica is whole, restart one with more --memory"
 	case m.WantsSnapshot():
 		return "a snapshot, since one of its damaged tasks is large"
 	case m.failedPasses < quietPasses || m.progressed:
