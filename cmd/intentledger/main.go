@@ -24,7 +24,7 @@ var commands = []command{
 	{"task", "find a task, show it, what stands in it or its history, or close it", runTask},
 	{"provider", "set and list providers", runProvider},
 	{"certs", "make the certificates and the first key of a cluster", runCerts},
-	{"key", "create, list and revoke API keys", runKey},
+	{"key", "create, list, revoke and confirm API keys", runKey},
 	{"drain", "move a node's replicas to the other nodes", runDrain},
 	{"remove", "drain a node, and end its membership", runRemove},
 	{"vouch", "let a node's replicas take part without their peers' word", runVouch},
@@ -32,6 +32,7 @@ var commands = []command{
 	{"version", "print the version and the level of this program", runVersion},
 	{"backup", "copy the cluster into a folder, or keep the copy up to date", runBackup},
 	{"restore", "create the cluster from a backup, in place of init", runRestore},
+	{"salvage", "merge what stopped nodes' folders still hold into a backup", runSalvage},
 	{"import", "record effects that were made outside the ledger", runImport},
 	{"mcp", "protect an agent's calls to an MCP server", runMCP},
 }

@@ -4,6 +4,7 @@
 package directory
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -39,6 +40,15 @@ func Get(store ledger.Store) *wire.Directory {
 	d := &wire.Directory{}
 	if err := d.UnmarshalVT(data); err != nil {
 		panic(fmt.Errorf("directory: %w: %w", storage.ErrDamaged, err))
+	}
+	return d
+}
+
+// FromRecord returns the directory in a record of a state. It is nil for any other record.
+func FromRecord(key, value []byte) *wire.Directory {
+	d := &wire.Directory{}
+	if !bytes.Equal(key, stateKey) || value == nil || d.UnmarshalVT(value) != nil {
+		return nil
 	}
 	return d
 }

@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/chores"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -59,15 +58,7 @@ func (b backupService) ReadCatalog(ctx context.Context, r *v1.ReadCatalogRequest
 	}
 	m := directory.NewMap(d)
 	response.Routes = &v1.GetRoutesResponse{Cluster: d.Cluster, Members: m.Present(), Routes: m.Routes, Generation: d.Generation}
-	response.Level, response.RestoredFrom, response.Catalog = d.Level, d.RestoredFrom, &v1.Catalog{}
-	for _, p := range d.Providers {
-		// The map has corrected what format 1 stored, such as a bound of 0, which a restore would refuse.
-		settings := m.Settings(chores.Provider{Namespace: p.Namespace, Name: p.Settings.Name})
-		response.Catalog.Providers = append(response.Catalog.Providers, &v1.CatalogProvider{Namespace: p.Namespace, Settings: settings})
-	}
-	for _, k := range d.Keys {
-		response.Catalog.Keys = append(response.Catalog.Keys, &v1.CatalogKey{Key: k.Key, Hash: k.Hash})
-	}
+	response.Level, response.RestoredFrom, response.Catalog = d.Level, d.RestoredFrom, m.Catalog()
 	return response, nil
 }
 

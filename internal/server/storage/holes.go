@@ -117,17 +117,7 @@ func (v *version) scan(r Reader, keys KeyRange, backward bool, visit func(key, v
 func (s *State) isolate(lost rangeSet) error {
 	for _, id := range s.Groups() {
 		g := s.Group(id)
-		space := storedRange(g.space(), KeyRange{})
-		var holes []KeyRange
-		for _, r := range lost.overlapping(space) {
-			r = r.Intersect(space)
-			hole := KeyRange{Lo: r.Lo[prefixSize:]}
-			if !bytes.Equal(r.Hi, space.Hi) {
-				hole.Hi = r.Hi[prefixSize:]
-			}
-			holes = append(holes, hole)
-		}
-		if len(holes) > 0 {
+		if holes := lost.inSpace(g.space()); len(holes) > 0 {
 			if err := g.markHoles(holes); err != nil {
 				return err
 			}
@@ -137,6 +127,20 @@ func (s *State) isolate(lost rangeSet) error {
 		return err
 	}
 	return s.mendOwn()
+}
+
+// inSpace turns keys of the KV into those of one space's records.
+func (s rangeSet) inSpace(number uint32) (records []KeyRange) {
+	space := storedRange(number, KeyRange{})
+	for _, r := range s.overlapping(space) {
+		r = r.Intersect(space)
+		keys := KeyRange{Lo: r.Lo[prefixSize:]}
+		if !bytes.Equal(r.Hi, space.Hi) {
+			keys.Hi = r.Hi[prefixSize:]
+		}
+		records = append(records, keys)
+	}
+	return records
 }
 
 // mendOwn restores the node's own records from their second copy.

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -75,7 +74,7 @@ func (p *pebbleKV) Lost() ([]KeyRange, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(value) > 0 && bytes.Equal(value, placeholder(len(value))) {
+		if isPlaceholder(value) {
 			lost = append(lost, OneKey(key))
 		}
 	}

@@ -43,31 +43,9 @@ type repair struct {
 	broken   []string // Files that their parity could not mend.
 }
 
-func (r *repair) run() (err error) {
-	// A process that was killed may have left names unsynced, and this one will remove what they replace.
-	if err := r.dir.Sync(); err != nil {
-		return err
-	}
-	if r.names, err = r.dir.List(); err != nil {
-		return err
-	}
-	r.suspects, r.examined = map[string]bool{}, map[string]bool{}
-	for _, name := range r.names {
-		if file, ok := strings.CutSuffix(name, suspectSuffix); ok {
-			r.suspects[file] = true
-		}
-	}
-	if r.losses, err = readLosses(r.dir); err != nil {
-		return err
-	}
-	if err := r.restoreMarkers(); err != nil {
-		return err
-	}
-	manifestWhole, err := r.mendManifest()
+func (r *repair) run() error {
+	manifestWhole, err := r.prepare()
 	if err != nil {
-		return err
-	}
-	if r.catalog, err = readCatalog(r.dir, r.options); err != nil {
 		return err
 	}
 	if !manifestWhole {
@@ -82,6 +60,34 @@ func (r *repair) run() (err error) {
 		return err
 	}
 	return r.removeLeftovers()
+}
+
+// prepare mends the manifest, and reads it.
+func (r *repair) prepare() (manifestWhole bool, err error) {
+	// A process that was killed may have left names unsynced, and this one will remove what they replace.
+	if err := r.dir.Sync(); err != nil {
+		return false, err
+	}
+	if r.names, err = r.dir.List(); err != nil {
+		return false, err
+	}
+	r.suspects, r.examined = map[string]bool{}, map[string]bool{}
+	for _, name := range r.names {
+		if file, ok := strings.CutSuffix(name, suspectSuffix); ok {
+			r.suspects[file] = true
+		}
+	}
+	if r.losses, err = readLosses(r.dir); err != nil {
+		return false, err
+	}
+	if err := r.restoreMarkers(); err != nil {
+		return false, err
+	}
+	if manifestWhole, err = r.mendManifest(); err != nil {
+		return false, err
+	}
+	r.catalog, err = readCatalog(r.dir, r.options)
+	return manifestWhole, err
 }
 
 // files returns the sizes of all files that are in use, by name.

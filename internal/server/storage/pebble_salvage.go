@@ -255,6 +255,11 @@ func highest[ID ~uint32, V any](byID map[ID]V) (top ID) {
 // placeholder stands for a lost value until its hole is mended. A true value that looks the same
 // would only be fetched from a peer for nothing.
 func placeholder(size int) []byte {
-	const text = "<lost to damage>"
-	return bytes.Repeat([]byte(text), size/len(text)+1)[:size]
+	return bytes.Repeat([]byte(placeholderText), size/len(placeholderText)+1)[:size]
+}
+
+const placeholderText = "<lost to damage>"
+
+func isPlaceholder(value []byte) bool {
+	return len(value) > 0 && value[0] == placeholderText[0] && bytes.Equal(value, placeholder(len(value)))
 }

@@ -79,6 +79,9 @@ func Create(path string) (*Folder, error) {
 			return err
 		}
 		names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name == nextManifestName })
+		if slices.Contains(names, scratchName) {
+			return errors.New("a salvage into it was cut short; delete the folder, and run that again")
+		}
 		if len(names) == 0 {
 			return nil
 		}

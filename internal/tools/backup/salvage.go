@@ -1,0 +1,288 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/facts"
+	"intentledger/internal/server/format1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// A replica serves only if it can prove that nothing is missing, and after some damage none can. A salvage needs no such
+// proof, since its result is restored under a hold. A history only grows, so any piece of one that any folder has is true:
+//
+//  1. It reads the pieces in every state and backup (this file), and then those in the logs (salvage_log.go).
+//  2. It joins each task's pieces, and closes a task that has a gap (salvage_task.go).
+//  3. It works out where whole tasks may be missing (salvage_doubt.go).
+
+// Salvaged says what a salvage could not save.
+type Salvaged struct {
+	Unreadable []error      // Logs and states that gave nothing.
+	Closed     []ClosedTask // They have lost part of their histories.
+	Doubts     []Doubt
+}
+
+type salvager struct {
+	ctx      context.Context
+	progress *Progress
+	result   Salvaged
+
+	scratch   *Folder // It has the pieces, in files that no manifest lists.
+	pieces    []File
+	sources   []*source
+	directory *wire.Directory // The newest.
+	// reached is how long some histories are known to be, by records whose values are lost.
+	reached map[ledger.Key]uint64
+}
+
+// A source is one log and state.
+type source struct {
+	*storage.Remains
+	groups    map[uint32]storage.FoundGroup
+	log       *storage.Log // Nil if it cannot be read.
+	closeLog  func() error
+	lastWrite time.Time
+	directory *wire.Directory
+
+	unreadable []error
+	pieces     pieceBuffer
+	reached    map[ledger.Key]uint64
+}
+
+const scratchName = "salvage-in-progress"
+
+// Salvage fills an empty folder with all that can be read from stopped nodes' folders, and from earlier backups of their cluster.
+// It changes none of those.
+func (f *Folder) Salvage(ctx context.Context, paths []string, progress *Progress) (Salvaged, error) {
+	if f.Manifest().Cluster != "" {
+		return Salvaged{}, fmt.Errorf("%s holds a backup already; salvage into a new folder", f.dir.Name())
+	}
+	scratch, err := Create(f.path(scratchName))
+	if err != nil {
+		return Salvaged{}, err
+	}
+	defer os.RemoveAll(scratch.dir.Name())
+	defer scratch.Close()
+	s := &salvager{ctx: ctx, progress: progress, scratch: scratch, reached: map[ledger.Key]uint64{}}
+	var backups []string
+	for _, path := range paths {
+		if _, err := os.Stat(filepath.Join(path, manifestName)); err == nil {
+			backups = append(backups, path)
+			continue
+		}
+		all, unlock, err := storage.FindRemains(path)
+		if err != nil {
+			return s.result, err
+		}
+		defer func() { _ = unlock() }()
+		for _, remains := range all {
+			s.sources = append(s.sources, &source{Remains: remains, pieces: pieceBuffer{to: scratch}, reached: map[ledger.Key]uint64{}})
+		}
+	}
+	var reading errgroup.Group
+	reading.SetLimit(min(runtime.GOMAXPROCS(0), maxCheckers))
+	for _, from := range s.sources {
+		reading.Go(func() error { return s.read(from) })
+		defer from.close()
+	}
+	if err := reading.Wait(); err != nil {
+		return s.result, err
+	}
+	if err := s.chooseCluster(); err != nil {
+		return s.result, err
+	}
+	for _, path := range backups {
+		if err := s.readBackup(path); err != nil {
+			return s.result, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	err = s.writeTo(f)
+	return s.result, err
+}
+
+// read goes on without a log or a state that is damaged beyond use.
+func (s *salvager) read(from *source) error {
+	unlessDamage := func(part string, err error) error {
+		if err == nil {
+			return nil
+		}
+		if err = fmt.Errorf("the %s in %s: %w", part, from.Path, err); !errors.Is(err, storage.ErrDamaged) {
+			return err
+		}
+		from.unreadable = append(from.unreadable, err)
+		return nil
+	}
+	links, err := os.MkdirTemp(s.scratch.dir.Name(), "state")
+	if err != nil {
+		return err
+	}
+	from.groups, err = from.ReadState(links, func(record storage.FoundRecord) error {
+		s.progress.Bytes.Add(int64(len(record.Value)))
+		return errors.Join(s.ctx.Err(), from.take(record))
+	})
+	if err := errors.Join(unlessDamage("state", err), from.pieces.spill()); err != nil {
+		return err
+	}
+	from.log, from.lastWrite, from.closeLog, err = from.ReadLog()
+	return unlessDamage("log", err)
+}
+
+func (from *source) close() {
+	if from.log != nil {
+		_ = from.closeLog() // It was only read.
+	}
+}
+
+func (from *source) take(record storage.FoundRecord) error {
+	key := format1.NewKey(record.Key)
+	task, ofTask := ledger.TaskAround(key)
+	if !ofTask {
+		if d := directory.FromRecord(key, record.Value); d.GetVersion() > from.directory.GetVersion() {
+			from.directory = d
+		}
+		return nil
+	}
+	at, ofHistory := ledger.ChunkOffset(task, key)
+	switch piece := record.Value; {
+	case !ofHistory:
+	case piece == nil:
+		from.reached[task] = max(from.reached[task], at+uint64(record.Size))
+	case ledger.IsTombstone(piece): // Its last byte differs between replicas.
+		return from.pieces.add(facts.Change{Namespace: task.Namespace, Task: task.Name, Facts: piece[:len(piece)-1]})
+	default:
+		return from.pieces.add(facts.Change{Namespace: task.Namespace, Task: task.Name, Offset: at, Facts: piece})
+	}
+	return nil
+}
+
+// chooseCluster finds the newest directory, and leaves out what a node has set aside from an earlier cluster.
+func (s *salvager) chooseCluster() error {
+	for _, from := range s.sources {
+		s.result.Unreadable = append(s.result.Unreadable, from.unreadable...)
+	}
+	at := slices.IndexFunc(s.sources, func(from *source) bool { return !from.SetAside && from.directory != nil })
+	if at < 0 {
+		at = slices.IndexFunc(s.sources, func(from *source) bool { return from.directory != nil })
+	}
+	if at < 0 {
+		return errors.Join(append(s.result.Unreadable, errors.New("no folder has a record of its cluster that can be read; restore a backup"))...)
+	}
+	first := s.sources[at]
+	foreign := func(from *source) bool {
+		return from.directory != nil && from.directory.Cluster != first.directory.Cluster
+	}
+	for _, from := range s.sources {
+		if foreign(from) && !from.SetAside {
+			return fmt.Errorf("%s and %s belong to different clusters", first.Path, from.Path)
+		}
+	}
+	s.sources = slices.DeleteFunc(s.sources, foreign)
+	for _, from := range s.sources {
+		s.pieces = append(s.pieces, from.pieces.files...)
+		for task, end := range from.reached {
+			s.reached[task] = max(s.reached[task], end)
+		}
+		if from.directory.GetVersion() > s.directory.GetVersion() {
+			s.directory = from.directory
+		}
+	}
+	return checkLevel(s.directory.Level)
+}
+
+func (s *salvager) readBackup(path string) error {
+	earlier, err := Open(path)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	if earlier.Manifest().Cluster != s.directory.Cluster {
+		return errors.New("it is a backup of another cluster")
+	}
+	pieces := pieceBuffer{to: s.scratch}
+	err = earlier.each(allTasks, func(c change) error { return errors.Join(s.ctx.Err(), pieces.add(c.Change)) })
+	err = errors.Join(err, pieces.spill())
+	s.pieces = append(s.pieces, pieces.files...)
+	return err
+}
+
+func (s *salvager) writeTo(f *Folder) error {
+	dir := directory.NewMap(s.directory)
+	// It is no longer that cluster's history, so no backup of the cluster may go on in this folder.
+	m := Manifest{
+		Format: format, Cluster: fmt.Sprint(dir.Cluster, "-salvaged-", time.Now().UnixMilli()),
+		Level: directory.LevelOf(s.directory), Time: stamp(s.oldestLastWrite()), CatalogVersion: dir.Version,
+	}
+	for i, tasks := range rangesOf(dir.Routes) {
+		p := Partition{ID: dir.Routes[i].Partition, Range: tasks}
+		files, err := s.salvagePartition(f, p, dir.Routes[i])
+		if err != nil {
+			return fmt.Errorf("partition %d: %w", p.ID, err)
+		}
+		m.Partitions, m.Files = append(m.Partitions, p), append(m.Files, files...)
+		s.progress.Partitions.Add(1)
+	}
+	var err error
+	if m.Catalog, err = f.writeCatalog(wire.Encode(dir.Catalog())); err != nil {
+		return err
+	}
+	return f.update(func(empty *Manifest) { *empty = m })
+}
+
+func (s *salvager) salvagePartition(f *Folder, p Partition, route *v1.Route) ([]File, error) {
+	logs := s.logsOf(p.ID)
+	logged, err := s.readLogs(logs)
+	if err != nil {
+		return nil, err
+	}
+	if doubt, inDoubt := s.doubtOf(p, logs, len(route.Replicas)); inDoubt {
+		s.result.Doubts = append(s.result.Doubts, doubt)
+	}
+	return s.writeTasks(f, p.Range, slices.Concat(s.pieces, logged))
+}
+
+// oldestLastWrite is when the first of the nodes stopped writing. All of them ran until then.
+func (s *salvager) oldestLastWrite() time.Time {
+	oldest := time.Now()
+	for _, from := range s.sources {
+		if !from.SetAside && !from.lastWrite.IsZero() && from.lastWrite.Before(oldest) {
+			oldest = from.lastWrite
+		}
+	}
+	return oldest
+}
+
+// A pieceBuffer gathers pieces of histories into sorted files.
+type pieceBuffer struct {
+	logBuffer
+	to *Folder
+}
+
+func (b *pieceBuffer) add(piece facts.Change) error {
+	piece.Facts, piece.Listing = slices.Clone(piece.Facts), facts.Unlisted
+	if b.logBuffer.add([]change{hashed(piece)}); b.bytes < maxUnsavedBytes {
+		return nil
+	}
+	return b.spill()
+}
+
+// spill notes the file's true range. A table's keys are in order, so few files are then open for one partition.
+func (b *pieceBuffer) spill() error {
+	tasks := Range{allTasks.Last, allTasks.First}
+	for _, c := range b.changes {
+		tasks = Range{min(tasks.First, number(c.hash)), max(tasks.Last, number(c.hash))}
+	}
+	return b.logBuffer.spill(b.to, tasks)
+}

@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"intentledger/internal/server/format1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/storage"
+)
+
+// A Doubt says that a partition may lack tasks, or the ends of their histories, and that nothing names those.
+type Doubt struct {
+	Partition uint32
+	// Share is the part of its names, from 0 to 1, for which no folder had both a sound state and the log since.
+	Share float64
+	// Minority says that too few of its logs were read to be sure of its last writes.
+	Minority bool
+}
+
+func (s *salvager) doubtOf(p Partition, logs *partitionLogs, replicas int) (_ Doubt, inDoubt bool) {
+	all := storage.KeyRange{Lo: keyAt(uint64(p.First)), Hi: keyAt(uint64(p.Last) + 1)}
+	if p.Last == allTasks.Last {
+		all.Hi = []byte{ledger.TaskTag + 1}
+	}
+	unknown, withLog := []storage.KeyRange{all}, map[string]bool{}
+	for _, from := range s.sources {
+		if group := from.groups[p.ID]; group.Mark.Index > 0 && group.Mark.Index >= logs.lastMissing {
+			unknown = storage.Subtract(unknown, storage.Subtract([]storage.KeyRange{all}, format1.NewRanges(group.Unknown)))
+		}
+		if from.log != nil && from.log.Group(p.ID).Last().Index > 0 {
+			withLog[from.Folder] = true
+		}
+	}
+	doubt := Doubt{Partition: p.ID, Minority: len(withLog) <= replicas/2}
+	for _, keys := range unknown {
+		doubt.Share += (hashAt(keys.Hi) - hashAt(keys.Lo) + 1) / (float64(p.Last-p.First) + 1)
+	}
+	doubt.Share = min(doubt.Share, 1)
+	return doubt, doubt.Minority || len(unknown) > 0
+}
+
+// keyAt is the first key of the tasks with a hash.
+func keyAt(hash uint64) []byte { return binary.BigEndian.AppendUint64([]byte{ledger.TaskTag}, hash) }
+
+func hashAt(key []byte) float64 {
+	if !bytes.HasPrefix(key, []byte{ledger.TaskTag}) {
+		return math.MaxUint64
+	}
+	var hash [8]byte
+	copy(hash[:], key[1:])
+	return float64(binary.BigEndian.Uint64(hash[:]))
+}
