@@ -95,7 +95,7 @@ func (p *Proxy) setProvider(ctx context.Context, provider client.Provider) error
 // findProvider fails if the provider has not been set, so that the host shows why, and not each of the model's calls.
 // It asks by a poll that takes no chores.
 func (p *Proxy) findProvider(ctx context.Context, name string) error {
-	poll := &v1.PollChoresRequest{Provider: name, Working: []string{"none"}, CannotCancel: p.config.Providers[name].Cancel == nil}
+	poll := &v1.PollChoresRequest{Provider: name, Working: []string{"none"}, CannotCancel: p.config.Providers[name].Cancel == nil, HeedsSearchOnly: true}
 	_, err := p.ledger.Do(ctx, &v1.Op{Request: &v1.Op_PollChores{PollChores: poll}})
 	return err
 }
