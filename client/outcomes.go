@@ -97,7 +97,12 @@ func mayOverlap(a, b *Intent) bool {
 }
 
 func (o *outcomes) performed(e *Effect, done Performed, err error) {
+	if err == nil && done.Claim != nil && !done.Differs {
+		o.madeFollowUps(e, done)
+	}
 	switch {
+	case isFollowUp(e.Purpose) && err != nil && (e.Purpose == Release || errors.Is(err, ErrNotPerformed)):
+		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, Token: e.followUpName()})
 	case errors.Is(err, ErrInvalid), errors.Is(err, ErrNotFound): // Its subject, span or base may be what is wrong.
 		kind := cmp.Or(strings.TrimSpace(e.Intent.GetKind()), "a call with no kind")
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: &Intent{Kind: kind}})
@@ -114,11 +119,6 @@ func (o *outcomes) performed(e *Effect, done Performed, err error) {
 				o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_KEPT, Token: token})
 			}
 		}
-	case isWholeRelease(done.Claim): // Nothing stands by which the ledger could see that the earlier tries are made good.
-		o.anyEnded.Store(true)
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.ends = slices.DeleteFunc(o.ends, func(end *v1.CallOutcome) bool { return isFailure(end) && end.Intent.EqualVT(e.Intent) })
 	case done.Differs:
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, InTheWay: []string{done.Token}})
 		o.kept(done.Token)
@@ -132,7 +132,8 @@ func (o *outcomes) kept(token string) {
 	o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_KEPT, Token: token})
 }
 
-func (o *outcomes) cancelled(token string, err error) {
+func (o *outcomes) cancelled(token string, gone *Claim, err error) {
+	o.dropFollowUps(gone.GetIntent(), func(string) bool { return true })
 	o.anyEnded.Store(true)
 	missed := errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid)
 	o.missedCancel.Store(missed && !o.off)

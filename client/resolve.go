@@ -43,9 +43,9 @@ func (a *Attempt) Cancel(ctx context.Context, token string) (*Claim, error) {
 	return a.cancelEffect(ctx, token, nil)
 }
 
-func (a *Attempt) cancelEffect(ctx context.Context, token string, turn *v1.TurnRef) (_ *Claim, err error) {
+func (a *Attempt) cancelEffect(ctx context.Context, token string, turn *v1.TurnRef) (gone *Claim, err error) {
 	ctx, span := startSpan(ctx, "cancel", &a.step)
-	defer func() { span.end(err); a.outcomes.cancelled(token, err) }()
+	defer func() { span.end(err); a.outcomes.cancelled(token, gone, err) }()
 	span.set("token", token)
 	return a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, StandsAlone: a.step.StandsAlone, Turn: turn})
 }

@@ -211,6 +211,10 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	if a.outcomes.missedCancel.Load() {
 		return errMissedCancel
 	}
+	calls := a.outcomes.all()
+	if err := unmetFollowUp(calls); err != nil {
+		return err
+	}
 	if a.neverCalled() {
 		return errNoCall
 	}
@@ -220,7 +224,7 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	a.finishing.Add(1)
 	defer a.finishing.Add(-1)
 	op := &v1.Op{Request: &v1.Op_Finish{Finish: &v1.FinishRequest{
-		Attempt: a.ref, Result: result, Seen: f.seen, Requires: a.step.Requires, Calls: a.outcomes.all(),
+		Attempt: a.ref, Result: result, Seen: f.seen, Requires: a.step.Requires, Calls: calls,
 		LeaveUnfounded: a.step.LeaveUnfounded, AllowUndone: a.step.AllowUndone,
 	}}}
 	w := a.newWait(ctx)

@@ -120,7 +120,7 @@ func (o *outcomes) unmade(call TurnCall, err error) {
 	case call.Effect != nil:
 		o.performed(call.Effect, Performed{}, err)
 	case call.Cancel != "":
-		o.cancelled(call.Cancel, err)
+		o.cancelled(call.Cancel, nil, err)
 	}
 }
 

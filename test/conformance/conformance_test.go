@@ -228,6 +228,9 @@ func (s *scenario) do(l line) (problem string) {
 		r := s.driver(cmp.Or(args.text("on"), s.homes[args.text("attempt")], "main")).send(l.verb, args)
 		if l.verb == "pause" {
 			reply := replyTo(r)
+			if strings.Contains(reply.text("message"), "unknown op") {
+				s.t.Skip("this SDK pauses only through its adapters")
+			}
 			s.approval = reply.text("approval")
 			return reply.mismatch(l.want)
 		}

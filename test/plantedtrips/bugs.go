@@ -11,7 +11,8 @@ type bug struct {
 }
 
 const (
-	wrongMoney = "wrong_money"
+	wrongMoney   = "wrong_money"
+	wrongEntries = "wrong_entries"
 	// listedTrips is wrong money that the ledger admits to. The audit allows it, but a sound ledger leaves none in this workload.
 	listedTrips = "listed_trips"
 )
@@ -29,6 +30,8 @@ var bugs = []bug{
 		"report.go", "x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })", "x.confirm(c, r)"},
 	{"standing: the first effect is left out", wrongMoney,
 		"standing.go", "c.commitSeq == seq+1 &&", "seq > 0 && c.commitSeq == seq+1 &&"},
+	{"entries: an amendment is entered with its whole total", wrongEntries,
+		"entries.go", "\t\t\tbefore = base.totals()\n", "\t\t\tbefore = saleTotals{}\n"},
 	{"pending: a swap does not wait for its confirmation", "lost",
 		"report.go", "return c.withPending(pending).has(flagPending) &&", "return false &&"},
 	{"pending: a pending effect meets a need", listedTrips,
