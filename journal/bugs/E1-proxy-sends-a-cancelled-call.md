@@ -8,3 +8,5 @@ The fix of [P1](P1-check-sends-a-call-after-a-deadline.md) made the token's read
 It now does so just after. If the read has landed and the decline cannot, an idempotent check still makes the call.
 
 Test: `TestACallThatIsCancelledDuringItsTokensReadIsNotSent` in `test/mcp`.
+
+[unwanted-chores.md](../unwanted-chores.md) says why the rest cannot be prevented.

@@ -1,12 +1,8 @@
 # E48: a booking beside a cancel depends on their order
 
-Status: open.
+Status: no bug.
 
 A tester (a model) found it while trying to break the fix of [E38](E38-changed-charge-overtakes-a-refused-booking.md). A retry's booking that differs is refused if it starts just before the cancel of its slot, and made if just after.
 
-Both have the first rank, and so neither waits. No fix was tried: every repeated call of a retry would have to wait 50 ms for a cancel.
-
-The tester's other case is mended. The guard of a repeated charge shared that first rank with its own calls, so a deposit overtook a booking that was then refused. Such a call now has a rank just below.
-Its tests are `norDoesOneInTheGuardOfARepeatedCharge` and its twins in Python and TypeScript.
-
-Test: `test/known/run.py E48`.
+Each answer is right for the order in which the two calls arrived, and a run with no crash has the same race. A refused booking also keeps its step from finishing.
+[protocol.md](../../docs/protocol.md#a-booking-beside-a-cancel) says to await the cancel first.

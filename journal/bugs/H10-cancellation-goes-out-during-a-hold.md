@@ -13,3 +13,5 @@ So the offers stayed until their session timed out.
 
 **What is left.** The offer stands until that announcement arrives, which is usually within a tick. If the two nodes are cut off from each other, or the restored
 history lacks the cancellation altogether, it stands until the session times out, as before. Such a cancellation was committed before the hold.
+
+[unwanted-chores.md](../unwanted-chores.md) says why the rest cannot be prevented.

@@ -21,3 +21,5 @@ forces the same in Go, with the answers held back. `unread.txt` has the ledger's
 
 **What is left.** If the read lands and its answer is lost, the tool gets no token and a check may still make the call that it had asked to make. A hold puts
 unread claims in doubt, since their read may be in the history that was lost.
+
+[unwanted-chores.md](../unwanted-chores.md) says why the rest cannot be prevented.

@@ -38,6 +38,10 @@ func (m *record) settle(s *wire.Settlement) {
 		m.takeFee(c, f)
 		m.compensate(c)
 		c.loose[cancelUnproven] = c.amountUnknown && !f.Manual
+	case f.Outcome == cancelled && !f.Manual && c.cancelDropped && c.in(committed):
+		m.takeFee(c, f)
+		m.compensate(c)
+		c.wanted = true
 	case f.Outcome == kept && c.in(cancelling, stray):
 		m.cancelIsRefused(c)
 	case f.Manual && c.in(found) && m.closed == nil:
@@ -114,7 +118,7 @@ func (m *record) personCancels(c *claim) {
 	case c.in(committed) && (m.looseEnds(c) != nil || c.kept || m.passed(c)):
 		m.saw("a person cancelled an effect")
 		m.noteChange(c, nil, true)
-		endedUnasked := c.ended && (!c.loose[cancelRefused] || c.needs != nil)
+		endedUnasked := c.ended && (!c.loose[cancelRefused] || c.cancelDropped || c.needs != nil)
 		m.compensate(c)
 		clear(c.loose)
 		c.wanted = endedUnasked
@@ -179,7 +183,7 @@ func (m *record) end(c *claim) {
 		stands.disputed = stands.in(committed, cancelling)
 	case c.in(found, committed):
 		m.noteChange(c, nil, false)
-		c.wanted = c.wasCommitted() && (!c.loose[cancelRefused] || c.needs != nil)
+		c.wanted = c.wasCommitted() && (!c.loose[cancelRefused] || c.cancelDropped || c.needs != nil)
 		m.compensate(c)
 	default:
 		m.compensate(c)

@@ -58,6 +58,9 @@ func (m *record) awaitsRetryOf(s *step, c *claim) bool {
 	if c.canceller != nil && c.in(cancelling, compensated) {
 		actor = c.canceller.step
 	}
+	if c.in(compensated) && slices.ContainsFunc(m.changes, func(ch *change) bool { return ch.effect == c && ch.isByStep(s) && ch.at > s.rank }) {
+		return true // Even if its provider refused at first, and ended it later.
+	}
 	own := slices.ContainsFunc(m.claims, func(o *claim) bool { return o.by.step == s && !o.leftBehind && m.latest(o) == c })
 	return actor == s && (c.diedWith == s || own || c.in(cancelling, compensated) && c.cancelledAt > s.rank) || own && (actor.finishedAt != 0 || actor.live != nil)
 }

@@ -110,6 +110,7 @@ type claim struct {
 	pending, final     bool
 	confirmed          bool // By a report.
 	ended, disputed    bool
+	cancelDropped      bool // A close has stopped its cancellation, which a worker may have had.
 	kept               bool // Its provider has answered KEPT.
 
 	needs []*v1.Need

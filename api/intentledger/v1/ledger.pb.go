@@ -1609,6 +1609,9 @@ type BeginRequest struct {
 	// A view that an earlier run saved, if this attempt carries that run on. It changes only the answer's
 	// view and briefing, so a repeat of the Begin may bring it. The views of parallel attempts may be joined by commas.
 	Resumes string `protobuf:"bytes,9,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// What the job was asked to do. The step keeps a hash of its first Begin's. A Begin with another is CONFLICT, even at a
+	// finished step. JSON objects and arrays are compared by value. If either is empty, nothing is compared.
+	Input []byte `protobuf:"bytes,60,opt,name=input,proto3" json:"input,omitempty"`
 	// The id of a paused turn, if this attempt carries its conversation on. It stands in for resumes, and the step cannot
 	// finish until that turn's calls are made or made good. STALE if the step does not have it. A repeat of the Begin may bring it.
 	ResumesTurn string `protobuf:"bytes,70,opt,name=resumes_turn,json=resumesTurn,proto3" json:"resumes_turn,omitempty"`
@@ -1713,6 +1716,13 @@ func (x *BeginRequest) GetResumes() string {
 		return x.Resumes
 	}
 	return ""
+}
+
+func (x *BeginRequest) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
 }
 
 func (x *BeginRequest) GetResumesTurn() string {
@@ -6370,7 +6380,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xdf\x02\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xf5\x02\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -6381,7 +6391,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n" +
 	"\x04rank\x18\a \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06reopen\x18\b \x01(\x04R\x06reopen\x12\x18\n" +
-	"\aresumes\x18\t \x01(\tR\aresumes\x12!\n" +
+	"\aresumes\x18\t \x01(\tR\aresumes\x12\x14\n" +
+	"\x05input\x18< \x01(\fR\x05input\x12!\n" +
 	"\fresumes_turn\x18F \x01(\tR\vresumesTurn\x12\x1a\n" +
 	"\bapproval\x18G \x01(\tR\bapproval\x123\n" +
 	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\"\x93\x03\n" +

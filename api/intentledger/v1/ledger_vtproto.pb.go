@@ -237,6 +237,11 @@ func (m *BeginRequest) CloneVT() *BeginRequest {
 	r.Resumes = m.Resumes
 	r.ResumesTurn = m.ResumesTurn
 	r.Approval = m.Approval
+	if rhs := m.Input; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Input = tmpBytes
+	}
 	if rhs := m.Requires; rhs != nil {
 		tmpContainer := make([]*Intent, len(rhs))
 		for k, v := range rhs {
@@ -2236,6 +2241,9 @@ func (this *BeginRequest) EqualVT(that *BeginRequest) bool {
 				return false
 			}
 		}
+	}
+	if string(this.Input) != string(that.Input) {
+		return false
 	}
 	if this.ResumesTurn != that.ResumesTurn {
 		return false
@@ -5446,6 +5454,15 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if len(m.Input) > 0 {
+		i -= len(m.Input)
+		copy(dAtA[i:], m.Input)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Input)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.Requires) > 0 {
 		for iNdEx := len(m.Requires) - 1; iNdEx >= 0; iNdEx-- {
@@ -10262,6 +10279,10 @@ func (m *BeginRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.Input)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	l = len(m.ResumesTurn)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -14224,6 +14245,40 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 			m.Requires = append(m.Requires, &Intent{})
 			if err := m.Requires[len(m.Requires)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Input", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Input = append(m.Input[:0], dAtA[iNdEx:postIndex]...)
+			if m.Input == nil {
+				m.Input = []byte{}
 			}
 			iNdEx = postIndex
 		case 70:
@@ -27748,6 +27803,37 @@ func (m *BeginRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Requires[len(m.Requires)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Input", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Input = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ type tourism struct {
 
 type tokenRecord struct {
 	cancelAsked bool
+	// When a Resolve to cancel it was first sent, and when it was first seen committed, by tourism.heard. 0 if never.
+	cancelSentAt, committedAt int
+	commitLanded              bool
 	// bases has the tokens that it was granted on, and then those of each rebase that was sent.
 	bases [][]string
 	// lostSome says that it was already unfounded when its grant was heard.
@@ -90,8 +94,15 @@ func (t *tour) closeLater(a *actor) {
 func (a *actor) askOnTour(request any) *v1.Result {
 	sentAt := a.heard
 	before := func(at int) bool { return at != 0 && at <= sentAt }
+	if r, ok := request.(*v1.ResolveRequest); ok && r.Resolution == v1.Resolution_RESOLUTION_CANCEL {
+		record := a.tourOf(&v1.Claim{Task: r.Attempt.Task}).token(r.Token)
+		record.cancelSentAt = cmp.Or(record.cancelSentAt, sentAt+1)
+	}
 	result := a.ask(request)
 	a.heard++
+	if c := result.GetCommit().GetClaim(); c != nil {
+		a.tourOf(c).token(c.Token).commitLanded = true
+	}
 	claims := append(claimsIn(result), result.GetReport().GetClaim())
 	for _, e := range result.GetGetStanding().GetEffects() {
 		claims = append(claims, e.Claim)
@@ -121,6 +132,9 @@ func holdsSlot(c *v1.Claim) bool {
 func (t *tour) judgeClaim(c *v1.Claim, before func(at int) bool) {
 	record := t.token(c.Token)
 	t.judgeShown(c, before(record.confirmedAt), before(record.endedAt))
+	if c.CommitSeq != 0 {
+		record.committedAt = cmp.Or(record.committedAt, t.heard)
+	}
 	if c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && !c.Unfounded {
 		record.seenFounded = true
 	}
@@ -243,7 +257,7 @@ func (t *tour) judgeCancel(d *deal, c *v1.Claim) {
 	}
 	switch {
 	case t.token(d.token).cancelAsked || t.closure.GetCancel():
-	case slices.ContainsFunc(s.deals[:place], func(earlier *deal) bool { return t.token(earlier.token).cancelAsked }):
+	case t.askedByEarlierPart(d):
 		t.count("tour: cancelled by an earlier part's token")
 	case t.swappedFor(d):
 		t.count("tour: cancelled after its swap")
@@ -254,6 +268,24 @@ func (t *tour) judgeCancel(d *deal, c *v1.Claim) {
 	default:
 		t.fail(checkSwap, "%v is cancelled unasked, and no swap for it has been confirmed", c)
 	}
+}
+
+// askedByEarlierPart reports whether a cancel of an earlier part of a sale reaches a deal. It goes through a charge's captures and refunds,
+// and through the one amendment that it adopts: one whose Commit never landed, and that nobody had seen committed when the cancel was sent.
+func (t *tour) askedByEarlierPart(d *deal) bool {
+	for adopted := d; d.how == v1.Succession_SUCCESSION_AMEND; d = t.deal(d.base) {
+		base, record := t.deal(d.base), t.token(d.token)
+		askedAt := t.token(d.base).cancelSentAt
+		settles := d.vendor == t.bank && d.price <= base.price
+		wasFound := d == adopted && !record.commitLanded && (record.committedAt == 0 || record.committedAt >= askedAt)
+		if !settles && !wasFound {
+			return false
+		}
+		if askedAt != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // swappedFor reports whether a vendor has confirmed a booking that was to take a deal's place.

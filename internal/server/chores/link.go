@@ -42,7 +42,7 @@ type link struct {
 	calls    calls
 	usedAt   time.Duration
 
-	hasNewCancel bool // It is in its Tracker's cancelling.
+	hurried      bool // It is in its Tracker's list of that name.
 	mustAnnounce bool // Even with no offer, so that the owner drops those of an earlier leader.
 
 	checks   list.List // of *duty: all whose job is jobCheck

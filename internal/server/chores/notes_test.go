@@ -117,6 +117,23 @@ func TestAWithheldCancellationEndsTheOfferOfAnEarlierLeader(t *testing.T) {
 	}
 }
 
+func TestTheOfferOfACancellationThatIsStoppedIsWithdrawnBeforeTheNextTick(t *testing.T) {
+	n := newNotebook(t, &v1.SetProviderRequest{})
+	queue := chores.NewQueue(1, n.now, func() *v1.SetProviderRequest { return &v1.SetProviderRequest{} }, n.UnixMs)
+	for _, step := range []struct {
+		state  v1.ClaimState
+		queued int
+	}{{cancelling, 1}, {v1.ClaimState_CLAIM_STATE_COMMITTED, 0}} {
+		n.moved("room", step.state, 0)
+		for _, command := range n.tracker.FlushCancels(n.now) {
+			n.tracker.Answered(n.now, command, queue.Announce(n.now, command.GetAnnouncement()))
+		}
+		if queued, _, _ := queue.Status(); int(queued) != step.queued {
+			t.Fatalf("%d chores are queued for a claim that is %v", queued, step.state)
+		}
+	}
+}
+
 func TestADroppedCancellationSaysWhetherAWorkerMayHaveMadeIt(t *testing.T) {
 	for _, c := range []struct {
 		before          wire.Cancels

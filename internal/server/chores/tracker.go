@@ -38,8 +38,8 @@ type Tracker struct {
 
 	links     map[Provider]*link
 	linkOrder []*link
-	// cancelling holds the links whose new cancellations FlushCancels has yet to announce.
-	cancelling []*link
+	// hurried holds the links whose news FlushCancels has yet to announce.
+	hurried []*link
 
 	awaited, awaitedBefore map[ledger.Key]bool
 	awaitedSince           time.Duration
@@ -79,6 +79,10 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		if d.job == job && d.searchOnly == c.SearchOnly { // An offer that stands would not show it.
 			return
 		}
+		stands := c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_FOUND
+		if d.stage >= offered && (d.job == job || d.job == jobCancel && stands) { // A worker who took that offer would do harm.
+			t.hurry(l)
+		}
 		t.drop(d)
 	}
 	if job == jobNone {
@@ -112,10 +116,15 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		t.notes.set(&d.note, now+firstNoteAfter, d) // Soon, or short-lived leaders would never add to the log.
 	case jobCancel:
 		t.cancellations.set(&d.note, now, d)
-		if !l.hasNewCancel {
-			l.hasNewCancel = true
-			t.cancelling = append(t.cancelling, l)
-		}
+		t.hurry(l)
+	}
+}
+
+// hurry has FlushCancels announce a link's news.
+func (t *Tracker) hurry(l *link) {
+	if !l.hurried {
+		l.hurried = true
+		t.hurried = append(t.hurried, l)
 	}
 }
 
@@ -219,17 +228,17 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 	return out
 }
 
-// FlushCancels is Flush for only the providers with a new cancellation, and is cheap enough to follow each
+// FlushCancels is Flush for only the providers with a new cancellation or an unwanted offer, and is cheap enough to follow each
 // commit. A close begins a cancellation when the last has ended, so each would otherwise wait for a tick.
 func (t *Tracker) FlushCancels(now time.Duration) (out []*wire.Command) {
-	for _, l := range t.cancelling {
-		l.hasNewCancel = false
-		if l.duties > 0 && l.due(now) {
+	for _, l := range t.hurried {
+		l.hurried = false
+		if l.duties+len(l.withdrawn) > 0 && l.due(now) {
 			out = append(out, t.announce(now, l))
 		}
 	}
-	clear(t.cancelling)
-	t.cancelling = t.cancelling[:0]
+	clear(t.hurried)
+	t.hurried = t.hurried[:0]
 	return out
 }
 

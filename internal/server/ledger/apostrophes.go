@@ -25,12 +25,29 @@ func otherSpellings(subject string) (others []string) {
 	}
 	// The sign has become a space and the mark, so a space before it is lost.
 	plain := []string{strings.ReplaceAll(name, " "+acuteMark, "'"), strings.ReplaceAll(name, " "+acuteMark, " '")}
-	for _, other := range append(plain, Normalize(strings.ReplaceAll(plain[0], "'", "´"))) {
+	for _, other := range append(plain, withAcuteSigns(plain[0])...) {
 		if other != subject && !slices.Contains(others, other) {
 			others = append(others, other)
 		}
 	}
 	return others
+}
+
+// mixedSigns is the most apostrophes in a name for which every mix of the two signs is tried.
+const mixedSigns = 4
+
+// withAcuteSigns returns what Normalize makes of a name with ´ for all of its apostrophes, and for each choice of them.
+func withAcuteSigns(name string) []string {
+	all, pieces := []string{Normalize(strings.ReplaceAll(name, "'", "´"))}, strings.Split(name, "'")
+	for choice := 1; len(pieces)-1 <= mixedSigns && choice < 1<<(len(pieces)-1)-1; choice++ {
+		var mixed strings.Builder
+		mixed.WriteString(pieces[0])
+		for i, piece := range pieces[1:] {
+			mixed.WriteString([]string{"'", "´"}[choice>>i&1] + piece)
+		}
+		all = append(all, Normalize(mixed.String()))
+	}
+	return all
 }
 
 // spellings returns a slot, and then the same with each other spelling of its kind and subject.

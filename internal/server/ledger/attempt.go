@@ -47,6 +47,9 @@ func (s *step) placeOf(attemptID string) int {
 
 func (t rulebook) beginWaits(r *v1.BeginRequest) bool {
 	s := t.findStep(r.Step)
+	if t.inputDiffers(s, r) {
+		return false
+	}
 	verdict := judgeBegin(s, r)
 	if verdict == beginGranted && s != nil && t.closure == nil && r.Reopen != s.epoch {
 		return t.undoneBy(s).waitable()
@@ -59,6 +62,9 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 		return x.refuseClosed()
 	}
 	s := x.findStep(r.Step)
+	if x.inputDiffers(s, r) {
+		return x.refuseInput(s)
+	}
 	switch judgeBegin(s, r) {
 	case beginDone:
 		return x.beginAtFinishedStep(s, r)
@@ -87,7 +93,7 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 func (x *call) grantAttempt(s *step, r *v1.BeginRequest) {
 	x.record(&fact{
 		kind: factBegan, name: s.name, epoch: x.nextEpoch(s),
-		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank, payload: x.beginPayload(r),
+		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank, payload: x.beginPayload(s, r),
 	}, s, nil)
 	x.unlistRetriedStep(s)
 }

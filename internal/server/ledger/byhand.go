@@ -16,11 +16,16 @@ import (
 const findingsRemembered = 64
 
 // versionOf changes with each fact about a claim. It leaves out those that log how long one has been in doubt.
+// After a restore another fact may come to lie at the same offset, so the version also covers what the fact says.
 func (t presenter) versionOf(c *claim) uint64 {
 	if c.state == inDoubt {
 		return uint64(c.at) + uint64(1+count(c.flags.has(flagPending))) // Inside its grant, so no fact has this offset.
 	}
-	return uint64(c.last)
+	var text codec
+	for _, n := range []uint64{uint64(c.last), uint64(c.state), uint64(c.flags), uint64(c.ends), uint64(c.amount), uint64(c.movedMs)} {
+		text.Word64(&n)
+	}
+	return xxhash.Sum64(text.Buf)>>12 | 1<<52 // JavaScript's numbers hold it exactly.
 }
 
 // comesTooLate reports whether a manual finding answers a state that is over.

@@ -198,7 +198,7 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if len(v.others) == 0 {
 		v.others = t.owedImports(s, v.slot.kind, &v.dry)
 	}
-	if len(v.others) == 0 && r.Strict {
+	if len(v.others) == 0 && (r.Strict || asksForPayment(r)) {
 		v.others = t.claimsAtOdds(s, &v.dry)
 	}
 	if len(v.others) > 0 {
@@ -288,6 +288,8 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.
 	switch s := v.step; {
 	case r.Strict && x.atOdds(r, v):
 		x.holdAtOdds(s, v.others)
+	case v.ruling != claimExists && x.atOdds(r, v): // Any other effect is still owed, which stops a charge as well.
+		x.holdAtOdds(s, slices.DeleteFunc(slices.Clone(v.others), func(c *claim) bool { return !x.owesImport(s, c.at) }))
 	case r.Dry != nil:
 	case v.ruling == claimGranted:
 		x.grant(r, v, flags)

@@ -132,6 +132,8 @@ func (x *call) refuseDiffering(c *claim, v *claimVerdict) *v1.Result {
 		how = "but what it needs has changed"
 	} else if v.unfit == onlyTheToolDiffers {
 		how = "made by another tool"
+	} else if v.unfit == spelledInAnotherWay {
+		how = "for a name that is the same only once it is folded"
 	}
 	if v.unfit != "" {
 		return x.refuse(v1.Reason_REASON_DIFFERS, []*claim{c}, "%v, %s; it is not cancelled unasked, because %s", c, how, v.unfit)

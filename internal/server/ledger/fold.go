@@ -140,6 +140,8 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 		t.foldRelated(f)
 	case factTurn:
 		s.foldTurn(f)
+	case factClosed:
+		t.tellOfCalledOff(o)
 	case factLinked:
 		t.foldLinked(f, s)
 	case factNoted:

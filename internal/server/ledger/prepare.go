@@ -110,6 +110,7 @@ func (c *checker) begin(r *v1.BeginRequest) {
 	c.name("step", r.GetStep())
 	c.name("attempt_id", r.GetAttemptId())
 	c.view("resumes", r.GetResumes())
+	c.payload("input", r.GetInput())
 	c.resumedTurn(r)
 	c.atMost("lease_ms", r.GetLeaseMs(), MaxLeaseMs)
 	if c.ok() {

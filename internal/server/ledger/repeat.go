@@ -222,7 +222,7 @@ func (v *claimVerdict) isPast(part *claim, r *v1.ClaimRequest) bool {
 // So a payment's repeat does not take back a refund of it.
 func (t rulebook) matchingPart(effect *claim, r *v1.ClaimRequest, v *claimVerdict) *claim {
 	switch {
-	case t.outOfDate(effect, r, v):
+	case t.outOfDate(effect, r, v), t.mayBeAnothers(effect, r, v):
 		return nil
 	case v.unpriced || t.sameCall(effect, r):
 		return effect
@@ -233,6 +233,26 @@ func (t rulebook) matchingPart(effect *claim, r *v1.ClaimRequest, v *claimVerdic
 		}
 	}
 	return nil
+}
+
+// spelledOtherwise reports whether a claim names an effect's slot only once both names are folded, as re_Ab and re_aB do.
+func (t rulebook) spelledOtherwise(effect *claim, r *v1.ClaimRequest) bool {
+	original := t.claimAt(t.graph.original(effect.at))
+	return r.Follows == nil && original.spelled && original.spelling != r.Spelling && effect.spelling != r.Spelling
+}
+
+// mayBeAnothers reports whether an equal call may be for another subject than an effect's. A retry may respell its own call, once.
+func (t rulebook) mayBeAnothers(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	if !t.spelledOtherwise(effect, r) {
+		return false
+	}
+	original := t.claimAt(t.graph.original(effect.at))
+	return !v.step.awaitsRepeat(original) && !original.flags.has(flagImported) && !v.step.wasHanded(original, r)
+}
+
+// wasHanded reports whether the live attempt has noted that a copy of this request was handed a claim.
+func (s *step) wasHanded(c *claim, r *v1.ClaimRequest) bool {
+	return r.Dry == nil && slices.Contains(s.repeats, repeat{hashClaimID(r), c.at})
 }
 
 // outOfDate reports whether an effect was made for other needs than those that a claim has.
@@ -268,6 +288,8 @@ func (t rulebook) ruleOnEffect(r *v1.ClaimRequest, v *claimVerdict) claimRuling 
 	case v1.IfDiffers_IF_DIFFERS_REFUSE:
 		if t.differsOnlyInTool(held, r, v) {
 			v.unfit = onlyTheToolDiffers
+		} else if t.spelledOtherwise(held, r) {
+			v.unfit = spelledInAnotherWay
 		}
 		return claimDiffers
 	case v1.IfDiffers_IF_DIFFERS_KEEP:
@@ -299,8 +321,8 @@ func (t rulebook) keepsOwnBase(r *v1.ClaimRequest, v *claimVerdict) bool {
 	if base == nil || base.state != committed || base.heldSlot() != v.slot || v.dry.cancels(base) {
 		return false
 	}
-	e, isCopy := v.step.entry(base.at), r.Dry == nil && slices.Contains(v.step.repeats, repeat{hashClaimID(r), base.at})
-	return e != nil && (e.owed() && !v.dry.keeps(base) || isCopy) && !t.outOfDate(base, r, v)
+	e := v.step.entry(base.at)
+	return e != nil && (e.owed() && !v.dry.keeps(base) || v.step.wasHanded(base, r)) && !t.outOfDate(base, r, v)
 }
 
 // ruleOnHanding keeps a caller from being told "done" of an effect that may have failed in part.
@@ -314,6 +336,8 @@ func (t rulebook) ruleOnHanding(v *claimVerdict) claimRuling {
 	return claimExists
 }
 
+const spelledInAnotherWay = "its intent was spelled in another way, so it may be someone else's; write ids that differ only in case in hex"
+
 const onlyTheToolDiffers = "its request is the same, so it may be the same thing; give each tool a request that says what it books"
 
 // whyNotDisplace is empty if if_differs may cancel an effect that the caller has not named.
@@ -326,7 +350,7 @@ func (t rulebook) whyNotDisplace(held *claim, r *v1.ClaimRequest, v *claimVerdic
 	case len(v.others) > 1:
 		return "several effects have that slot"
 	case held.spelled && held.spelling != r.Spelling:
-		return "its intent was spelled in another way, so it may be someone else's"
+		return spelledInAnotherWay
 	case t.differsOnlyInTool(held, r, v):
 		return onlyTheToolDiffers
 	}
@@ -340,7 +364,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 		x.record(&fact{kind: factSequenced, attempt: s.began, claim: effect.at, number: r.Seq}, s, nil)
 	}
 	part := v.repeated
-	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil
+	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r)
 	if part != nil && couldPassForNew && (s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}

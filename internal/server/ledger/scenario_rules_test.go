@@ -12,6 +12,7 @@ import (
 // These are the scenarios' words for views, if_differs, turns and what a step requires.
 //
 //	save NAME                  names the view of the last answer that had one
+//	begin ... [input=]
 //	seen=NAME  resumes=NAME    send it
 //	claim ... [if=MODE priced=ID:AMOUNT,... needs-only]
 //	finish ... [requires=KIND/SPAN,... calls=END/ID/KIND/SPAN/IN-THE-WAY,... leave-unfounded]
@@ -22,7 +23,7 @@ func (s *script) addRuleFields(w words, request any) any {
 	seen := s.views[w.text("seen")]
 	switch r := request.(type) {
 	case *v1.BeginRequest:
-		r.Resumes = s.views[w.text("resumes")]
+		r.Resumes, r.Input = s.views[w.text("resumes")], []byte(w.text("input"))
 	case *v1.ClaimRequest:
 		r.Seen = seen
 	case *v1.CheckTurnRequest:

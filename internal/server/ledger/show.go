@@ -20,7 +20,7 @@ func (t presenter) showDecision(at offset) *v1.Decision {
 func (t folder) brief(c *claim) ClaimView {
 	return ClaimView{
 		Token: c.tokenText(), Provider: c.provider, Step: c.stepName,
-		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched), SearchOnly: c.flags.has(flagFuture), WaitedMs: c.waitedMs,
+		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched), SearchOnly: c.flags.has(flagFuture) || t.calledOff(c), WaitedMs: c.waitedMs,
 		Pending: c.flags.has(flagPending), Unfounded: c.unfounded(), Disputed: c.flags.has(flagDisputed), Listed: c.listed(),
 		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs,
 	}
@@ -49,7 +49,7 @@ func (t presenter) showBare(c *claim) *v1.Claim {
 	s.Token, s.Task, s.Step, s.Epoch = c.tokenText(), t.key.Name, c.stepName, c.epoch
 	s.Fence, s.State, s.Provider, s.Budget, s.Amount = c.fence, v1.ClaimState(c.state), c.provider, c.budget, c.amount
 	s.CommitSeq, s.CommitEpoch, s.ClaimedAtMs = c.commitSeq, c.commitEpoch, t.bornMs+c.claimedMs
-	s.WorkerLagMs, s.SearchOnly, s.TraceId = c.workerLagMs, c.flags.has(flagFuture), c.trace.String()
+	s.WorkerLagMs, s.SearchOnly, s.TraceId = c.workerLagMs, c.flags.has(flagFuture) || t.calledOff(c), c.trace.String()
 	s.Pending, s.Unfounded, s.Ended = c.flags.has(flagPending), c.unfounded(), c.flags.has(flagEnded)
 	s.TokenUnread = c.state == inDoubt && c.flags.has(flagUnread)
 	s.Disputed, s.Grouped = c.flags.has(flagDisputed), c.flags.has(flagGrouped)

@@ -55,6 +55,9 @@ func (x *call) adoptWhatStays() {
 // every commit, and one in doubt holds up all that are older.
 func (t *taskState) cancellationWaits() (newestFound *claim, waits bool) {
 	newest := t.nextActive(anyInDoubt|anyFound, newestFirst.start(), newestFirst)
+	for newest != nil && t.closeGoesPast(newest) {
+		newest = t.nextActive(anyInDoubt|anyFound, newestFirst.beyond(newest.at), newestFirst)
+	}
 	return newest, t.countActive(anyCancelling) > 0 || newest != nil && newest.state == inDoubt
 }
 

@@ -106,7 +106,7 @@ func (w *witness) differs(c *v1.Claim, r *v1.ClaimRequest) bool {
 // refusedOver reports whether any claim is in the way, and holds a strict attempt to those that it owes.
 func (w *witness) refusedOver(r *v1.ClaimRequest, inTheWay func(*v1.Claim) bool) bool {
 	for _, c := range w.claims {
-		if r.Strict && inTheWay(c) && w.owesAnyhow(c, r.Attempt) {
+		if inTheWay(c) && (r.Strict && w.owes(c, r.Attempt) || w.owesImport(c, r.Attempt) && (r.Strict || c.Step != r.Attempt.Step && !c.Intent.EqualVT(r.Intent))) {
 			w.atOdds[stepAndToken{r.Attempt.Step, c.Token}] = r.Attempt.Epoch
 		}
 	}

@@ -20,7 +20,7 @@ func (x *Command) Level() uint32 {
 		return UnknownLevel
 	case newInRecovery(x):
 		return MoneyLevel
-	case namesTurn(x.GetOp()), x.statesMoney(), setsDeadline(x):
+	case namesTurn(x.GetOp()), statesInput(x.GetOp()), x.statesMoney(), setsDeadline(x):
 		return MoneyLevel
 	}
 	return release.FirstLevel

@@ -102,6 +102,7 @@ type Note struct {
 	Stop            *Stop        `protobuf:"bytes,55,opt,name=stop,proto3" json:"stop,omitempty"`                                                 // In place of the one that a step had. With these two, the fact's claim is that step's order.
 	Requires        []*v1.Intent `protobuf:"bytes,56,rep,name=requires,proto3" json:"requires,omitempty"`                                         // Only as the payload of a began fact.
 	Due             *Due         `protobuf:"bytes,57,opt,name=due,proto3" json:"due,omitempty"`                                                   // In place of the task's. With a deadline, only as the payload of a set fact.
+	Input           []byte       `protobuf:"bytes,60,opt,name=input,proto3" json:"input,omitempty"`                                               // Only as the payload of a began fact: the hash of the step's input.
 	ChargeKind      bool         `protobuf:"varint,58,opt,name=charge_kind,json=chargeKind,proto3" json:"charge_kind,omitempty"`                  // The claim is the first charge of its kind that states no needs.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -280,6 +281,13 @@ func (x *Note) GetRequires() []*v1.Intent {
 func (x *Note) GetDue() *Due {
 	if x != nil {
 		return x.Due
+	}
+	return nil
+}
+
+func (x *Note) GetInput() []byte {
+	if x != nil {
+		return x.Input
 	}
 	return nil
 }
@@ -554,7 +562,7 @@ var File_wire_note_proto protoreflect.FileDescriptor
 
 const file_wire_note_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xb8\x06\n" +
+	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xce\x06\n" +
 	"\x04Note\x121\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x19.intentledger.wire.ChangeR\x06change\x12\x1a\n" +
 	"\breopened\x18\x02 \x01(\bR\breopened\x12\x19\n" +
@@ -582,7 +590,8 @@ const file_wire_note_proto_rawDesc = "" +
 	"\x11refused_as_undone\x186 \x01(\bR\x0frefusedAsUndone\x12+\n" +
 	"\x04stop\x187 \x01(\v2\x17.intentledger.wire.StopR\x04stop\x123\n" +
 	"\brequires\x188 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x12(\n" +
-	"\x03due\x189 \x01(\v2\x16.intentledger.wire.DueR\x03due\x12\x1f\n" +
+	"\x03due\x189 \x01(\v2\x16.intentledger.wire.DueR\x03due\x12\x14\n" +
+	"\x05input\x18< \x01(\fR\x05input\x12\x1f\n" +
 	"\vcharge_kind\x18: \x01(\bR\n" +
 	"chargeKindB\b\n" +
 	"\x06_priceB\r\n" +

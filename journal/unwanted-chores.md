@@ -1,0 +1,42 @@
+# Chores that nobody wants any more
+
+## The problem
+
+A chore acts at a provider some time after it was asked for. By then its reason may have gone.
+
+| Chore | Its reason went when | Bug |
+| --- | --- | --- |
+| An idempotent check, which repeats the call | the trip was cancelled, and the call had never been sent | OR6 |
+| The same | the tool was stopped after the read of its token was logged | P1, E1 |
+| The cancellation that makes room for a replacement | the task was closed, keeping | N106 |
+| Any cancellation | the partition was held | H10 |
+
+## A check after a close that cancels
+
+A repeat is the only way to settle a doubt for good at such a provider: it makes the effect, or finds it. A search cannot rule out a late call unless the provider has a bound.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat and refund, as in 0.6.0 | It ends right, but the customer sees a first charge after they have cancelled. |
+| **Search only** | Chosen. A call that was sent is found and refunded. One that was not is voided at the bound, or waits for a person. |
+| Search, and repeat if the provider has no search | It needs a new field in every worker, and keeps the bug for those providers. |
+
+A claim in doubt held up every older cancellation, so an unsent charge would have kept its trip's rooms booked until a person came. A close now goes past a payment that has been in doubt for 2 s.
+It still waits for a booking or an amendment, since other cancellations depend on those.
+
+An open task is left as it was, even if a step has cancelled what the charge was for. There a claim in doubt stops every step of the task, and a repeat frees it in a second. The charge is then unfounded, and is cancelled or listed.
+
+## A read whose answer is lost
+
+The ledger logs the read of a token before the tool may send. If the worker is stopped after that, and its decline is lost too, its claim looks just like that of a worker which sent the call and died.
+One more acknowledged message would only move that gap. Voiding on a late decline is unsafe, since a check may be repeating the call by then, and no log says whether one is.
+
+## A close that keeps, during a replacement
+
+Refusing the close until the replacement ends would let a dead step block an operator. So the close drops the cancellation. The ledger does not log who has a chore, so it cannot know that no worker
+had it, and lists the room. The first build still lost the room on real nodes, since the offer was withdrawn only at the next tick. It now goes with the commit of the close. If the cancellation had ended before the close, the room is LOST, as before.
+
+## A cancellation during a hold
+
+A held leader withdraws its offers, and that takes one message to the provider's queue. Asking the claim's leader before each hand-out would shorten the gap, at a round trip for each chore. It would not close it: a worker may
+have taken the chore a moment before the hold. Such a cancellation was committed, so some step or operator did ask for it, and the operator's reconciliation finds it.
