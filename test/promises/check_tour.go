@@ -11,11 +11,12 @@ import (
 
 // A tourRecord is what a tour's events have shown so far.
 type tourRecord struct {
-	acted    map[string]claim // By token.
-	standing map[string]claim // At the vendor.
-	final    map[string]bool
-	unwanted map[string]bool // Somebody has asked to cancel or replace it.
-	onLoss   map[string]bool // By request.
+	acted                    map[string]claim // By token.
+	standing                 map[string]claim // At the vendor.
+	final                    map[string]bool
+	unwanted                 map[string]bool // Somebody has asked to cancel or replace it.
+	cancelSent, commitLanded map[string]bool
+	onLoss                   map[string]bool // By request.
 	// bases has the tokens that a claim was granted on, and those of each rebase that was sent.
 	bases map[string][][]string
 	last  map[string]reply // By method.
@@ -25,7 +26,7 @@ type tourRecord struct {
 func checkTour(events []event) []error {
 	r := &tourRecord{
 		acted: map[string]claim{}, standing: map[string]claim{}, final: map[string]bool{}, unwanted: map[string]bool{},
-		onLoss: map[string]bool{}, bases: map[string][][]string{}, last: map[string]reply{},
+		cancelSent: map[string]bool{}, commitLanded: map[string]bool{}, onLoss: map[string]bool{}, bases: map[string][][]string{}, last: map[string]reply{},
 	}
 	errs := []error{checkReports(events), checkGroups(events), checkDone(events), checkRefusals(events)}
 	for _, e := range events {
@@ -41,6 +42,7 @@ func (r *tourRecord) follow(e event) error {
 	c, req := e.Reply.Claim, e.Request
 	if e.Outcome == ok {
 		r.last[e.Method] = e.Reply
+		r.commitLanded[req.Token] = r.commitLanded[req.Token] || e.Method == "Commit"
 	}
 	switch e.Method {
 	case taskNeverEnded:
@@ -54,6 +56,7 @@ func (r *tourRecord) follow(e event) error {
 			r.addBases(c.Token, req.Needs, e.Reply.Needs)
 		}
 	case "Resolve":
+		r.cancelSent[req.Token] = r.cancelSent[req.Token] || req.Resolution == cancel
 		r.unwanted[req.Token] = r.unwanted[req.Token] || req.Resolution == cancel
 		if len(req.Rebase.Needs) > 0 {
 			r.addBases(req.Token, req.Rebase.Needs, nil)
@@ -109,6 +112,22 @@ func (r *tourRecord) chain(token string) []claim {
 	return append([]claim{c}, r.chain(c.Follows.Token)...)
 }
 
+// askedByEarlierPart reports whether a cancel of an earlier part reaches the last. It goes through a charge's captures and
+// refunds, and through the one amendment that it adopts, whose Commit never landed.
+func (r *tourRecord) askedByEarlierPart(chain []claim) bool {
+	for i, base := range chain[1:] {
+		part := chain[i]
+		settles := len(r.bases[chain[len(chain)-1].Token]) > 0 && part.Amount <= base.Amount
+		if adopted := i == 0 && !r.commitLanded[part.Token]; !settles && !adopted {
+			return false
+		}
+		if r.cancelSent[base.Token] {
+			return true
+		}
+	}
+	return false
+}
+
 // checkCancel demands that a cancellation names the whole chain, and that somebody wanted it.
 func (r *tourRecord) checkCancel(c claim) error {
 	chain := r.chain(c.Token)
@@ -117,7 +136,7 @@ func (r *tourRecord) checkCancel(c claim) error {
 	}
 	delete(r.standing, c.Token)
 	onLoss := r.onLoss[string(chain[len(chain)-1].Request)] && c.Unfounded
-	if !r.unwanted[c.Token] && !onLoss && !r.swapped(c.Token) {
+	if !r.unwanted[c.Token] && !onLoss && !r.swapped(c.Token) && !r.askedByEarlierPart(chain) {
 		return fmt.Errorf("no room: %s is cancelled unasked, and no swap for it is final", c.Token)
 	}
 	return nil

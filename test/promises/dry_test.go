@@ -9,7 +9,7 @@ import (
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
-// A later step's cancel keeps an older step from booking that kind and subject, until the older step's own cancel
+// A later step's cancel keeps an older step from booking those days, until the older step's own cancel
 // is the last change. The cluster and the model must both answer a dry run as they answer the real cancel and claim.
 func TestADryRunsCancelCountsAsTheLastChange(t *testing.T) {
 	const provider = "p." + opaque
@@ -48,22 +48,28 @@ func TestADryRunsCancelCountsAsTheLastChange(t *testing.T) {
 		expect(ok, "Settle", request{Findings: []finding{{Task: "t", Token: token, Outcome: cancelled, Manual: true, Note: "the provider has cancelled it"}}})
 	}
 
+	// It overlaps every car of ann's that has gone, and none that stands.
+	overGone := func(by attempt, lastGone string) request {
+		req := car(by, "ann")
+		req.Intent.Span = span{0, byToken[lastGone].Intent.Span.To}
+		return req
+	}
 	maker, older, later := begin(stepNames[0]), begin(stepNames[1]), begin(stepNames[2])
-	first, second, otherSubject := book(maker, "ann"), book(maker, "ann"), book(maker, "strasse")
-	own := book(older, "ann")
+	first, own := book(maker, "ann"), book(older, "ann")
+	otherSubject, second := book(maker, "strasse"), book(maker, "ann")
 	cancelNow(later, first)
 
 	var dryRuns []int // Their positions in the history.
 	for _, step := range []struct{ cancels, outcome string }{
 		{own, "UNDONE"}, {otherSubject, "UNDONE"}, {second, ok},
 	} {
-		dry := car(older, "ann")
+		dry := overGone(older, step.cancels)
 		dry.Dry = &dryRun{Cancelled: []string{step.cancels}}
 		dryRuns = append(dryRuns, len(history))
 		expect(step.outcome, "Claim", dry)
-		expect("UNDONE", "Claim", car(older, "ann"))
+		expect("UNDONE", "Claim", overGone(older, first))
 		cancelNow(older, step.cancels)
-		expect(step.outcome, "Claim", car(older, "ann"))
+		expect(step.outcome, "Claim", overGone(older, step.cancels))
 	}
 	must(t, checkOrder(history, byToken))
 

@@ -8,7 +8,8 @@ import (
 // A slot is the model's claim. It goes by its attempt and request, since the ledger chooses tokens.
 type slot struct {
 	owner                              attempt
-	intent                             intent
+	intent, spelled                    intent // The second is as it was sent.
+	respelledBy                        respelling
 	provider, request, budget, receipt string
 	claimedAmount, amount, fee         int
 	state                              string
@@ -29,6 +30,12 @@ type slot struct {
 	rivals                       [len(stepNames)]bool          // The steps that asked to cancel it after another had.
 	atOddsWith                   int                           // The last epoch of its own step that was refused over it, in a strict claim.
 	highestResolveFrom           [len(stepNames)]resolveSerial // Of each step's latest attempt to send one.
+}
+
+// A respelling is the one request of a retry that may repeat its call under another spelling.
+type respelling struct {
+	by      attempt
+	claimID string
 }
 
 type resolveSerial struct{ epoch, seq int }
@@ -105,7 +112,8 @@ func (t *task) enter(c *slot, by attempt) {
 func normal(in intent) intent { return intent{spellings[in.Kind], spellings[in.Subject], in.Span} }
 
 func (c slot) differsFrom(req request) bool {
-	return c.provider != req.Provider || c.request != string(req.Request) || c.claimedAmount != req.Amount
+	isRepeat := c.ignoredBy(req.Attempt) || req.Dry == nil && c.respelledBy == respelling{req.Attempt, req.ClaimID}
+	return c.spelled != req.Intent && !isRepeat || c.provider != req.Provider || c.request != string(req.Request) || c.claimedAmount != req.Amount
 }
 
 func grantOf(c *slot) reply {
@@ -131,17 +139,20 @@ func (t *task) claim(in *input) (string, reply) {
 	case outcome != ok:
 		return outcome, reply{}
 	case existing != nil:
-		heldAtOdds := req.Strict && existing.differsFrom(req) && existing.ignoredBy(by)
-		if !heldAtOdds {
+		differs, owed := existing.differsFrom(req), existing.ignoredBy(by)
+		if owed && !differs && existing.spelled != req.Intent {
+			existing.respelledBy = respelling{by, req.ClaimID}
+		}
+		if heldAtOdds := req.Strict && differs && owed; !heldAtOdds {
 			existing.accountFor(by)
 		}
-		return ok, reply{Claim: existing.shown(), Differs: existing.differsFrom(req)}
+		return ok, reply{Claim: existing.shown(), Differs: differs}
 	}
 	for _, d := range req.Decisions {
 		t.decide(by, d, true)
 	}
 	c := slot{
-		owner: by, intent: normal(req.Intent), provider: req.Provider, request: string(req.Request),
+		owner: by, intent: normal(req.Intent), spelled: req.Intent, provider: req.Provider, request: string(req.Request),
 		budget: req.Budget, claimedAmount: req.Amount, amount: req.Amount, state: claimed,
 	}
 	c.countedOnBy[stepIndex(by.Step)] = by.Epoch
@@ -311,8 +322,10 @@ func (t *task) resolve(in *input) (string, reply) {
 		return "CONFLICT", reply{}
 	}
 	*highest = resolveSerial{by.Epoch, req.Seq}
-	if outcome := t.mayCancel(by.Step, c); req.Resolution == cancel && outcome != ok {
-		return outcome, reply{}
+	if req.Resolution == cancel {
+		if outcome := t.mayCancel(by.Step, c); outcome != ok {
+			return outcome, reply{}
+		}
 	}
 	if req.Resolution == cancel && c.succeededByOtherThan(by.Step) {
 		c.rivals[stepIndex(by.Step)], c.countedOnBy[stepIndex(by.Step)] = true, 0

@@ -22,7 +22,7 @@ func (t *task) windUp() {
 	for i, c := range t.slots { // Only cancellations take turns.
 		if c.state == found && (!t.cancels || c.providerKeeps) {
 			t.enter(&t.slots[i], attempt{})
-			t.slots[i].cancelRefused, t.slots[i].passed = c.cancelRefused || t.cancels && c.matters(), t.cancels
+			t.slots[i].cancelRefused, t.slots[i].passed = c.cancelRefused || t.cancels, t.cancels
 		}
 	}
 	if !t.cancels || t.any(func(c slot) bool { return c.state == cancelling }) {
@@ -41,13 +41,10 @@ func (t *task) windUp() {
 		switch c := t.first(func(c slot) bool { return c.commitSeq == e.commitSeq }); {
 		case c.state != committed || c.passed:
 		case c.providerKeeps:
-			c.cancelRefused, c.passed = c.cancelRefused || c.matters(), true
+			c.cancelRefused, c.passed = true, true
 		default:
 			c.state = cancelling
 			return
 		}
 	}
 }
-
-// matters reports whether a close lists an effect that it cannot cancel.
-func (c slot) matters() bool { return c.amount > 0 || c.intent.Span != span{} }

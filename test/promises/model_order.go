@@ -66,12 +66,12 @@ func (t *task) reopenUnfinished(step string) {
 
 func atAnyTime(in intent) intent { return intent{Kind: in.Kind, Subject: in.Subject} }
 
-// changedByLaterStep looks at the last effect of an intent's kind and subject that one step took from another.
+// changedByLaterStep looks at the last overlapping effect that one step took from another.
 func (t *task) changedByLaterStep(step string, want intent) bool {
 	var last cancellation
 	for _, c := range t.slots {
 		taken := c.cancelledSince(t.step(step)) && c.cancelledBy != c.owner.Step
-		if taken && overlap(atAnyTime(c.intent), want) && c.cancellation.serial > last.serial {
+		if taken && overlap(c.intent, want) && c.cancellation.serial > last.serial {
 			last = c.cancellation
 		}
 	}
@@ -90,17 +90,22 @@ func (t *task) mayCancel(step string, c *slot) string {
 		return outcome
 	}
 	inherited := c.owner.Step == step && c.owner.Epoch < t.step(step).epoch
-	if t.step(c.owner.Step).order > t.step(step).order || (inherited || c.owner.Step != step) && c.finishedOnBy > t.step(step).order {
-		return "UNDONE"
+	s, maker := t.step(step), t.step(c.owner.Step)
+	switch finishedOn := (inherited || c.owner.Step != step) && c.finishedOnBy > s.order; {
+	case !finishedOn && maker.order <= s.order:
+		return ok
+	case !finishedOn && !maker.done:
+		return "BUSY"
 	}
-	return ok
+	s.refusedAsUndoneIn = s.epoch
+	return "UNDONE"
 }
 
-// finishOn has each effect that a finishing step counts on remember the latest such step.
+// finishOn has each effect that a finishing step was handed remember the latest such step.
 func (t *task) finishOn(step string) {
 	s := t.step(step)
 	for n, c := range t.slots {
-		if c.countedOnBy[stepIndex(step)] == s.epoch {
+		if c.countedOnBy[stepIndex(step)] == s.epoch && c.owner.Step != step {
 			t.slots[n].finishedOnBy = max(c.finishedOnBy, s.order)
 		}
 	}
