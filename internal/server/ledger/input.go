@@ -47,18 +47,19 @@ func (t rulebook) inputDiffers(s *step, r *v1.BeginRequest) bool {
 	return len(kept) > 0 && !bytes.Equal(kept, t.hashInput(r.Input))
 }
 
-// beginPayload is what a began fact keeps of its request. It is empty for most. An attempt that reopens a step takes its input over.
-func (t rulebook) beginPayload(s *step, r *v1.BeginRequest) []byte {
-	var input []byte
-	if s.epoch == 0 || r.Reopen != 0 {
-		if input = t.inputOf(s); len(input) == 0 {
-			input = t.hashInput(r.Input)
-		}
-	}
-	if len(r.Requires)+len(input) == 0 || t.env.Level < wire.MoneyLevel {
+// inputNote is what a began fact adds to its note. It is empty for most. An attempt that reopens a step takes its input over.
+func (t rulebook) inputNote(s *step, r *v1.BeginRequest) []byte {
+	if s.epoch != 0 && r.Reopen == 0 {
 		return nil
 	}
-	return encodeNote(&wire.Note{Requires: r.Requires, Input: input})
+	input := t.inputOf(s)
+	if len(input) == 0 {
+		input = t.hashInput(r.Input)
+	}
+	if len(input) == 0 || t.env.Level < wire.MoneyLevel {
+		return nil
+	}
+	return encodeNote(&wire.Note{Input: input})
 }
 
 func (x *call) refuseInput(s *step) *v1.Result {

@@ -44,6 +44,14 @@ func (t rulebook) missing(requires []*v1.Intent) []*v1.Intent {
 	return lack.missing
 }
 
+// beginPayload is what a began fact keeps of its request. It is empty if the attempt requires nothing.
+func (t rulebook) beginPayload(r *v1.BeginRequest) []byte {
+	if len(r.Requires) == 0 || t.env.Level < wire.MoneyLevel {
+		return nil
+	}
+	return encodeNote(&wire.Note{Requires: r.Requires})
+}
+
 // requiredBy returns the requires of an attempt's Begin.
 func (t rulebook) requiredBy(attempt offset) []*v1.Intent {
 	var began fact
