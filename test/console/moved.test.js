@@ -153,7 +153,7 @@ test("a list's kept stops no cancellation, even if no row has been recorded", as
 test("a call under way counts with the amount that it has marked", async (t) => {
   await api.call("Ledger/SetProvider", { name: "taxis" });
   const attempt = await api.begin("marked", "ride");
-  await api.call("Ledger/Mark", { attempt, token: await api.claim(attempt, "taxis", { amount: 300 }), amount: 420 });
+  await api.call("Ledger/Mark", { attempt, token: await api.claim(attempt, "taxis", { amount: 300 }), amount: 420, seq: 1 });
   const page = await open(t, taskHash("marked"));
   assert.equal(await page.locator(".sums tbody td").last().innerText(), "420");
 });

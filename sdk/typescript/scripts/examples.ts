@@ -31,6 +31,7 @@ for (const name of ["retry", "vercel"]) programs.set(name, readFileSync(join(exa
 
 const manifestOf = (dir: string) => JSON.parse(readFileSync(join(dir, "package.json"), "utf8")) as Record<string, Record<string, string> | undefined>;
 const framework = ["ai", "zod"].map((name) => `${name}@${manifestOf(examples).dependencies?.[name] ?? ""}`);
+const stripe = `stripe@${manifestOf(sdk).devDependencies?.stripe ?? ""}`;
 
 async function tryInstall(name: string, spec: string): Promise<void> {
   const app = join(scratch, name);
@@ -40,7 +41,8 @@ async function tryInstall(name: string, spec: string): Promise<void> {
   for (const [program, source] of programs) writeFileSync(join(app, `${program}.ts`), source);
   await run(app, "npm", ["install", "--no-audit", "--no-fund", spec]);
   await run(app, process.execPath, ["--input-type=module", "--eval", 'import "intentledger";']); // It needs no framework.
-  await run(app, "npm", ["install", "--no-audit", "--no-fund", ...framework]);
+  assert.match(await run(app, join(app, "node_modules/.bin/intentledger-serve"), ["--help"]), /^Usage/);
+  await run(app, "npm", ["install", "--no-audit", "--no-fund", ...framework, stripe]);
   await run(app, join(sdk, "node_modules/.bin/tsc"), ["--typeRoots", join(sdk, "node_modules/@types")]);
   for (const [program, source] of programs) {
     const cluster = await startCluster(1);
@@ -51,8 +53,8 @@ async function tryInstall(name: string, spec: string): Promise<void> {
 }
 
 const [root, own] = [checkout, sdk].map((dir) => {
-  const { version, engines, dependencies, peerDependencies, exports = {} } = manifestOf(dir);
-  return { version, engines, dependencies, peerDependencies, entries: Object.keys(exports) };
+  const { version, engines, dependencies, peerDependencies, exports = {}, bin = {} } = manifestOf(dir);
+  return { version, engines, dependencies, peerDependencies, entries: Object.keys({ ...exports, ...bin }) };
 });
 assert.deepEqual(root, own, "the root's package.json, which serves installs from git, has fallen behind the SDK's");
 

@@ -156,6 +156,7 @@ export class Attempt {
       span.set({ token });
       try {
         const claim = await this.#resolve(token, "cancel", options?.signal);
+        this.#outcomes.madeGood(claim, false);
         toolCallOf(this.#life)?.obtained(claim);
         return claim;
       } catch (error) {

@@ -1,12 +1,20 @@
 import { type Claim, type Intent, isSameSlot, namesSlot, overlap, wireIntent } from "./claim.js";
 import { isCode, LedgerError } from "./errors.js";
 import { CallEnd } from "./gen/intentledger/v1/ledger_pb.js";
+import type { FollowUp } from "./money.js";
 
 export interface CallOutcome {
   end: CallEnd;
   intent?: Intent & { span?: { from: bigint; to: bigint } };
   token?: string;
   inTheWay?: string[];
+}
+
+export interface FollowUpCall {
+  /** Without its span, so that it can be stored as JSON. */
+  intent: Omit<Intent, "span">;
+  purpose: FollowUp;
+  key: string;
 }
 
 /** The failures that were handed to a model as text. No code of the caller's has dealt with those. */
@@ -26,6 +34,8 @@ export class Outcomes {
   all: CallOutcome[] = [];
   /** The tools whose last call named no slot, as with bad arguments. Only a later success of the same tool makes up for that. */
   readonly malformed = new Set<string>();
+  /** The follow-ups that were not made. The ledger judges failures by slot, so it would take any other call of their sale for them. */
+  unmade: FollowUpCall[] = [];
   /** Why the latest call was left undone. */
   lastFailure: unknown;
   /** The refusals that showed plain code what stands in place of what it asked for. */
@@ -35,7 +45,7 @@ export class Outcomes {
   constructor(private readonly allowUndone: boolean | undefined) {}
 
   get anyFailed(): boolean {
-    return !this.allowUndone && (this.all.length > 0 || this.malformed.size > 0);
+    return !this.allowUndone && (this.all.length > 0 || this.malformed.size > 0 || this.unmade.length > 0);
   }
 
   succeeded(end: CallEnd.OBTAINED | CallEnd.KEPT, { token, intent, state }: Claim): void {
@@ -43,6 +53,17 @@ export class Outcomes {
     // After the release of a whole hold, nothing stands by which the ledger could see that earlier tries are made good.
     if (state === "compensated") this.all = this.all.filter((call) => !isFailureIn(call, intent));
     else if (this.all.length > 0) this.all.push({ end, token, intent: wireIntent(intent) });
+  }
+
+  leftUnmade(call: FollowUpCall, error: unknown): void {
+    this.lastFailure = error;
+    this.unmade.push(call);
+  }
+
+  /** Only the same follow-up makes an unmade one good, or the end of its sale: a cancel, or a new sale in its slot. */
+  madeGood({ intent, purpose, key, state, follows }: Claim, granted: boolean): void {
+    const endsSale = state === "compensated" || (granted && follows?.how !== "amend");
+    this.unmade = this.unmade.filter((call) => !(overlap(call.intent, intent) && (endsSale || (call.purpose === purpose && call.key === key))));
   }
 
   /** `token` is the effect that the call tried to change. With no intent, the call was a cancel. */
@@ -71,7 +92,11 @@ export class Outcomes {
   /** What a Finish says of the calls. It throws `unmet` for a failure that the ledger cannot be told of. */
   forFinish(step: string): CallOutcome[] {
     if (!this.anyFailed) return [];
-    const [tool] = this.malformed;
+    const [[tool], [followUp]] = [this.malformed, this.unmade];
+    if (followUp) {
+      const message = `UNMET: ${step} cannot finish while this is still to be done: ${followUp.purpose} ${JSON.stringify(followUp.key)}`;
+      throw new LedgerError("unmet", message, { cause: this.lastFailure, missing: followUp.intent });
+    }
     if (tool !== undefined) {
       const call = tool === PLAIN_CODE ? "a call" : `a call of ${JSON.stringify(tool)}`;
       throw new LedgerError("unmet", `the step's need is unmet: ${call} was left undone in ${step}`, { cause: this.lastFailure });

@@ -10,6 +10,7 @@ import { list, oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Line, Place } from "./line.js";
+import { isFollowUp } from "./money.js";
 import type { Outcomes } from "./outcomes.js";
 import { type Asked, type Plan, planOf, type Slot } from "./plan.js";
 import type { ProviderKind } from "./provider.js";
@@ -61,7 +62,13 @@ export class Performer {
       halfway ??= this.#madeRoom(flight);
       const error = halfway ? halfway.explain(cause) : cause;
       if (halfway && !hasAdvice(error)) toolCallOf(this.life)?.mention(halfway.advice);
-      this.failed(plan.intent, answer?.claim.follows?.token ?? plan.changes, error);
+      const { purpose, key = "", intent: { kind, subject } } = effect;
+      if (isFollowUp(purpose) && isCode(error, "not_performed")) {
+        this.outcomes.leftUnmade({ intent: { kind, subject }, purpose, key }, error);
+        toolCallOf(this.life)?.failed(error);
+      } else {
+        this.failed(plan.intent, answer?.claim.follows?.token ?? plan.changes, error);
+      }
       throw error;
     }
   }
@@ -114,6 +121,7 @@ export class Performer {
     const standing = amendedTo ?? held;
     this.resolver.accountFor(standing.token);
     this.outcomes.succeeded(differs ? CallEnd.KEPT : CallEnd.OBTAINED, standing);
+    this.outcomes.madeGood(held, granted);
     toolCallOf(this.life)?.obtained(standing, differs ? advice : undefined);
     return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs, ...(amendedTo && { amendedTo: amendedTo as Claim<unknown, R> }) };
   }

@@ -68,6 +68,18 @@ test("a caught refusal of a refund finishes no step", async () => {
   await assert.rejects(ledger.run({ task, step: "refund" }, apologize), { code: "unmet" });
 });
 
+test("a declined refund is made good only by the same refund", async () => {
+  const { task, pay, step } = await open();
+  await step("pay", pay({ purpose: "charge", amount: 100 }));
+  const refund = (key: string) => pay({ purpose: "refund", key, amount: 10 });
+  await ledger.run({ task, step: "refund" }, async (attempt) => {
+    await assert.rejects(attempt.perform({ ...refund("return-1"), call: () => Promise.reject(new Declined()) }), { code: "not_performed" });
+    await attempt.perform(refund("return-2"));
+    await assert.rejects(attempt.finish(), { code: "unmet", message: /return-1/ });
+    await attempt.perform(refund("return-1"));
+  });
+});
+
 test("two currencies are never added, and a key that a model left out is refused", async () => {
   const { task, bank, book, pay, step } = await open();
   const stays = [["tokyo", 30_000, "jpy"], ["paris", 200, "eur"]] as const;

@@ -69,6 +69,7 @@ export class Conversation {
       told: [...this.told],
       outcomes: outcomes.all,
       malformed: [...outcomes.malformed],
+      unmade: outcomes.unmade,
       turnRefused: refused,
       order: members.map(({ id }) => id),
       awaited: members.filter(({ state }) => state === "paused").map(({ id }) => id),
@@ -109,6 +110,7 @@ export class Conversation {
   async #resume(pause: Pause) {
     const { life, outcomes, resolver } = this.attempt.parts;
     outcomes.all = pause.outcomes;
+    outcomes.unmade = pause.unmade ?? [];
     for (const tool of pause.malformed) outcomes.malformed.add(tool);
     for (const token of pause.told) this.told.add(token);
     await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));

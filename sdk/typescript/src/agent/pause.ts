@@ -5,7 +5,7 @@ import type { Attempt } from "../attempt.js";
 import { encode, json } from "../codec.js";
 import { must } from "../errors.js";
 import { CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
-import { type CallOutcome, isFailure } from "../outcomes.js";
+import { type CallOutcome, type FollowUpCall, isFailure } from "../outcomes.js";
 import { wireAsk } from "./call.js";
 import type { Member } from "./turn.js";
 
@@ -19,6 +19,7 @@ export interface Memo {
   told: string[];
   outcomes: CallOutcome[];
   malformed: string[];
+  unmade?: FollowUpCall[];
   /** A call of the turn that paused was refused, so those that await approval must not be sent either. */
   turnRefused: boolean;
   /** The ids of that turn's calls, in the model's order. */
@@ -67,5 +68,5 @@ export function recallPause(attempt: Attempt, marks: ReadonlySet<string>, answer
   const own = pauses.findLast((earlier) => earlier.marks.some((mark) => marks.has(mark)));
   if (own || !answers) return own;
   const outcomes = pauses.flatMap((pause) => pause.outcomes).filter(isFailure);
-  return { approval: undefined, marks: [], told: [], outcomes, malformed: pauses.flatMap((pause) => pause.malformed), turnRefused: false, order: [], awaited: [], deferred: [] };
+  return { approval: undefined, marks: [], told: [], outcomes, malformed: pauses.flatMap((pause) => pause.malformed), unmade: pauses.flatMap((pause) => pause.unmade ?? []), turnRefused: false, order: [], awaited: [], deferred: [] };
 }
