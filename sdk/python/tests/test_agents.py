@@ -12,6 +12,7 @@ import pytest
 from scripted_agents import ASK, OpenAI, Pydantic, PydanticIter, PydanticStream
 
 import intentledger as il
+from intentledger._core.cluster import Cluster
 
 MAY, JUNE = {"start": "2030-05-03", "end": "2030-05-06"}, {"start": "2030-06-03", "end": "2030-06-06"}
 
@@ -579,3 +580,16 @@ def test_the_model_is_shown_only_the_arguments_that_it_could_have_written(agent,
     retry()
     for text in retry.prompts[0][0], retry.heard[1][0]:
         assert '"name":"Harbour"' in text and "sesame" not in text
+
+
+@pytest.mark.parametrize(("turn", "more"), [([book("Harbour")], []), ([book("Harbour"), pay(300)], ["OpenTurn"])])
+def test_only_a_turn_of_several_calls_costs_a_request(agent, monkeypatch, turn, more):
+    sent, do = [], Cluster.do
+
+    def counting(cluster, request, *args, **options):
+        sent.append(type(request).__name__.removesuffix("Request"))
+        return do(cluster, request, *args, **options)
+
+    monkeypatch.setattr(Cluster, "do", counting)
+    agent(turn, "Done.")()
+    assert [name for name in sent if "Turn" in name] == more and sent.count("Claim") == len(turn)

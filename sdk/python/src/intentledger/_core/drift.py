@@ -17,7 +17,7 @@ from enum import IntEnum
 from typing import TypeVar
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._model import Claim
+from .._model import Claim, Intent
 from ..errors import Drift
 from .asks import is_change
 from .effect import Effect
@@ -96,9 +96,8 @@ class DriftGuard:
         if claim.follows is not None:
             self.accounted(claim.follows.token)
 
-    def _concern(self, effect: Effect) -> Concern:
+    def _concern(self, own: Intent, follows: pb.Follows | None = None) -> Concern:
         """A name that only the ledger would fold may pass for another. The ledger still judges it."""
-        own, follows = effect.intent, effect.request.follows
         of_its_kind = [claim.intent for claim in list(self.owed.values()) if claim.intent.kind == own.kind.casefold()]
         in_its_slot = any((other.subject, other.span) == (own.subject.casefold(), own.span) for other in of_its_kind)
         if in_its_slot or (follows is not None and follows.token in self.owed):
@@ -112,7 +111,7 @@ class DriftGuard:
         place.change = next(filter(is_change, effects), None)
         place.guard = guard if guard in self._places else None
         needed = [need.intent for effect in effects for need in effect.request.needs]
-        place.concern = max(map(self._concern, effects))
+        place.concern = max(self._concern(effect.intent, effect.request.follows) for effect in effects)
 
         def goes_first(other: Place) -> bool:
             if other.concern > place.concern:
@@ -122,6 +121,11 @@ class DriftGuard:
         if needed or self.owed:
             place.after = frozenset(filter(goes_first, self._places.copy().difference(place.with_guards())))
         return place
+
+    async def let_others_start(self, intent: Intent) -> None:
+        """On an async caller's own loop. Of calls that are gathered, those with a greater concern then start first."""
+        for _ in range(Concern.SLOT - self._concern(intent)):
+            await asyncio.sleep(0)
 
     def accounting(self) -> AbstractContextManager[Place]:
         """Goes around a keep or a cancel."""
