@@ -3,7 +3,7 @@
 At d979f05 a turn held only its protected bookings, and only until a dry run. A cancel went ahead of a booking that a person then denied.
 A charge went beside a booking that was sold out, malformed, rejected by a guardrail or made by a sub-agent. LangChain's `create_agent` had
 no turns at all. An approval for 300 paid for a room of 450. We knew from 18 small programs, each with one such fault, all of which now hold.
-The rules are in [frameworks.md](../docs/frameworks.md#turns).
+The rules are in [turns.md](../docs/turns.md). The order and the approvals have since moved into the ledger: see [stored-turns.md](stored-turns.md).
 
 To check that the new tests can fail, we ran four of their files against the released SDK: 94 of 127 cases failed.
 

@@ -11,4 +11,4 @@ Holding all other runs to it would have refused for ever a workflow that is star
 
 **Cost.** A workflow whose refused activity was its first, and which makes an affected call before it asks, must catch `Stale` and go on in the same run.
 
-**Tests.** `test_each_workflow_that_asked_is_told_that_its_approval_is_out_of_date`, `test_another_run_cannot_bring_an_approval_that_was_out_of_date`.
+That mechanism went with [P38](P38-stale-approval-passes-the-third-time.md)'s fix. Test: `test_an_approval_that_is_out_of_date_stays_so_however_it_comes_back`.

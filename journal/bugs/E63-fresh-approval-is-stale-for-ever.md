@@ -6,4 +6,4 @@ A tester (a model) found it while trying to break the fix of [E30](E30-old-appro
 
 A refused activity's number was forgotten only if one with that number paused. Now any pause forgets it. So once a new question is open, the next approval is taken as its answer, also after a reset.
 
-Test: `test_a_fresh_approval_may_come_in_a_run_that_was_continued_as_new`.
+That mechanism went with [P38](P38-stale-approval-passes-the-third-time.md)'s fix. Test: `test_each_workflow_that_asked_has_its_own_approval`.

@@ -6,4 +6,4 @@ A tester (a model) found it while trying to break the fix of [E46](E46-stale-app
 
 An argument that was no JSON was left out whole. The digest of [E64](E64-digest-harms-an-activitys-arguments.md) covers both.
 
-Test: `test_an_approval_is_known_again_in_an_argument_that_is_no_json`.
+That mechanism went with [P38](P38-stale-approval-passes-the-third-time.md)'s fix. Test: `test_an_approval_that_is_out_of_date_stays_so_however_it_comes_back`.

@@ -6,4 +6,4 @@ A tester (a model) found it while trying to break the fix of [E71](E71-digest-mi
 
 A dataclass's or a model's fields are now read first.
 
-Test: `test_an_activity_that_need_not_ask_again_is_refused_only_twice`, with a stand-in for such a message.
+That mechanism went with [P38](P38-stale-approval-passes-the-third-time.md)'s fix. Test: `test_an_approval_that_is_out_of_date_stays_so_however_it_comes_back`.

@@ -1,13 +1,13 @@
 # P38: a stale approval passes the third time
 
-Status: open.
+Status: fixed.
 
-It is what the fix of [E68](E68-activity-that-need-not-ask-is-stale-for-ever.md) leaves, as its author (a model) saw. Under Temporal an approval that is out of date pays if two refusals of it are lost, or its workflow is reset twice.
-One is enough if the approval is not among the activity's arguments.
+It is what the fix of [E68](E68-activity-that-need-not-ask-is-stale-for-ever.md) left, as its author (a model) saw. Under Temporal an approval that was out of date paid if two refusals of it were lost, or its workflow was reset twice.
 
-**Tried.** [E46](E46-stale-approval-still-gets-through.md) refused it until an activity paused. That refused for ever one that has nothing to ask, since the SDK cannot see whether an activity holds an approval. To tell it would take a new parameter.
+**Cause.** A boolean does not say which question it answers. This bug's script and E68's test gave the adapter the same activities with the same arguments, and wanted opposite answers.
+So no rule over what an activity is told could pass both, and digests of its arguments and counts of its refusals only moved the hole.
 
-This bug's script and E68's test give the adapter the same activities with the same arguments, and want opposite answers. So no rule over what an activity is told can pass both.
-Only the workflow's history shows whether a refusal arrived. A blocking activity has no client to read that with, and a workflow that has heard may still keep its approval.
+**Fix.** An approval is the id of a [stored turn](../stored-turns.md), which the workflow passes back. That id is STALE for ever, and an activity that brings none has a fresh view.
+An activity that does not say which it brings is held to its first question. Once that is stale it fails as `ApprovalUnnamed`, with the upgrade step.
 
-Test: `test/known/run.py P38`.
+Tests: `test_an_approval_that_is_out_of_date_stays_so_however_it_comes_back`, and `approvals.txt`.

@@ -1,0 +1,13 @@
+# TU1: a model that never calls finishes its step
+
+Status: fixed.
+
+A reviewer (a model) found it in the manual. Without `requires`, a model that said "Your room is booked" and made no call finished its step, and every retry was handed those words.
+
+**Cause.** The adapters guessed that a step with no call needed none. Nothing in the run tells that from "Check-in is at three".
+
+**Fix.** In just that case the caller must have said what the step requires, if only `requires=[]`. Otherwise the run is Unmet, with that advice.
+Releasing the step in silence was rejected: its caller would still believe the words, and a second delivery could book what the first had called impossible.
+A model that makes one call and skips another is caught only by `requires`.
+
+Test: `test_a_model_that_only_talks_finishes_a_step_only_if_it_may`.
