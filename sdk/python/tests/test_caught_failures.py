@@ -1,6 +1,6 @@
 """A step whose code catches the failure of a protected call."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -76,3 +76,30 @@ def test_a_step_of_thousands_of_calls_finishes_once_its_one_failure_is_made_good
         return "seated"
 
     assert ledger.run(task, "seats", seat_everyone) == "seated"
+
+
+@pytest.mark.parametrize(
+    ("declined", "then", "finishes"),
+    [
+        ("refund return-1", "refund return-2", False),
+        ("refund return-1", "charge", False),
+        ("refund return-1", "refund return-1", True),
+        ("refund return-1", "cancel", True),
+        ("release", "release", True),
+    ],
+)
+def test_only_its_own_key_makes_a_declined_follow_up_good(ledger, task, hotel, declined, then, finishes):
+    def card(attempt, words, call=hotel.book):
+        purpose, _, key = words.partition(" ")
+        amount = {"refund": 80, "release": None}.get(purpose, 300)
+        options = {"provider": hotel.provider, "purpose": purpose, "key": key, "amount": amount, "request": words}
+        return attempt.perform(PAYMENT, call, **options).token
+
+    def work(attempt):
+        with pytest.raises(il.NotPerformed):
+            card(attempt, declined, decline)
+        attempt.cancel(sale) if then == "cancel" else card(attempt, then)
+
+    sale = ledger.run(task, "pay", lambda attempt: card(attempt, "hold" if declined == "release" else "charge"))
+    with nullcontext() if finishes else pytest.raises(il.Unmet):
+        ledger.run(task, "return", work)

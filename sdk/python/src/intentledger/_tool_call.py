@@ -11,7 +11,8 @@ from ._core.asks import Ask, Cancel, Keep, failure, is_change, put_in_turn
 from ._core.attempt import AttemptState
 from ._core.briefed import keep_briefed
 from ._core.call import Unsent
-from ._core.record import Entry
+from ._core.effect import Effect
+from ._core.record import ANY, Entry
 from ._core.turn import Member, Phase, end_call, sending
 from ._engine import Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
@@ -148,20 +149,23 @@ class _Recorder:
         elif isinstance(end, Performed):
             standing = end.amended_to or end.claim
             how = pb.CallEnd.KEPT if end.differs else pb.CallEnd.OBTAINED
-            self._add(pb.CallOutcome(end=how, token=standing.token, intent=intent_message(end.claim.intent)))
+            assert isinstance(ask, Effect)
+            opens_a_sale = not end.existed and not end.claim.amended
+            outcome = pb.CallOutcome(end=how, token=standing.token, intent=ask.request.intent)
+            self._add(outcome, follow_up=ask.follow_up or (ANY if opens_a_sale else ""))
             if self.call is not None and (end.differs or standing.disputed):
                 self.call.member.fail()
         elif isinstance(ask, Keep):
             self._add(pb.CallOutcome(end=pb.CallEnd.KEPT, token=end.token))
         else:
-            self._add(pb.CallOutcome(token=end.token))
+            self._add(pb.CallOutcome(token=end.token, intent=intent_message(end.intent)), follow_up=ANY)
 
-    def failed(self, outcome: pb.CallOutcome | None, error: BaseException, *, change: bool = False) -> None:
+    def failed(self, outcome: pb.CallOutcome | None, error: BaseException, **about: Any) -> None:
         if self.call is not None and is_signal(error):
             return  # Its adapter knows whether this is a pause, and records it as the tool ends.
         self._record.cause = error
         if outcome is not None:
-            self._add(outcome, change=change)
+            self._add(outcome, **about)
         if self.call is not None:
             self.call.error = error
             self.call.member.fail()
@@ -176,7 +180,9 @@ class _Recorder:
             outcome = None  # No retry can undo it, and it is listed for a person.
         elif isinstance(ask, Cancel) and isinstance(error, Invalid | NotFound):
             outcome = pb.CallOutcome(end=pb.CallEnd.FAILED)  # The token names nothing.
-        self.failed(outcome, error, change=is_change(ask) and not isinstance(error, Differs | Drift))
+        follow_up = ask.follow_up if isinstance(ask, Effect) and not isinstance(error, Differs) else ""
+        change = is_change(ask) and not isinstance(error, Differs | Drift)
+        self.failed(outcome, error, change=change, follow_up=follow_up)
         if isinstance(error, Differs) or (isinstance(error, Conflict) and not is_change(ask)):
             self._record.shown.update(standing)
         if isinstance(error, Stale):
@@ -185,6 +191,6 @@ class _Recorder:
             for lost in (c for c in claims if c.token in held and c.state == "compensated"):
                 self._add(pb.CallOutcome(end=pb.CallEnd.FAILED, intent=intent_message(lost.intent)))
 
-    def _add(self, outcome: pb.CallOutcome, *, change: bool = False) -> None:
+    def _add(self, outcome: pb.CallOutcome, **about: Any) -> None:
         tool, id = ("", None) if self.call is None else (self.call.member.tool, self.call.member.id)
-        self._record.add(Entry(outcome, tool, id, change), self._place)
+        self._record.add(Entry(outcome, tool, id, **about), self._place)

@@ -2,9 +2,12 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import get_args
 
 from .._gen.intentledger.v1 import ledger_pb as pb
+from .._gen.intentledger.v1 import money_pb
 from .._model import Intent, Needs
+from .._money import FollowUp
 from .makers import Maker
 
 
@@ -22,3 +25,10 @@ class Effect:
 
     def __post_init__(self) -> None:
         self.request.start_unread = pb.StartUnread.ALWAYS if self.needs_token else pb.StartUnread.IF_NEEDED
+
+    @property
+    def follow_up(self) -> str:
+        """Its purpose and key, or "" if it is no capture, release, addition or refund."""
+        terms = self.request.terms or money_pb.Terms()
+        purpose = terms.purpose.name.lower()
+        return f"{purpose} {terms.key}" if purpose in get_args(FollowUp) else ""

@@ -5,11 +5,13 @@ from dataclasses import dataclass
 from typing import Any
 
 from .._gen.intentledger.v1 import ledger_pb as pb
+from .._model import intent_from
 from .._values import decode
 from ..errors import Unmet
 
 FAILURES = pb.CallEnd.FAILED, pb.CallEnd.CANCEL_FAILED
 HELD = pb.CallEnd.OBTAINED, pb.CallEnd.KEPT
+ANY = "any"
 _MAX_SINCE_PAUSE = 200
 _MAX_OUTCOMES = 1000  # Half of what a Finish may carry.
 
@@ -26,9 +28,12 @@ class Entry:
     """It is the failure of a call that may have changed an effect."""
     waiting: bool = False
     """It has failed only in that it is waiting for an approval."""
+    follow_up: str = ""
+    """The purpose and key of a follow-up that was made, or is still to be. It is ANY for a call that opens or ends a sale."""
 
     def stored(self) -> dict[str, Any]:
-        return {**vars(self), "outcome": self.outcome.to_json()}
+        """It leaves out what is unset, which a worker of an earlier release may not know."""
+        return {**{name: value for name, value in vars(self).items() if value}, "outcome": self.outcome.to_json()}
 
     @classmethod
     def restored(cls, stored: dict[str, Any]) -> "Entry":
@@ -105,7 +110,11 @@ class CallRecord:
     def _from_first_failure(self, result: bytes) -> list[pb.CallOutcome]:
         unmended: set[str] = set()
         outcomes: list[pb.CallOutcome] = []
+        if failed := self._failed_follow_ups():
+            raise Unmet.of([intent_from(intent) for intent in failed], decode(result))
         for entry in self.entries:
+            if entry.failed and entry.follow_up:
+                continue
             if entry.unnamed:
                 unmended.add(entry.tool)
                 continue
@@ -118,6 +127,18 @@ class CallRecord:
         if len(outcomes) > _MAX_OUTCOMES:
             outcomes = _unsettled(outcomes)
         return outcomes + [pb.CallOutcome(end=pb.CallEnd.KEPT, token=token) for token in sorted(self._accepted())]
+
+    def _failed_follow_ups(self) -> list[pb.Intent]:
+        """The ledger judges a failure by its slot, so to it one refund would make up for another that has failed."""
+        failed: list[tuple[str, pb.Intent]] = []
+        for entry in self.entries:
+            if not entry.follow_up or (intent := entry.outcome.intent) is None:
+                continue
+            if entry.failed:
+                failed.append((entry.follow_up, intent))
+            else:
+                failed = [(name, of) for name, of in failed if of != intent or entry.follow_up not in (name, ANY)]
+        return [intent for _, intent in failed]
 
     def _accepted(self) -> set[str]:
         """A caller that was told what stands, and ends its work, keeps it. It may lack a tool to say so.
