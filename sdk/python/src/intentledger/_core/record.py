@@ -29,7 +29,7 @@ class Entry:
     waiting: bool = False
     """It has failed only in that it is waiting for an approval."""
     follow_up: str = ""
-    """The purpose and key of a follow-up that was made, or is still to be. It is ANY for a call that opens or ends a sale."""
+    """The purpose and key of a follow-up. It is ANY for a call that opens or ends a sale."""
 
     def stored(self) -> dict[str, Any]:
         """It leaves out what is unset, which a worker of an earlier release may not know."""
