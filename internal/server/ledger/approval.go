@@ -98,7 +98,7 @@ func (u stepTurns) ask(r *v1.PauseTurnRequest, replaced *question) *wire.Questio
 		asked.View = replaced.View
 	}
 	asked.Undone = slices.DeleteFunc(u.unmade(), func(earlier *wire.CallTerms) bool {
-		return slices.ContainsFunc(asked.Calls, func(now *wire.CallTerms) bool { return now.Unmade.EqualVT(earlier.Unmade) })
+		return slices.ContainsFunc(asked.Calls, func(now *wire.CallTerms) bool { return now.Unmade.EqualVT(earlier.Unmade) && now.Money.EqualVT(earlier.Money) })
 	})
 	return asked
 }
@@ -204,7 +204,15 @@ func (u stepTurns) withUnmade(known []*v1.CallOutcome) []*v1.CallOutcome {
 	if u.step.turns == nil {
 		return known
 	}
-	unmade := u.unmade()
+	var unmade []*wire.CallTerms
+	var followUps []*v1.CallOutcome // They go last, because no other success in their slot makes them good.
+	for _, terms := range u.unmade() {
+		if !isFollowUp(terms.Money.GetPurpose()) {
+			unmade = append(unmade, terms)
+		} else if !u.hasFollowedUp(terms) {
+			followUps = append(followUps, terms.Unmade)
+		}
+	}
 	for _, failure := range unmade {
 		if failure.Unmade.Intent == nil {
 			continue
@@ -220,5 +228,18 @@ func (u stepTurns) withUnmade(known []*v1.CallOutcome) []*v1.CallOutcome {
 	for _, terms := range slices.CompactFunc(unmade, (*wire.CallTerms).EqualVT) {
 		outcomes = append(outcomes, terms.Unmade)
 	}
-	return append(outcomes, known...)
+	return slices.Concat(outcomes, known, followUps)
+}
+
+// hasFollowedUp reports whether a capture, release, addition or refund has been made, by any step.
+func (u stepTurns) hasFollowedUp(terms *wire.CallTerms) bool {
+	wanted := slotOf(terms.Unmade.Intent)
+	sales := u.firstHolders(&wanted, MaxRefusalClaims)
+	if len(sales) == 0 {
+		return terms.Money.Purpose == purposeRelease && u.lastEndedHold(&wanted) != nil
+	}
+	return slices.ContainsFunc(sales, func(sale *claim) bool {
+		part := u.partWithKey(sale, terms.Money)
+		return part != nil && part.commitSeq != 0 && !part.failed()
+	})
 }

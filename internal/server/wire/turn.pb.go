@@ -347,7 +347,7 @@ type CallTerms struct {
 	Unmade        *v1.CallOutcome        `protobuf:"bytes,2,opt,name=unmade,proto3" json:"unmade,omitempty"` // What a Finish is judged by, if the call is never made.
 	Provider      string                 `protobuf:"bytes,3,opt,name=provider,proto3" json:"provider,omitempty"`
 	Amount        *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // Absent if it comes from the call's needs.
-	Money         *v1.Terms              `protobuf:"bytes,6,opt,name=money,proto3" json:"money,omitempty"`          // Its purpose and currency.
+	Money         *v1.Terms              `protobuf:"bytes,6,opt,name=money,proto3" json:"money,omitempty"`          // Its purpose, currency and key.
 	Since         uint64                 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`         // An effect that was granted from this offset on makes it good.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
