@@ -42,7 +42,7 @@ What went is the deciding. `approval.py` fell from 116 lines to 42, `pauses.py` 
 The age of an approval is judged by the rule that already judged views. The only new line in that rule puts the approval's view in place of the one that a request sends.
 The model's "STALE for ever" needs no stored flag, since the view never gains another's change.
 
-No approver's name is stored. None of the five frameworks passes one to the run, so the field would always be empty.
+No approver's name is stored. No adapter is told who answered, so the field would be empty. The task's history has the question and its answer.
 
 **Temporal activities that do not pass the id** cannot be told apart, as P38 shows. They are held to their first question, and fail with the upgrade step once it is stale.
 They fail under a new type, because a workflow that asks again on `Stale` would ask a person for ever. A workflow that has no question of its own gets the step's oldest view.

@@ -98,7 +98,9 @@ func (u stepTurns) ask(r *v1.PauseTurnRequest, replaced *question) *wire.Questio
 		asked.View = replaced.View
 	}
 	asked.Undone = slices.DeleteFunc(u.unmade(), func(earlier *wire.CallTerms) bool {
-		return slices.ContainsFunc(asked.Calls, func(now *wire.CallTerms) bool { return now.Unmade.EqualVT(earlier.Unmade) && now.Money.EqualVT(earlier.Money) })
+		return slices.ContainsFunc(asked.Calls, func(now *wire.CallTerms) bool {
+			return now.Unmade.EqualVT(earlier.Unmade) && now.Money.EqualVT(earlier.Money)
+		})
 	})
 	return asked
 }
