@@ -76,3 +76,17 @@ figure at that rate, only that arrivals were on time.
 A step lasts 6.7 s, so placing its effects at the time it was due would hide a failover from the window after the event,
 and placing them at its end would drop the ones that never end. An effect counts at its longest request. For a frozen node
 at 2,000 effects/s, the report gave a p99 of 129.0 ms for the next 30 s, and a separate script over the history 128.7 ms.
+
+## Holds, captures, refunds and entries
+
+The ledger now says how much money has moved, so a wrong sum is a new way to be wrong. `wrong_entries` adds up each task's entries by
+provider, paid and held, and compares them with that provider's own books. It uses none of the ledger's totals.
+
+| option | why not, or what it gave |
+| --- | --- |
+| Make every paying trip hold and capture | One more effect for each trip, so no figure would be comparable with 0.6.0's. |
+| `hold` and `refund` as chances that default to 0 | Chosen. The older workloads make the same calls, and those that pay have their entries audited too. |
+
+A refund is asked for by two steps under one key, so a second one shows as a duplicate. `stated-money.json --scale 0.25 --random-faults 5s`
+made 36,010 effects, with 2,587 holds, 2,559 captures and 1,622 refunds, and its audit was clean. To see that the item can fail,
+`test/plantedtrips` enters an amendment with its whole total: 415 wrong entries in 1,763 paid trips, against none in 1,776 without the bug.

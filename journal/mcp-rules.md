@@ -65,3 +65,18 @@ The earlier figure, 0.6 ms on 3.3 ms, was from a calmer one, so the two do not c
 
 The ledger tells a repeat by its request's bytes, and those now include the variables. I first sent a refused repeat again with the stored bytes only if the effect
 itself matched. A run against the released binary showed that an amended effect was missed, so the proxy looks at every part.
+
+## Why the proxy opens no stored turn
+
+`OpenTurn` takes all of a turn's calls at once, in one attempt. MCP does not say which calls belong to one turn, and each call is an attempt of its own.
+
+| Option | Why not |
+| --- | --- |
+| Gather the calls that arrive within some time into a turn | It is the window again, and every lone call waits for it. |
+| One attempt and one turn for a whole session | A turn is not known when its first call must go, and one failure would withhold all later calls. |
+| Leave the order to the ledger's rule on owed bookings, and to the notes that failed calls leave | Chosen. It also holds between proxies. |
+
+## A charge's amount
+
+The ledger can take what is already paid off a charge, and grant the rest. The proxy passes the model's arguments on unchanged, so the provider would
+charge the whole while the ledger recorded the rest. It therefore marks every charge and capture as `Net`: the amount is the call's own.
