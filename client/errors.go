@@ -25,7 +25,7 @@ var (
 	ErrParked = errors.New("the step is parked behind a claim in doubt")
 	// ErrConflict means that overlapping claims hold the slot, or that the request does
 	// not fit the state of its claim or task, or that another step has already replaced the
-	// effect that this one cancelled.
+	// effect that this one cancelled, or that the step was first begun with another Input.
 	ErrConflict = errors.New("conflict")
 	// ErrDrift means that effects of earlier attempts must first be kept or cancelled.
 	ErrDrift = errors.New("an inherited effect is not accounted for")

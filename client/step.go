@@ -51,6 +51,9 @@ type Step struct {
 	// LeaveUnfounded lets the step finish although it has changed bookings that a charge needs. The
 	// charge is listed for a person until another step puts it right.
 	LeaveUnfounded bool
+	// Input is what the job was asked to do, such as its message. A step that was first begun with
+	// another is ErrConflict, and is not handed the stored result. JSON is compared by value.
+	Input []byte
 	// StandsAlone says that the step never finishes, and each effect is complete. Its death is then not listed.
 	StandsAlone bool
 	// Approval is what Attempt.Pause returned, once a person has said yes. The attempt acts on the task as it
@@ -145,7 +148,7 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 	for via, lost := c, 0; ; {
 		sent := c.leases.now()
 		begun := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
-			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease),
+			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease), Input: s.Input,
 			Takeover: takeover, Rank: s.Rank, Reopen: reopen, Resumes: s.Resumes, Approval: s.Approval, Requires: s.Requires, WaitMs: w.next(),
 		}}}, nil)
 		res, err := begun.Result, begun.Err

@@ -172,7 +172,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	if c.Requires != "" {
 		step.Requires = []*client.Intent{{Kind: c.Requires, Subject: c.RequiresSubject, Span: span(c.RequiresIn, c.RequiresOut)}}
 	}
-	step.Approval = c.Approval
+	step.Approval, step.Input = c.Approval, []byte(c.Input)
 	if c.Reopen {
 		step.Reopen = d.undone.Load()
 	}
