@@ -76,6 +76,9 @@ func runImport(ctx context.Context, args []string) error {
 			rows[i].Err = backup.CheckDoubts(row.Effect, *asTyped)
 		}
 	}
+	if !*asTyped {
+		backup.RefuseRounded(rows)
+	}
 	err = node.withOptions(ctx, func(o backup.Options) error {
 		return withProgress(func() error { return backup.Import(ctx, o, rows) }, func() string {
 			return fmt.Sprintf("Sent %d of %d rows.", o.Progress.Rows.Load(), len(rows))

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -87,6 +88,16 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 
 // checkIDs refuses an effect if one of the names by which it will be looked for matches a pattern.
 func checkIDs(effect *v1.ImportRequest, pattern *regexp.Regexp, problem string) error {
+	for field, text := range idsOf(effect) {
+		if pattern.MatchString(text) {
+			return fmt.Errorf("%s: %s %s", field, text, problem)
+		}
+	}
+	return nil
+}
+
+// idsOf gives the field and the text of each value that a spreadsheet may have taken for a number.
+func idsOf(effect *v1.ImportRequest) iter.Seq2[string, string] {
 	ids := [][2]string{
 		{"task", effect.Task}, {"step", effect.Step}, {"kind", effect.Intent.Kind}, {"subject", effect.Intent.Subject},
 		{"budget", effect.Budget}, {"request", string(effect.Request)}, {"receipt", string(effect.Receipt)}, {"id", effect.Terms.GetKey()},
@@ -94,12 +105,13 @@ func checkIDs(effect *v1.ImportRequest, pattern *regexp.Regexp, problem string) 
 	for _, need := range effect.Needs {
 		ids = append(ids, [2]string{"needs", need.Intent.GetSubject()})
 	}
-	for _, id := range ids {
-		if field, text := id[0], strings.Trim(id[1], `" `); pattern.MatchString(text) {
-			return fmt.Errorf("%s: %s %s", field, text, problem)
+	return func(yield func(field, text string) bool) {
+		for _, id := range ids {
+			if !yield(id[0], strings.Trim(id[1], `" `)) {
+				return
+			}
 		}
 	}
-	return nil
 }
 
 // CheckDoubts refuses the values that are often wrong, but may be right, unless they are meant as typed.
@@ -108,7 +120,7 @@ func CheckDoubts(effect *v1.ImportRequest, asTyped bool) error {
 		return nil
 	}
 	return cmp.Or(
-		checkIDs(effect, zeroFilled, "may have been rounded to 15 digits by a spreadsheet; format the column as text and fill it in again, or else add --as-typed"),
+		checkIDs(effect, zeroFilled, mayBeRounded),
 		CheckReceipt(string(effect.Receipt), false))
 }
 
