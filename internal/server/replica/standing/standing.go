@@ -3,7 +3,7 @@
 //
 // Raft assumes that a disk never does, and an old disk looks like a good one from inside. So a
 // restarted replica stays out of Raft until the witness, every other voter or an operator vouches
-// for it. docs/recovery.md has the rules and their reasons.
+// for it. journal/recovery-rules.md has the rules and their reasons.
 package standing
 
 import (
