@@ -28,7 +28,7 @@ two releases: a limit on pulls, and a guard against repeats. Mending and the bac
 
 - **A place in line is a lease.** My first sketch had `Take` and `Leave`. A replica can end in a dozen ways, and one missed `Leave` would stop all rebuilding on a shard. Now a transfer asks in every tick, and is forgotten when it stops.
 - **The line is in order of arrival.** With the old count of pulls, a replica that has no good copy anywhere would take its turn again and again, ahead of those that can be mended.
-- **A mending keeps its turn while it waits for a snapshot.** That also bounds its memory to one task for each turn, which was the second half of [J19](bugs/J19-mending-passes-the-memory.md).
+- **A mending keeps its turn while it waits for a snapshot.** That also bounds its memory to one task for each turn, which was the second half of [J19](bugs/J19-mending-holds-a-whole-history.md).
 - **A peer that answers no ping is passed over at once.** In a line, half a second for each of 48 replicas would add up.
 - **A backup lines up only the partitions that are behind.** One that keeps up gets only what was written since its last poll. With all in line, 1,200 quiet partitions at a round trip of 30 ms could be polled only every 4.5 s.
 - **A node cannot tell whose bytes are arriving,** only that a long transfer from that peer is getting on. So that excuses silence for a minute at most.

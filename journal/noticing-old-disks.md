@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two losses had been left open as impossible. [J32](bugs/J32-two-disks-go-back.md): after a reboot, two old disks of three look like a power cut.
+Two losses had been left open as impossible. [J32](bugs/J32-two-copies-go-back-across-a-reboot.md): after a reboot, two old disks of three look like a power cut.
 [I71](bugs/I71-away-voters-that-hear-nobody.md): nodes that missed a recovery look to themselves like the survivors of a failure. Both proofs assume that only the nodes' bytes are evidence.
 There are three other parties.
 

@@ -13,4 +13,7 @@ and a spreadsheet's errors such as `#N/A`. A long number with only zeros after i
 **Tests.** `TestWhatCouldBeMisreadIsRefused` and `TestFlagsAreHeldToTheRulesOfCells`. The tester's script passed before the fix, by accident: one of its rows was
 refused for its receipt, and the other was imported wrongly. Both are now refused.
 
-**Cost.** One real id of 17 digits in a hundred needs `--as-typed`, and that flag then lets a rounded one pass too. A rounded id of 16 digits cannot be told from a real one.
+**Cost.** One real id of 17 digits in a hundred needs `--as-typed`, and that flag then lets a rounded one pass too.
+
+**Ids of 16 digits.** A rounded one ends in 0, and so does one real id in ten. So it is refused unless another id in its column has a digit after the 15th, which shows that the column was kept as text.
+A column with both kinds of cell still passes. The test is `TestAnIDOf16DigitsThatEndsInZeroNeedsAColumnThatWasKeptWhole`.

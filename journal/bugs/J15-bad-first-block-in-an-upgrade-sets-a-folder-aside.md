@@ -1,6 +1,6 @@
 # J15: One bad block in the upgrade from the first release sets a whole folder aside
 
-Status: open.
+Status: a limit, with a way out.
 
 Two independent checks, by models, met this. A table's first block holds the groups' marks, and format 1 has no second copy of them. One such node is rebuilt from its peers. With two the
 partitions wait for `vouch`, and with three the operator must go back.
@@ -14,5 +14,4 @@ Two other cures were built on real nodes, and thrown away.
 | Correct one bit of that block from its CRC-32C | The script below passes. But of 400,000 blocks of 8 KiB with a sector of garbage, 3 passed for one flipped bit, and no second checksum would catch them. A wrong mark or record would then be served, where today a single such node is safely rebuilt. |
 | The same, but trust only the marks, and make a hole of the block's other records | The folder is still set aside. That block also holds the node's own records, which no peer has and format 1 stores once. |
 
-Shown on real nodes by [bad_blocks_stop_the_upgrade.py](../../test/known/finds/admitted/bad_blocks_stop_the_upgrade.py) with `--marks`. With the bit flipped on two nodes
-nothing could be read. With it on one, all could.
+**The way out** is now [salvage](../salvage.md), which needs no backup. It reads the folders that were set aside, and lost nothing in `TestReleasedFoldersThatStopTheUpgradeAreSalvaged`.

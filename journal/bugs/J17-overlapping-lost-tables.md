@@ -1,14 +1,11 @@
 # J17: Every replica loses a large table, and their keys overlap
 
-Status: open.
+Status: a limit, with a way out.
 
-The project's journal admits this, and a model that read it listed it. Those keys cannot be read, even where each record has a good copy. Nothing was built.
+The project's journal admits this, and a model that read it listed it. Those keys cannot be read, even where each record has a good copy.
 
 The suggestion was to merge what the replicas' other files hold. Those are true pieces of histories, but they cannot show that nothing is missing. Replicas flush the same tasks at about
 the same times, so a task may have been in all three lost tables and nowhere else. It would pass for new, and book again. So a merge needs an operator's word and a hold, which is the second cure
 of [J18](J18-one-lost-record-stops-its-partition.md).
 
-So no cure without an operator is possible, and the one with an operator was not attempted. A restore from a backup gives the same hold today.
-
-Shown on real nodes by [lost_tables_with_overlapping_keys.py](../../test/known/finds/admitted/lost_tables_with_overlapping_keys.py). Three small tables are enough if
-their parities go too. With one damaged node it passes.
+So no cure without an operator is possible. **The way out** is now [salvage](../salvage.md), which needs no backup. Test: `TestASalvageJoinsWhatOverlappingLostTablesLeave`.

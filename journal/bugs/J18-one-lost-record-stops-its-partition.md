@@ -1,6 +1,6 @@
 # J18: One record with no good copy stops all of its partition
 
-Status: open.
+Status: a limit, with a way out.
 
 The manual admits this, and a model that read it listed it. All of the partition's tasks are unavailable until a copy of the record turns up, or the cluster is restored. No answer is wrong.
 `TestWhatHasNoGoodCopyStaysUnavailable` stages it.
@@ -16,5 +16,4 @@ The first is the better one. It would also narrow [J16](J16-bad-keys-in-an-upgra
 
 It was weighed again and left, with no attempt. Neither cure is small, and one scan that passed over a hole in silence would turn this outage into a wrong answer.
 
-Shown on real nodes by [one_lost_record_stops_its_partition.py](../../test/known/finds/admitted/one_lost_record_stops_its_partition.py). It passes if one node keeps its
-copy.
+**The way out** is now [salvage](../salvage.md), which needs no backup. It closes the one task, and saves the others. Test: `TestASalvageClosesOnlyTheTasksThatHaveNoGoodCopy`.

@@ -1,6 +1,6 @@
 # J19: Mending holds a task's whole history in memory
 
-Status: open.
+Status: fixed. A task that is too large now waits, which is a limit.
 
 The project's own journal or manual admitted this, and a model that read them listed it. With one bad record in a task of 150 MB, a node of 256 MiB took 827 MiB. It held its own pieces, a peer's,
 their join, the folded task and the store's batch.
@@ -11,9 +11,12 @@ opens again. Nothing is given up before the whole snapshot has come. It costs a 
 If no snapshot is on its way for 5 s, the task is put together in memory as before. That is so if every replica of the partition is damaged, if the leader is of an earlier release, or if the replica has lost entries of its log too.
 With a different record of that task lost on each node, they took 826 to 966 MiB.
 
-A tester (a model) found a second way, as K2, with whole peers. The 16 MiB are for each replica, and all damaged replicas gather at once and keep their pieces while they wait for a snapshot.
-A node of 256 MiB with a bad record in each of 32 tasks of 15 MB, in 48 partitions, took 266 to 328 MiB. No fix was tried. A node's replicas would have to share one allowance.
+A tester (a model) found a second way, as K2, with whole peers. All damaged replicas gathered at once, so a node of 256 MiB with a bad record in each of 32 tasks of 15 MB took 266 to 328 MiB.
 
-A cure for the first would fold and write the task a piece at a time. The fold reads back what it has written, which the hole forbids. And widening the hole to the whole task would hide this replica's good pieces from peers that need them. I did not build it.
+**Fix.** A node's replicas [take turns](../bulk-data.md). A mending gives up a task once it has gathered an eighth of `--memory`, and waits for a snapshot. If no replica is whole, `status` says to restart one node with more memory.
+That is an outage where there was an overrun, but in a container the overrun was a kill at every start.
 
-[mending_a_large_task_passes_the_memory.py](../../test/known/finds/admitted/mending_a_large_task_passes_the_memory.py) shows it on real nodes. It passes with one damaged node.
+To fold and write the task a piece at a time would need no more memory. But the fold reads back what it has written, which the hole forbids.
+A replica that has also lost entries of its log is not bounded, since no snapshot can take its place.
+
+Test: `TestATaskThatIsTooLargeToMendWaitsForOneNodeWithMoreMemory`.

@@ -1,19 +1,16 @@
 # J21: three ways in which a revoked key, or its work, lives on
 
-Status: open.
+Status: two are fixed. The third is a limit.
 
-The project's own manual admitted these. One is narrowed, and none is gone.
+The project's own manual admitted these.
 
-**A node that is cut off honours the key.** A revocation now waits for every node that can be reached, and names the others. A node that starts asks its peers first; see
-[A2](A2-revoked-key-works-after-restart.md). What is left is a running node that hears from nobody who knows, together with a majority of some partition. It cannot tell that from
-a directory that is down, in which known keys are promised to work. So no fix keeps both promises.
+**A restore brought back a key that was revoked after the backup.** Nothing in a backup can show that, so its keys are now suspended until an operator confirms them. That had been rejected because it stops
+every worker, but the hold stops them anyway. Their calls are `unavailable`, so they wait. If the old cluster had revoked the key that restores, nobody could confirm another, so `restore` asks for one to be named first.
 
-**A restore brings back a key that was revoked after the backup.** Nothing in the backup can show that. Suspending all restored keys would stop every worker and
-the restore's own key, in every restore. A recovery from disks now keeps any revocation that one node has; see [R1](R1-directory-ignores-changes-after-recovery.md).
+**Keys that a revoked key made stayed valid.** A key now records its maker, and a revocation suspends its descendants. To revoke them would make a mistake final. To refuse until the operator chooses would leave
+a leaked key working. The caller's own key is spared, and so by default are a first key's descendants, since the manual's setup makes the lasting keys with it and then revokes it.
 
-**Keys that a revoked key made stay valid.** The manual's own setup makes the lasting keys with the first one, and then revokes that. Revoking descendants would lock its users out.
+**Limit.** A running node that hears from nobody who knows, and has a partition's majority, honours the key until it reconnects. It cannot tell that from a directory that is down, in which known keys
+are promised to work. The same holds after `--restored` on every disk, where no key is known to be good with which to confirm the others.
 
-None of these three was built. The first two need a fact that the node cannot have.
-
-Shown on real nodes by [restore_revives_a_revoked_key.py](../../test/known/finds/admitted/restore_revives_a_revoked_key.py). That is the second of the three. The other
-two have no script.
+Tests: `TestASecuredClusterKeepsItsNamespacesAndKeys` and `TestARevokedKeysDescendantsAreSuspended`.

@@ -1,6 +1,6 @@
 # J32: Two copies of a write go back in time across a reboot
 
-Status: open.
+Status: narrowed. The rest is a limit.
 
 The manual admits this, and a model that read it listed it. The write is forgotten with no warning, and its slot can be granted again.
 
@@ -16,7 +16,11 @@ I looked for evidence in the cases where C ran on, and found none that is sound:
 | A committed entry that A and B lack | One old disk and one follower that lags look the same, and that loses nothing. |
 | A later term | C may have raised it alone. |
 
-What narrows it: with no reboot the [witness brings the hold](FA2-old-folders-pass-with-no-hold.md), and after one `--restored` does. If C has the write, its report saves it.
-Only a party outside the nodes could notice the rest, such as a client that remembers what it was told.
+That proof leaves out all evidence but the bytes; see [noticing-old-disks.md](../noticing-old-disks.md).
 
-Shown on real nodes by [two_disks_go_back_across_a_reboot.py](../../test/known/finds/admitted/two_disks_go_back_across_a_reboot.py). It passes with `--restored`.
+**Fix.** A folder that is a copy counts as an old disk, by the birth time of its newest segment. A backup that has seen more holds the ledger. With no reboot the
+[witness brings the hold](FA2-old-folders-pass-with-no-hold.md).
+
+**Limit.** Block snapshots, and files that are overwritten in place, keep their birth times. Only `--restored` or a later backup then brings the hold.
+
+Tests: `TestMostFoldersThatAreCopiesBringAHoldAfterAReboot` and `TestABackupThatHasSeenMoreHoldsEveryPartitionOnce`.

@@ -156,6 +156,15 @@ func (f *Folder) removeUnlisted(names []string) error {
 	return nil
 }
 
+func (f *Folder) removeAllUnlisted() error {
+	entries, err := os.ReadDir(f.dir.Name())
+	var names []string
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return errors.Join(err, f.removeUnlisted(names))
+}
+
 func (m Manifest) names() map[string]bool {
 	names := map[string]bool{}
 	if m.Catalog.Name != "" {

@@ -15,6 +15,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/facts"
+	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -57,10 +58,14 @@ func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest, 
 	if err != nil {
 		return r.result, err
 	}
-	if err := r.create(ctx, o, shape); err != nil {
+	level, hasSuspended := f.Manifest().Level, suspended > 0 && o.Client.Key() != ""
+	if hasSuspended {
+		level = max(level, wire.MoneyLevel) // An earlier node would honour a suspended key.
+	}
+	if err := r.create(ctx, o, shape, level); err != nil {
 		return r.result, err
 	}
-	if suspended > 0 && o.Client.Key() != "" {
+	if hasSuspended {
 		r.warn("%d of the backup's API keys are suspended, since it cannot show a revocation after its time. "+
 			"Revoke those that you do not trust, and then run intentledger key confirm --all", suspended)
 	}
@@ -143,7 +148,7 @@ func (r *restorer) warn(format string, args ...any) {
 	}
 }
 
-func (r *restorer) create(ctx context.Context, o Options, shape *v1.InitRequest) error {
+func (r *restorer) create(ctx context.Context, o Options, shape *v1.InitRequest, level uint32) error {
 	m := r.folder.Manifest()
 	request := shape.CloneVT()
 	request.Restore = m.Name()
@@ -164,8 +169,8 @@ func (r *restorer) create(ctx context.Context, o Options, shape *v1.InitRequest)
 		return fmt.Errorf("%w: a restore takes the place of init, so start the nodes on empty data folders", ErrInUse)
 	case found.RestoredFrom != m.Name():
 		return fmt.Errorf("%w: it was made from the backup %s, and this is %s; start the nodes on empty data folders", ErrInUse, found.RestoredFrom, m.Name())
-	case found.Level < m.Level:
-		return fmt.Errorf("the backup is of level %d, and the nodes know only level %d; start a later release on empty data folders", m.Level, found.Level)
+	case found.Level < level:
+		return fmt.Errorf("this restore needs level %d, and the nodes know only level %d; start a later release on empty data folders", level, found.Level)
 	}
 	cl.patience = writePatience
 	r.cluster, r.result.Routes = cl, found.Routes

@@ -109,8 +109,10 @@ func (f *Folder) Salvage(ctx context.Context, paths []string, progress *Progress
 			return s.result, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	err = s.writeTo(f)
-	return s.result, err
+	if err := s.writeTo(f); err != nil {
+		return s.result, errors.Join(err, f.removeAllUnlisted())
+	}
+	return s.result, nil
 }
 
 // read goes on without a log or a state that is damaged beyond use.
