@@ -37,8 +37,8 @@ var nextRelease = []overlay.Edit{
 		New: "int32(r.GetResolution()), map[int32]string{1: `adopt`, 2: `cancel`, 99: `flag`})",
 	},
 	{
-		File: "internal/server/ledger/resolve.go", Old: "\tif seen := s.seq(c);",
-		New: "if r.Resolution == 99 {\nx.record(&fact{kind: 99, attempt: s.began, claim: c.at}, s, nil)\n}\nif seen := s.seq(c);",
+		File: "internal/server/ledger/resolve.go", Old: "\tif seen := max(s.seq(named),",
+		New: "if r.Resolution == 99 {\nx.record(&fact{kind: 99, attempt: s.began, claim: c.at}, s, nil)\n}\nif seen := max(s.seq(named),",
 	},
 	{
 		File: "internal/server/wire/level.go", Old: "\tswitch {\n",
