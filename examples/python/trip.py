@@ -64,11 +64,12 @@ def show(title):
 
 
 trip = f"trip-{uuid.uuid4()}"  # Normally the business's own name for it.
+message = {"traveller": "t-17", "city": "Lisbon"}
 ledger.set_task(trip, budgets={"travel": 2000})
 with suppress(ConnectionError):
-    ledger.run(trip, "book", lambda _: arrange("Harbour", crash=True))
+    ledger.run(trip, "book", lambda _: arrange("Harbour", crash=True), input=message)
 show("After the crash: ")
-ledger.run(trip, "book", lambda _: arrange("Quay"))  # The retry's model chooses another hotel.
+ledger.run(trip, "book", lambda _: arrange("Quay"), input=message)  # Its model chooses another hotel.
 show("After the retry: ")
 ledger.run(trip, "change-1", lambda _: arrange("Station"))
 show("After the change:")

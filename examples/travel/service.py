@@ -55,7 +55,9 @@ def arrange(trip: dict[str, Any]) -> None:
         thread = f"{task}/{step}" if trip["resumes"] else uuid.uuid4().hex
         config: RunnableConfig = {"configurable": {"thread_id": thread}}
         ask = None if graph.get_state(config).next else {"messages": [("user", step)], "trip": trip}
-        run_graph(ledger, graph, ask, config, task=task, step=step, requires=[ROOM, PAYMENT], deadline=120)
+        run_graph(
+            ledger, graph, ask, config, task=task, step=step, step_input=trip, requires=[ROOM, PAYMENT], deadline=120
+        )
 
 
 @app.task(name="trip", retry=procrastinate.RetryStrategy(max_attempts=12, wait=1))

@@ -163,6 +163,14 @@ def test_a_room_whose_card_is_declined_is_listed(shop, client, task):
     ]
 
 
+def test_a_second_shops_order_is_not_handed_the_first_ones_receipt(client, task):
+    client.begin(task, "pay", input={"shop": "north", "cents": 300}).finish("paid to north")
+    with pytest.raises(il.Conflict):
+        client.begin(task, "pay", input={"shop": "south", "cents": 450})
+    with pytest.raises(il.Finished):
+        client.begin(task, "pay", input={"cents": 300, "shop": "north"})
+
+
 def test_a_hold_does_not_meet_a_deadline(shop, client, task):
     shop.step(shop.card("hold", 300))
     client.set_task(task, deadline=il.Deadline([PAYMENT], within=datetime.timedelta(milliseconds=50)))

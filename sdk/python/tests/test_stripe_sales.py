@@ -154,6 +154,19 @@ def test_a_capture_and_a_refund_in_the_dashboard_are_recorded(shop, server):
     assert shop.books() == (300, 0)
 
 
+def test_a_charge_of_the_old_recipe_can_be_followed_up(shop, server, ledger):
+    charge = shop.send(None, 300, step="pay", request=CARD | {"amount": 300, "currency": "eur"})
+    ledger.record(
+        charge.token, "refund", key=server.refund({"payment_intent": "pi_1", "amount": 20}).body["id"], amount=20
+    )
+    shop.send("add", 100, key="night")
+    shop.send("refund", 80, key="return-1")
+    shop.take_webhooks()
+    assert shop.books() == (300, 0)
+    shop.cancel()
+    assert (shop.books(), shop.listed()) == ((0, 0), [])
+
+
 @pytest.mark.parametrize("end", ["succeeded", "failed"])
 def test_a_pending_refund_ends_by_its_webhook(shop, server, end):
     shop.send("charge", 300)

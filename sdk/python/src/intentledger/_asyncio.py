@@ -109,20 +109,26 @@ class AsyncLedger(BaseLedger):
     """A `Ledger` for asyncio. It is tied to no event loop, and a blocked one costs no lease."""
 
     async def run(
-        self, task: str, step: str, work: Callable[[AsyncAttempt], Awaitable[Any]], **options: Unpack[StepOptions]
+        self,
+        task: str,
+        step: str,
+        work: Callable[[AsyncAttempt], Awaitable[Any]],
+        *,
+        input: Any = None,
+        **options: Unpack[StepOptions],
     ) -> Any:
         """As `Ledger.run`."""
         try:
-            attempt = await self.begin(task, step, **options)
+            attempt = await self.begin(task, step, input=input, **options)
         except Finished as done:
             return done.result
         async with attempt:
             return await attempt.finish(await work(attempt))
 
-    async def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> AsyncAttempt:
+    async def begin(self, task: str, step: str, *, input: Any = None, **options: Unpack[StepOptions]) -> AsyncAttempt:
         """As `Ledger.begin`."""
         with span("begin", task, step):
-            return await self._engine.arun(_base.begin_job(AsyncAttempt, self._engine, task, step, options))
+            return await self._engine.arun(_base.begin_job(AsyncAttempt, self._engine, task, step, input, options))
 
     async def set_provider(self, provider: Provider, *, version: int | None = None) -> int:
         """As `Ledger.set_provider`."""

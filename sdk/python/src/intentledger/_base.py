@@ -40,6 +40,8 @@ A = TypeVar("A", bound="BaseAttempt")
 class StepOptions(TypedDict, total=False):
     """How to attempt a step. Times are in seconds."""
 
+    step_input: Any
+    """The step's `input`, under an adapter, whose framework has an input of its own."""
     lease: float
     """How long the attempt keeps the step if this process goes silent. Default 5."""
     takeover: bool
@@ -101,8 +103,8 @@ class BaseLedger:
         return dict(self._engine.observed)
 
 
-def begin_job(kind: type[A], engine: Engine, task: str, name: str, options: StepOptions) -> Work[A]:
-    step = Step(task, name, **options)
+def begin_job(kind: type[A], engine: Engine, task: str, name: str, input: Any, options: StepOptions) -> Work[A]:
+    step = Step(task, name, **(options if input is None else options | {"step_input": input}))
 
     async def begin(job: Job) -> A:
         if job.observer is not None:

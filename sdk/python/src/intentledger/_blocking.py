@@ -131,7 +131,9 @@ class Worker:
 class Ledger(BaseLedger):
     """A client of one cluster. One is enough for a process, and several threads may use it at once."""
 
-    def run(self, task: str, step: str, work: Callable[[Attempt], Any], **options: Unpack[StepOptions]) -> Any:
+    def run(
+        self, task: str, step: str, work: Callable[[Attempt], Any], *, input: Any = None, **options: Unpack[StepOptions]
+    ) -> Any:
         """Makes one attempt at a step, and returns the step's result.
 
         If the step is done, that is the stored result and `work` does not run. Otherwise what `work`
@@ -140,6 +142,7 @@ class Ledger(BaseLedger):
         If a later request has changed one of its effects, this raises Undone, whether or not it was done.
 
         Take both names from the business, never from a run or tool-call id: a retry must use the same.
+        `input` is what the job was asked to do. A try with another one is a Conflict, even if the step is done.
         """
         if inspect.iscoroutinefunction(work):
             raise Invalid("the work is async, so it needs an AsyncLedger")
@@ -147,7 +150,7 @@ class Ledger(BaseLedger):
         attempt = None
         try:
             try:
-                attempt = self._begin(task, step, options, begun)
+                attempt = self._begin(task, step, input, options, begun)
             except Finished as done:
                 return done.result
             with attempt:
@@ -159,11 +162,11 @@ class Ledger(BaseLedger):
                 _current.forget(attempt)
             raise
 
-    def begin(self, task: str, step: str, **options: Unpack[StepOptions]) -> Attempt:
+    def begin(self, task: str, step: str, *, input: Any = None, **options: Unpack[StepOptions]) -> Attempt:
         """Starts an attempt, which the caller must finish or release. Raises Finished if the step is done."""
-        return self._begin(task, step, options, [])
+        return self._begin(task, step, input, options, [])
 
-    def _begin(self, task: str, step: str, options: StepOptions, begun: list[Scope]) -> Attempt:
+    def _begin(self, task: str, step: str, input: Any, options: StepOptions, begun: list[Scope]) -> Attempt:
         """Adds its job's scope to `begun`. To abandon that releases the attempt, also once this has returned."""
 
         async def noted(job: Job) -> Attempt:
@@ -171,7 +174,7 @@ class Ledger(BaseLedger):
             return await begin(job)
 
         with span("begin", task, step):
-            begin = _base.begin_job(Attempt, self._engine, task, step, options)
+            begin = _base.begin_job(Attempt, self._engine, task, step, input, options)
             return self._engine.run(noted)
 
     def set_provider(self, provider: Provider, *, version: int | None = None) -> int:

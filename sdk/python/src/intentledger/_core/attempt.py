@@ -35,6 +35,7 @@ KEY_PREFIX = "intentledger/"
 class Step:
     task: str
     name: str
+    step_input: Any = None
     lease: float = 5
     takeover: bool = False
     rank: int = 0

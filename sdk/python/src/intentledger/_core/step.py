@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._input import millis
+from .._input import millis, payload
 from .._values import decode
 from ..errors import (
     Busy,
@@ -55,6 +55,7 @@ async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, 
 
 async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, step: Step) -> AttemptState:
     attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience, set())
+    asked = payload("input", step.step_input, is_request=True)
     lost, takeover, looked = 0, step.takeover, step.may_fence is None
     while True:
         sent = now()
@@ -67,6 +68,7 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             lease_ms=millis("lease", step.lease),
             takeover=takeover and not lost,
             rank=step.rank,
+            input=asked,
             requires=step.required(),
             reopen=step.finish_to_override(),
             wait_ms=wait.next_ms() if looked else 0,

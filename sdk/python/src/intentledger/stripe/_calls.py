@@ -49,7 +49,8 @@ def planned(client: stripe.StripeClient, claim: Claim | None) -> Call:
     if part.purpose == "capture":
         return _Capture(client, payment, part.amount)
     if part.purpose == "add" and part.amount >= 0:
-        return _Payment(client, claim.original_request | {"amount": part.amount, "currency": part.currency})
+        first = claim.original_request
+        return _Payment(client, first | {"amount": part.amount, "currency": part.currency or first["currency"]})
     if part.purpose in ("refund", "add"):
         return _Refund(client, _payment_with(claim, abs(part.amount)), abs(part.amount))
     raise Invalid(f'Stripe has no call for the purpose {part.purpose!r}: use "charge" or "hold"')
@@ -69,8 +70,8 @@ def _opening(client: stripe.StripeClient, claim: Claim) -> Call:
 
 def payment_of(part: Claim | Amended) -> str:
     """The PaymentIntent that a part acted on, or "". A person who settles a claim may type the bare id."""
-    receipt = {"id": part.receipt} if isinstance(part.receipt, str) else part.receipt
-    name: str = receipt.get("payment") or receipt["id"]
+    receipt = part.receipt if isinstance(part.receipt, dict) else {"id": str(part.receipt or "")}
+    name: str = receipt.get("payment") or receipt.get("payment_intent") or receipt["id"]
     return "" if name.startswith("re_") else name
 
 
