@@ -18,7 +18,7 @@ import intentledger as il
 from intentledger.langgraph import run_graph, tool_node
 
 from .providers import ledger
-from .tools import PAYMENT, ROOM, adjust_card, book_hotel, cancel_trip, capture_card, hold_card
+from .tools import WHOLE_TRIP, adjust_card, book_hotel, cancel_trip, capture_card, hold_card
 
 DSN = os.environ["DSN"]
 app = procrastinate.App(connector=procrastinate.PsycopgConnector(conninfo=DSN, min_size=1, max_size=3))
@@ -55,9 +55,7 @@ def arrange(trip: dict[str, Any]) -> None:
         thread = f"{task}/{step}" if trip["resumes"] else uuid.uuid4().hex
         config: RunnableConfig = {"configurable": {"thread_id": thread}}
         ask = None if graph.get_state(config).next else {"messages": [("user", step)], "trip": trip}
-        run_graph(
-            ledger, graph, ask, config, task=task, step=step, step_input=trip, requires=[ROOM, PAYMENT], deadline=120
-        )
+        run_graph(ledger, graph, ask, config, task=task, step=step, step_input=trip, requires=WHOLE_TRIP, deadline=120)
 
 
 @app.task(name="trip", retry=procrastinate.RetryStrategy(max_attempts=12, wait=1))

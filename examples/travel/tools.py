@@ -12,7 +12,7 @@ from .providers import cards, hotel_api, hotels, ledger
 
 Trip = Annotated[dict[str, Any], InjectedState("trip")]
 
-ROOM, PAYMENT = il.Intent("lodging"), il.Intent("payment")
+ROOM, PAYMENT = WHOLE_TRIP = il.Intent("lodging"), il.Intent("payment")
 on_card = partial(il.protect, provider=cards.provider, intent=PAYMENT, currency="usd")
 
 

@@ -53,9 +53,7 @@ def test_a_retry_at_odds_with_the_record_starts_nothing_else(ledger, task, hotel
 @pytest.mark.parametrize(
     ("again", "standing"), [("Larch", ["Larch", "a car", "a suite"]), ("Quay", ["Larch"])], ids=["same", "differs"]
 )
-def test_parallel_calls_of_a_retry_are_refused_only_over_a_room_that_differs(
-    ledger, task, hotel, book, order, again, standing
-):
+def test_parallel_calls_of_a_retry_fare_alike_in_any_order(ledger, task, hotel, book, order, again, standing):
     with ledger.begin(task, "trip") as attempt:
         book(attempt, Intent("lodging", "guest-1"), "Larch")
 
@@ -71,8 +69,7 @@ def test_parallel_calls_of_a_retry_are_refused_only_over_a_room_that_differs(
             await asyncio.gather(*(abook(*call) for call in calls[::order]), return_exceptions=True)
 
     asyncio.run(main())
-    # A car that was started first is booked, as it is if the calls run one by one.
-    assert hotel.standing() == sorted({*standing, "a car"} if order == 1 else standing)
+    assert hotel.standing() == standing
 
 
 @pytest.mark.parametrize(

@@ -16,7 +16,7 @@ from ._grant import Grant
 from ._input import payload
 from ._model import Claim, Deadline, Event, Intent, Performed, Standing, Task
 from ._money import Entry, FollowUp
-from ._options import EffectOptions, Item, Need
+from ._options import EffectOptions, Item, Need, may_change
 from ._provider import Finding, Provider
 from ._tracing import span
 from ._values import decode
@@ -35,6 +35,9 @@ class AsyncAttempt(BaseAttempt):
     ) -> Performed:
         """As `Attempt.perform`. `call` runs in this task."""
         with self._perform_span(intent, options) as traced:
+            # A change gives way to none, since the calls that need it must find it under way.
+            if self._state.drift.owed and isinstance(intent, Intent) and not may_change(options):
+                await self._state.drift.let_others_start(intent)
             return traced.performed(await self._engine.arun(self._perform_job(intent, call, options), call))
 
     async def perform_all(

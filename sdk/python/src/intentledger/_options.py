@@ -183,6 +183,16 @@ def effects_of(attempt: pb.Attempt, items: Sequence[Item], provider: str | Provi
     return effects
 
 
+def may_change(options: EffectOptions) -> bool:
+    """Whether a call may replace, swap or amend an effect. It encodes nothing, which could use up an iterator."""
+    follows = (
+        options.get("replaces")
+        or options.get("amends")
+        or options.get("purpose") not in (None, "book", "charge", "hold")
+    )
+    return bool(follows) or options.get("if_differs", "refuse") not in ("refuse", "keep")
+
+
 def need_messages(needs: Sequence[Need]) -> list[pb.Need]:
     if isinstance(needs, str) or not isinstance(needs, Sequence):
         raise Invalid(f"needs must be a list of tokens, effects or intents, not {needs!r}")
