@@ -41,7 +41,7 @@ def postgres() -> Iterator[str]:
     """Yields the address of a new database. PostgreSQL will not run as root."""
     programs = Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
     user = None if os.getuid() else "postgres"
-    with tempfile.TemporaryDirectory(prefix="travel-") as folder:
+    with tempfile.TemporaryDirectory(prefix="travel-", dir="/tmp") as folder:  # Its user must be able to reach it.
         shutil.chown(folder, user or os.getuid())
 
         def run(program: str, *arguments: str) -> None:

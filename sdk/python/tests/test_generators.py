@@ -298,10 +298,15 @@ def test_an_async_job_that_its_reader_closes_is_released(ledger, task):
     ledger.begin(task, "pay", patience=0).release()
 
 
-def test_a_tool_that_is_called_in_an_earlier_steps_context_keeps_the_next_from_finishing(ledger, task, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("refund"), amount=80)
-    def refund(grant):
+@pytest.mark.parametrize("protected", [True, False])
+def test_a_tool_that_is_called_in_an_earlier_steps_context_keeps_the_next_from_finishing(ledger, task, bank, protected):
+    def send(grant):
         return bank.charge(grant.token, -80)
+
+    def by_hand():
+        return il.Attempt.current().perform(il.Intent("refund"), send, provider=bank.provider).receipt
+
+    refund = il.protect(provider=bank.provider, intent=il.Intent("refund"))(send) if protected else by_hand
 
     def apologize(_):
         with pytest.raises(il.Ended, match="whose attempt is over"):

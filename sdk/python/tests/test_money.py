@@ -217,3 +217,10 @@ def test_an_observer_records_a_hold_and_what_follows_it(ledger, task, hotel, car
         ("refund", -80, 0),
     ]
     assert (cards.paid(), cards.held()) == (140, 0)
+
+
+def test_an_observer_lets_a_refund_of_an_unknown_sale_go_out(task, hotel, cards):
+    with il.Ledger(observe_only=True) as observer:
+        shop = Shop(observer, task, hotel, cards)
+        shop.step(shop.card("refund", 80, key="return-1"))
+        assert (observer.observed, cards.paid()) == ({"unjudged": 1}, -80)

@@ -8,7 +8,13 @@ import pytest
 from conftest import ROOT
 
 
-@pytest.mark.skipif(not shutil.which("pg_config"), reason="needs PostgreSQL")
+def has_postgres():
+    if not shutil.which("pg_config"):
+        return False
+    return shutil.which("initdb", path=subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
+
+
+@pytest.mark.skipif(not has_postgres(), reason="needs PostgreSQL")
 @pytest.mark.timeout(540)
 def test_no_trip_is_wrong_after_kills_and_freezes():
     command = [sys.executable, "-m", "examples.travel.crash_run", "30"]

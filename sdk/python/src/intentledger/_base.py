@@ -20,7 +20,7 @@ from ._core.perform import perform, perform_all
 from ._core.scope import spawn
 from ._core.standin import begin_observed
 from ._core.worker import Server
-from ._current import current_attempt
+from ._current import current_attempt, refuse_stray_call
 from ._engine import Engine, Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import payload
@@ -240,6 +240,7 @@ class BaseAttempt:
 
     def _perform_job(self, intent: Intent, call: Callable[..., Any], options: EffectOptions) -> Work[Performed]:
         self._check_process()
+        refuse_stray_call(self)
         try:
             effect = self._effect(intent, described(self._state.ref, call, options))
         except Invalid as error:
@@ -249,6 +250,7 @@ class BaseAttempt:
 
     def _perform_all_job(self, items: Sequence[Item], provider: str | Provider) -> Work[list[Performed | Refused]]:
         self._check_process()
+        refuse_stray_call(self)
         try:
             effects = effects_of(self._state.ref, items, provider)
         except Invalid as error:
@@ -284,6 +286,7 @@ class BaseAttempt:
         return watched(self._state, [ask], lambda job: resolve.keep(self._state, job.scope, token, rebase, ask.turn))
 
     def _cancel_job(self, token: str) -> Work[Claim]:
+        refuse_stray_call(self)
         self._check_process()
         ask = Cancel(token)
         return watched(self._state, [ask], lambda job: resolve.cancel(self._state, job.scope, token, ask.turn))

@@ -56,14 +56,14 @@ def current_attempt() -> "BaseAttempt | None":
     return blocks[-1].attempt if blocks else None
 
 
-def refuse_stray_call() -> None:
-    """Raises if the current block has been left, as for the tools of a client that connected in an earlier step.
+def refuse_stray_call(attempt: "BaseAttempt") -> None:
+    """Raises if it is the current attempt and its block has been left, and so was kept from an earlier step.
 
-    The call may be meant for a step that runs now. So it counts as failed in each open block of its task, which
-    could otherwise finish on a model's apology.
+    A client that connected then runs its tools there. The call may be meant for a step that runs now, so it counts
+    as failed in each open block of its task, which could otherwise finish on a model's apology.
     """
     blocks = _entered.get()
-    if not blocks or blocks[-1] in _open:
+    if not blocks or blocks[-1] in _open or blocks[-1].attempt._state is not attempt._state:
         return
     over = blocks[-1].attempt
     stray = Ended(

@@ -2,13 +2,13 @@
 
 import os
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, get_args
 
 from ._core.latch import Latch
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import whole
 from ._model import Amended, Claim
-from ._money import HasPart, part_from
+from ._money import FollowUp, HasPart, part_from
 from .errors import Ended, Invalid, OverBudget
 
 
@@ -78,6 +78,8 @@ class Grant(HasPart):
     @property
     def sale_receipt(self) -> Any:
         """For a follow-up: the receipt of the call that opened its sale, such as the hold that it captures."""
+        if self.purpose in get_args(FollowUp) and not self.amended:
+            raise Invalid("observe-only mode could not find the sale that this call follows up")
         return None if self._claim is None else self._claim.sale_receipt
 
     @property

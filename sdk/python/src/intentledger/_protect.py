@@ -131,8 +131,8 @@ def protect(
             return checked_intent(wanted), cast(EffectOptions, options)
 
         def blocking(*args: Any, **kwargs: Any) -> Any:
-            refuse_stray_call()
             attempt, wanted = Attempt.current(), None
+            refuse_stray_call(attempt)
             with ExitStack() as call_ends:
                 try:
                     arguments = arguments_of(signature, args, kwargs)
@@ -150,8 +150,8 @@ def protect(
             async def call(grant: Grant) -> Any:
                 return _receipt(await cast(Any, tool(grant, *args, **kwargs)))
 
-            refuse_stray_call()
             attempt, wanted = AsyncAttempt.current(), None
+            refuse_stray_call(attempt)
             with ExitStack() as call_ends:
                 try:
                     arguments = arguments_of(signature, args, kwargs)

@@ -117,11 +117,11 @@ class Observer:
             self._counts["unjudged"] += 1
 
     def record_follow_up(self, call: Claim, *, unclear: bool) -> None:
-        """It is recorded as made outside the ledger. One whose end is unclear cannot be, so it is only logged."""
+        """It is recorded as made outside the ledger. With an unclear end, or no sale on record, it is only logged."""
         made = [p.part for p in call.amended if p.purpose == call.purpose and not p.part.failed]
         if earlier := [part for part in made if call.key in ("", part.key)]:
             self._judged("repeat" if call.part.amount in (earlier[-1].amount, 0) else "differs", call)
-        elif unclear or not self.later(call.task, lambda: self._report(call)):
+        elif unclear or not call.amended or not self.later(call.task, lambda: self._report(call)):
             self._judged("unjudged", call)
 
     async def _report(self, call: Claim) -> None:

@@ -51,6 +51,10 @@ def _part(terms: money_pb.Terms, amount: int) -> money_pb.Part:
     return part
 
 
+def _follows_up(claim: pb.Claim) -> bool:
+    return claim.part is not None and claim.part.purpose.name.lower() in get_args(FollowUp)
+
+
 def _follow_up(claim: pb.Claim, sale: pb.Claim) -> None:
     """Gives a call what its tool may read of its sale."""
     assert claim.part is not None
@@ -111,18 +115,20 @@ class _StandIn:
         claim.budget, claim.amount = r.budget, r.amount
         if r.terms is not None:
             claim.part = _part(r.terms, r.amount)
-        if r.terms is not None and r.terms.purpose.name.lower() in get_args(FollowUp):
-            _follow_up(claim, await self._sale(r))
+        if _follows_up(claim) and (sale := await self._sale(r)) is not None:
+            _follow_up(claim, sale)
         self._asked[token], self._claims[token] = r, claim
         return pb.ClaimResponse(granted=True, claim=claim, needs=needs)
 
-    async def _sale(self, r: pb.ClaimRequest) -> pb.Claim:
-        (standing,) = await self._observer.standing(self._task, [r.intent])
+    async def _sale(self, r: pb.ClaimRequest) -> pb.Claim | None:
+        """None if it is not on record, as for a hold from before the roll-out. The call goes out all the same."""
+        try:
+            (standing,) = await self._observer.standing(self._task, [r.intent])
+        except LedgerError:
+            return None
         named = r.terms.of if r.terms is not None else ""
         sales = [c for c in standing if named in ("", c.token, *(part.token for part in c.amended))]
-        if len(sales) != 1:
-            raise Invalid(f"observe-only mode has {len(sales)} sales on record that this call could follow up")
-        return sales[0]
+        return sales[0] if len(sales) == 1 else None
 
     async def _refuse_change(self, r: pb.ClaimRequest) -> None:
         """This mode cancels nothing, so a change would leave the old effect standing beside the new."""
@@ -160,7 +166,7 @@ class _StandIn:
 
     def _record(self, claim: pb.Claim, *, unclear: bool) -> None:
         """An unclear call has an unknown amount, which lists it for a person."""
-        if claim.amended:
+        if _follows_up(claim):
             self._observer.record_follow_up(Claim(claim), unclear=unclear)
             return
         asked = self._asked[claim.token]

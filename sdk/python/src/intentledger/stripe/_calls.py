@@ -41,7 +41,9 @@ def planned(client: stripe.StripeClient, claim: Claim | None) -> Call:
     part = claim.part
     if part.purpose in ("", "charge", "hold"):
         return _opening(client, claim)
-    payment = payment_of(claim.amended[0]) if claim.amended else ""
+    if part.purpose == "book" or not claim.amended:
+        raise Invalid(f"Stripe has no call for this {part.purpose}: it must be a charge or a hold, or follow one up")
+    payment = payment_of(claim.amended[0])
     if part.purpose == "capture" and part.held and not part.releases_rest:
         raise Invalid("Stripe gives up the rest of a hold when it captures a part, so give releases_rest=True")
     if part.purpose == "release" or (part.purpose == "capture" and not part.amount):
@@ -51,9 +53,7 @@ def planned(client: stripe.StripeClient, claim: Claim | None) -> Call:
     if part.purpose == "add" and part.amount >= 0:
         first = claim.original_request
         return _Payment(client, first | {"amount": part.amount, "currency": part.currency or first["currency"]})
-    if part.purpose in ("refund", "add"):
-        return _Refund(client, _payment_with(claim, abs(part.amount)), abs(part.amount))
-    raise Invalid(f'Stripe has no call for the purpose {part.purpose!r}: use "charge" or "hold"')
+    return _Refund(client, _payment_with(claim, abs(part.amount)), abs(part.amount))
 
 
 def _opening(client: stripe.StripeClient, claim: Claim) -> Call:
