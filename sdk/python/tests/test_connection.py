@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import Hotel, dev_cluster, eventually, free_ports
 
-from intentledger import Denied, Intent, Invalid, Ledger, Unavailable
+from intentledger import Denied, Finding, Intent, Invalid, Ledger, Provider, Unavailable
 from intentledger._core.http import Http
 from intentledger._core.link import Link
 
@@ -114,6 +114,8 @@ def test_a_proxy_that_fails_the_upgrade_still_carries_a_step(cluster, task, stat
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         with Ledger(f"127.0.0.1:{proxy.server_port}") as ledger:
             assert ledger.run(task, "step", lambda _: "done") == "done"
+            ledger.set_provider(by_hand := Provider(task, check=lambda _: Finding("unknown")))
+            ledger.serve(by_hand)
         proxy.shutdown()
 
 
