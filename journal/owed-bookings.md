@@ -43,6 +43,9 @@ The refusal does not have `may_pass`. The SDKs of 0.6.0 ask again until their pa
 repeats its room would have stood still for 90 s. The 250 ms decide only how soon a caller hears, never whether money moves.
 A client that knows of a slower call of its own, such as one whose guard asks a person, asks again when that has ended.
 
+The first build put the attempt at odds as soon as it held a claim. The check of real nodes' histories caught that: a claim that was held as DRIFT, and then answered CONFLICT, had left
+the trace of a refusal that nobody was given. A held claim now changes nothing, and its last judgement is told that it is the last.
+
 A replacement is two writes. Between them a charge for "all rooms" would have left one out, so it is UNMET then, and is held in the same way.
 
 ## What it costs

@@ -96,7 +96,7 @@ func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked jud
 			t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: name, Limit: ledger.MaxListLimit})).GetListEffects()
 			t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: name})).GetGetTask()
 		}
-		m.env.Level, m.env.Floor, m.env.Held = judged.level, judged.floor, judged.held
+		m.env.Level, m.env.Floor, m.env.Held, m.env.MayLinger = judged.level, judged.floor, judged.held, judged.mayLinger
 		m.env.CannotCancel = func(_, provider string) bool { return slices.Contains(judged.cannotCancel, provider) }
 		m.env.NeedsToken = func(_, _ string) bool { return judged.needsToken }
 		outcome := judged.release.apply(t.Task, c, asked.unixMs)

@@ -42,11 +42,12 @@ type judgedEntry struct {
 }
 
 type judgedCommand struct {
-	command *wire.Command
-	release build
-	level   uint32
-	floor   uint64
-	held    bool
+	command   *wire.Command
+	release   build
+	level     uint32
+	floor     uint64
+	held      bool
+	mayLinger bool
 	// The providers whose workers have no cancel function, by the leader's copy of the directory.
 	cannotCancel []string
 	needsToken   bool // The setting of the provider that the command claims at.
@@ -62,6 +63,7 @@ type probe struct {
 
 func (p *probe) Apply(env *ledger.Env, t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outcome {
 	judged := judgedCommand{command: decode[wire.Command](wire.Encode(c)), release: p.process.runs, level: env.Level, floor: env.Floor, held: env.Held}
+	judged.mayLinger = env.MayLinger
 	for _, provider := range p.process.w.providers {
 		if env.CannotCancel(c.Namespace, provider.settings.Name) {
 			judged.cannotCancel = append(judged.cannotCancel, provider.settings.Name)

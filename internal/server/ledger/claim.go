@@ -284,8 +284,9 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 // actOnClaim carries a verdict out. A claim that is granted gets the flags.
 func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.Result {
 	r = v.asJudged(r)
-	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers()
+	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers() && x.env.MayLinger && r.Turn == nil
 	switch s := v.step; {
+	case x.lingers: // It will be judged again, and only the judgement that answers it may leave a trace.
 	case r.Strict && x.atOdds(r, v):
 		x.holdAtOdds(s, v.others)
 	case v.ruling != claimExists && x.atOdds(r, v): // Any other effect is still owed, which stops a charge as well.

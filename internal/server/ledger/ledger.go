@@ -74,6 +74,8 @@ type Env struct {
 	Level uint32 // The cluster's. A rule may record a kind of fact only from that kind's level on.
 	Floor uint64 // See hold.go. It is 0 if the partition was never held.
 	Held  bool
+	// MayLinger says that the next command can be held for a moment, and judged again. See Outcome.Lingers.
+	MayLinger bool
 	// CannotCancel, which may be nil, reports whether a provider's workers have no cancel function.
 	CannotCancel func(namespace, provider string) bool
 	// NeedsToken, which may be nil, reports that setting of a provider.
@@ -155,7 +157,7 @@ type Outcome struct {
 	// Its payloads share memory with the task, and must not be written to.
 	Result  *v1.Result
 	Blocked bool // The command was refused for a reason that its wait_ms asks to wait out.
-	Lingers bool // It has a wait_ms, and a parallel call of its attempt may yet remove the reason for its refusal.
+	Lingers bool // A parallel call may yet remove the reason for its refusal. It has changed nothing, and must be judged again.
 	Changed bool
 	Verdict string // On an observed import that asks for one.
 	// NeedsUpkeep asks for an upkeep command. Other changes to a Stalled task do not ask again, or a

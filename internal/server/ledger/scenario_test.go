@@ -368,7 +368,9 @@ func (s *script) line(w words) string {
 	case "get", "list", "standing":
 		return s.describe(s.run(s.request(w)))
 	}
+	s.env.MayLinger = w.has("wait")
 	outcome := s.applyFromLog(command(s.tb, s.request(w)), true)
+	s.env.MayLinger = false
 	s.nameGrant(w, outcome.Result.GetClaim())
 	s.nameReported(w, outcome.Result.GetReport().GetClaim())
 	s.noteView(outcome.Result)

@@ -184,7 +184,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	changed := t.history.End() != before
 	return Outcome{
 		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed, Verdict: x.verdict,
-		Lingers: x.lingers && cmd.GetOp().WaitMs() > 0, NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
+		Lingers: x.lingers, NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
 	}
 }
 

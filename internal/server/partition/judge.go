@@ -168,6 +168,7 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 	e, answer := p.tasks.Get(task), v.request.Owner != nil
 	p.tasks.BeforeChange(e)
 	before := e.Task.End()
+	p.tasks.Env.MayLinger = v.request.WaitMs > 0 && mayLinger(v.request, p.host.Now())
 	if p.probe != nil {
 		v.outcome = p.probe.Apply(p.tasks.Env, &e.Task, command, j.unixMs)
 	} else {
@@ -269,7 +270,7 @@ func (l *leadership) deliver(j *judgement, v *verdict) {
 		l.tracker.Found(now, e.Task.Key(), settlement.Finding)
 		l.stuck.found(&e.Task, settlement.Finding)
 	}
-	if until := parkedUntil(q, &v.outcome, now); q.Owner != nil && now < until {
+	if until := parkedUntil(q, &v.outcome, now); q.Owner != nil && (now < until || v.outcome.Lingers) {
 		l.waiters.park(q, until)
 		l.tracker.Awaited(now, e.Task.Key())
 		return

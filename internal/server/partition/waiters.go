@@ -119,7 +119,11 @@ func (ws *waiters) has(task ledger.Key) bool { return ws.tasks[task] != nil }
 // millisecond or so. A caller who made no such call hears its refusal this much later.
 const lingerTime = 250 * time.Millisecond
 
-// parkedUntil is when a request with this outcome is to be answered at the latest. It is 0 for most.
+func mayLinger(q *call.Request, now time.Duration) bool {
+	return q.Owner != nil && now < q.WaitUntil && (q.LingersUntil == 0 || now < q.LingersUntil)
+}
+
+// parkedUntil is when a request with this outcome is to be judged again at the latest. It is 0 for most.
 func parkedUntil(q *call.Request, outcome *ledger.Outcome, now time.Duration) time.Duration {
 	switch {
 	case outcome.Blocked:
