@@ -11,6 +11,13 @@ groups:
           summary: An effect stands that should not, and its provider will not undo it.
           action: Get it undone some other way, then settle it as CANCELLED in the console.
 
+      - alert: IntentledgerEffectCameLate
+        expr: sum(increase(intentledger_late_effects_total[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: An effect turned up after its claim was voided, so its slot may have been booked twice for a while.
+          action: The node's log names the provider. Lengthen its late-call bound, and compare its statement with the ledger.
+
       # A step usually deals with an unfounded effect in seconds, so only one that stays is worth a ticket.
       - alert: IntentledgerEffectUnfounded
         expr: sum(max_over_time(intentledger_effects_unfounded[2m])) > 0 and max(max_over_time(intentledger_oldest_claim_seconds[2m])) > 300

@@ -172,6 +172,7 @@ func TestMetricsFollowAClaimAndTheLossOfNodes(t *testing.T) {
 		finding := &v1.Finding{Task: "private-lost", Token: token, Outcome: outcome, Manual: true, Note: "why"}
 		must(api.Ledger.Settle(t.Context(), &v1.SettleRequest{Findings: []*v1.Finding{finding}}))
 	}
+	c.stays(map[string]float64{"late_effects_total": 1})
 	_, text := c.get(0, "/metrics", "")
 	checkNames(t, text)
 	checkAlerts(t, text)

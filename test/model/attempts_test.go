@@ -31,7 +31,7 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 		switch lost := m.lostSinceFinish(s); {
 		case lost == nil:
 			return say("done")
-		case slices.ContainsFunc(lost, func(c *claim) bool { return c.in(cancelling) }):
+		case slices.ContainsFunc(lost, func(c *claim) bool { return c.in(cancelling) && (s.counts[c] || c.base.in(amended)) }):
 			return m.refuse("UNRESOLVED", "a finished step's effect is being cancelled")
 		case !reopens:
 			return m.refuse("UNDONE", "a finished step lost an effect")

@@ -141,9 +141,6 @@ func (m *record) judgeNew(p *plea) answer {
 	if !met || p.needsItsGroup || m.isReplacingNeed(p) {
 		return m.refuse("UNMET", "a need")
 	}
-	if bookings := m.owedBookings(p, bases); bookings != nil {
-		return m.refuse("DRIFT", "a booking is owed", bookings...)
-	}
 	if refusal := m.checkNeedsSeen(s, p.view, p.Needs, bases); refusal.refused() {
 		return refusal
 	}
@@ -155,6 +152,9 @@ func (m *record) judgeNew(p *plea) answer {
 	}
 	if part := m.equalRefund(p, bases); part != nil {
 		return m.refuse("CONFLICT", "another step's equal refund", part)
+	}
+	if bookings := m.owedBookings(p, bases); bookings != nil {
+		return m.refuse("DRIFT", "a booking is owed", bookings...)
 	}
 	if refusal := m.checkBudget(p); refusal.refused() {
 		return refusal

@@ -212,13 +212,13 @@ func (t rulebook) ruleOnSlot(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if v.unmet != nil {
 		return claimUnmet
 	}
-	v.others = t.owedBookings(r, v)
-	if len(v.others) > 0 {
-		return claimOwesBooking
-	}
 	v.objection = cmp.Or(t.needsOutdated(v.step, r.Seen, r.Needs, v.needs), repriced(r, v.needs), t.refundUnseen(r, v))
 	if v.objection != nil {
 		return claimObjected
+	}
+	v.others = t.owedBookings(r, v)
+	if len(v.others) > 0 {
+		return claimOwesBooking
 	}
 	if ruling := t.ruleOnMoney(r, v); ruling != claimGranted {
 		return ruling

@@ -258,7 +258,9 @@ func (t folder) foldMoved(f *fact, c *claim, o Observer) {
 	}
 	relisted := c.open() != was.open() || !c.listedLike(&was)
 	if o != nil && (c.state != was.state || relisted || (c.flags ^ was.flags).has(flagWatched|flagFuture|flagPending)) {
-		o.ClaimMoved(t.Task, t.brief(c))
+		view := t.brief(c)
+		view.CameLate = was.state == void && c.state.late()
+		o.ClaimMoved(t.Task, view)
 	}
 }
 

@@ -173,6 +173,7 @@ type ClaimView struct {
 	SearchOnly                   bool // It was once seen stamped in the future.
 	Pending, Unfounded, Disputed bool
 	Listed                       bool // It is open, or has a loose end.
+	CameLate                     bool // Its effect has just turned up, although it was VOID.
 	ClaimedAtMs, MovedAtMs       int64
 	WaitedMs                     uint64 // In doubt, as far as that is logged.
 }

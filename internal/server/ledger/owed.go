@@ -86,10 +86,11 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 
 func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPayment(r) }
 
-// isBooking is true of a room that needs a flight, too.
-func (t rulebook) isBooking(c *claim) bool {
-	purpose := t.firstPart(c).purpose()
-	return purpose == purposeBook || purpose == unstated && c.heldSlot().kind != paymentKind
+func (t rulebook) isBooking(c *claim) bool { return t.firstPart(c).books() }
+
+// books reports whether the first part of a sale is a booking. A room that needs a flight is one too.
+func (c *claim) books() bool {
+	return c.purpose() == purposeBook || c.purpose() == unstated && c.heldSlot().kind != paymentKind
 }
 
 // callsSearched bounds how many of a step's claims are read for an exception to the rule.

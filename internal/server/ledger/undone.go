@@ -10,14 +10,15 @@ import (
 // cancelled booking as its result, and go on to pay for it.
 
 // leavingEffects returns the effects that a finished step counts on, and that are being cancelled.
-// It reads no store, since a waiting Begin asks after each change to the task.
+// It reads no store unless one is an amendment, since a waiting Begin asks after each change to the task.
 func (t rulebook) leavingEffects(s *step) (leaving []*claim) {
 	if s.links == nil || t.countActive(anyCancelling) == 0 {
 		return nil
 	}
-	for _, at := range s.linked(linkRelies) {
-		for ; at != 0; at = t.graph.amendmentOf(at) {
-			if c := t.activeAt(at); c != nil && c.state == cancelling {
+	for _, counted := range s.linked(linkRelies) {
+		for at := counted; at != 0; at = t.graph.amendmentOf(at) {
+			// An amendment of an effect that had ended does not bring that back, however its own cancellation ends.
+			if c := t.activeAt(at); c != nil && c.state == cancelling && (at == counted || t.baseOf(c).state == amended) {
 				leaving = append(leaving, c)
 			}
 		}

@@ -38,5 +38,5 @@ func (t folder) tellOfCalledOff(o Observer) {
 // closeGoesPast reports whether a close no longer waits for a payment in doubt. A search may never settle one that was not sent,
 // and no booking's cancellation depends on it. A leader first logs a claim's wait after 2 s.
 func (t *taskState) closeGoesPast(c *claim) bool {
-	return c.state == inDoubt && c.waitedMs > 0 && c.heldSlot().kind == paymentKind && t.graph.at(c.at).follows == 0
+	return c.state == inDoubt && c.waitedMs > 0 && t.graph.at(c.at).follows == 0 && !c.books()
 }

@@ -64,6 +64,11 @@ func (l *leadership) act(e *event) {
 	case attemptEnded:
 		l.endLease(e.task, e.claim.Step, e.epoch)
 	case claimMoved:
+		if e.claim.CameLate {
+			l.host.EffectCameLate()
+			l.host.Logger().Warn("an effect turned up after its claim was voided; lengthen its provider's late-call bound, or mend its check",
+				"namespace", e.task.Key().Namespace, "provider", e.claim.Provider, "token", e.claim.Token)
+		}
 		l.scheduleChore(e.task.Key(), e.claim)
 	}
 }

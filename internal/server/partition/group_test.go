@@ -352,4 +352,6 @@ func (h partitionHost) RestAfter(took time.Duration) time.Duration {
 
 func (h partitionHost) LeaseExpired() { h.member.spent += workTime }
 
+func (h partitionHost) EffectCameLate() {}
+
 func (m *member) Placement(uint32) *wire.Placement { return placement }

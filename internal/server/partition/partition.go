@@ -39,6 +39,8 @@ type Host interface {
 	MemoryShort() bool
 	// LeaseExpired reports that a lease ran out at this leader.
 	LeaseExpired()
+	// EffectCameLate reports that an effect turned up after its claim was voided.
+	EffectCameLate()
 	// Overloaded reports whether the partition's loop has lately had more work than it could take.
 	Overloaded() bool
 	// RestAfter says how long background work must rest, after a piece that took this long.

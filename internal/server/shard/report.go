@@ -54,6 +54,8 @@ func (s *Shard) publishReport() {
 
 func (h partitionHost) LeaseExpired() { h.s.counts.LeaseExpiries++ }
 
+func (h partitionHost) EffectCameLate() { h.s.counts.LateEffects++ }
+
 // Vitals describes the shard from its memory.
 func (s *Shard) Vitals() *tally.Vitals {
 	v := &tally.Vitals{Counts: s.counts, Providers: map[chores.Provider]tally.Backlog{}}

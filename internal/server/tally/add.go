@@ -28,6 +28,7 @@ func (c *Counts) add(other *Counts) {
 	}
 	c.Elections += other.Elections
 	c.LeaseExpiries += other.LeaseExpiries
+	c.LateEffects += other.LateEffects
 	c.Shed += other.Shed
 }
 

@@ -52,6 +52,7 @@ type Counts struct {
 	Operations                     Operations
 	Latency                        [len(Methods)]Histogram
 	Elections, LeaseExpiries, Shed uint64
+	LateEffects                    uint64
 }
 
 // ClaimCounts are numbers of claims, by state.
