@@ -57,7 +57,8 @@ func toolNames(t *testing.T, url string) (names []string) {
 func startProxy(t *testing.T, ledger, upstream string, protected, readOnly []string) string {
 	tools := object{}
 	for _, name := range protected {
-		tools[name] = object{"provider": "everything", "kind": name}
+		// These tools answer with texts and pictures, and report every failure as an error.
+		tools[name] = object{"provider": "everything", "kind": name, "done": []object{{"text": "^"}}}
 	}
 	config := writeFile(t, t.TempDir(), "config.json", must(json.Marshal(object{
 		"upstream":  object{"url": upstream},
