@@ -23,7 +23,7 @@ const (
 
 // Limits on what a step remembers of its turns.
 const (
-	// MaxOpenTurns bounds an attempt's turns whose calls have not all ended.
+	// An attempt forgets its oldest turns past MaxOpenTurns, even if their calls have not all ended.
 	MaxOpenTurns = 1_000
 	// keptTurns are remembered after they have ended, so that a request which is sent again gets its old answer.
 	keptTurns = 64

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
@@ -38,12 +36,15 @@ func TestAnAttemptForgetsItsEndedTurnsAndBoundsTheOthers(t *testing.T) {
 	if refusal := r.run(car).GetError().GetRefusal(); len(refusal.GetAhead()) != 1 {
 		t.Errorf("the oldest turn is still under way, but its second call is answered %v", refusal)
 	}
-	opened := 0
-	for r.run(mailAndCar(a, -1-opened)).GetError() == nil && opened <= ledger.MaxOpenTurns {
-		opened++
+	for i := range ledger.MaxOpenTurns - 1 {
+		r.must(mailAndCar(a, -1-i))
 	}
-	if failure := r.run(mailAndCar(a, -1-opened)).GetError(); opened != ledger.MaxOpenTurns-1 || connect.Code(failure.GetCode()) != connect.CodeInvalidArgument {
-		t.Errorf("beside one turn, %d more were opened, and then: %v", opened, failure)
+	if answer := verdict(r.run(car)); answer != "UNRESOLVED" {
+		t.Errorf("with as many turns under way as there may be, the oldest one's call is %s", answer)
+	}
+	r.must(mailAndCar(a, -ledger.MaxOpenTurns))
+	if answer := verdict(r.run(car)); answer != "WITHHELD" {
+		t.Errorf("with one more, it is %s", answer)
 	}
 }
 

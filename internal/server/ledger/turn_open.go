@@ -137,9 +137,8 @@ func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
 			told.Rejected = append(told.Rejected, terms)
 		}
 	}
-	if book := s.turns.state(); len(book.GetOpen())-len(told.Forgets) >= MaxOpenTurns || len(book.GetRejected())+len(told.Rejected) > MaxCallOutcomes {
-		return x.errorf(connect.CodeInvalidArgument, "an attempt may have %d turns under way and %d rejected calls, and that of %s/%s would have more",
-			MaxOpenTurns, MaxCallOutcomes, x.key.Name, s.name)
+	if len(s.turns.state().GetRejected())+len(told.Rejected) > MaxCallOutcomes {
+		return x.errorf(connect.CodeInvalidArgument, "%s/%s would have over %d rejected calls", x.key.Name, s.name, MaxCallOutcomes)
 	}
 	o.turn.Refused = !passes
 	last := uint32(len(o.verdicts))
@@ -173,15 +172,16 @@ func (x *call) keepForQueued(s *step, answer *v1.ClaimResponse) bool {
 	return true
 }
 
-// turnsToForget returns the turns that have ended, but for the newest.
-func (u stepTurns) turnsToForget() (ended []uint64) {
-	open := u.step.turns.state().GetOpen()
+// turnsToForget returns the turns that have ended, but for the newest. A client need not report the end of a last wave, so
+// some never do. Past the limit the oldest go as well, except the one that this turn is within.
+func (o *opening) turnsToForget() (forgotten []uint64) {
+	open, within := o.step.turns.state().GetOpen(), o.turnAt(o.request.Within.GetTurn())
 	for _, turn := range open[:max(0, len(open)-keptTurns)] {
-		if u.hasEnded(turn) {
-			ended = append(ended, turn.At)
+		if offset(turn.At) != within && (len(open)-len(forgotten) >= MaxOpenTurns || o.hasEnded(turn)) {
+			forgotten = append(forgotten, turn.At)
 		}
 	}
-	return ended
+	return forgotten
 }
 
 // completeVerdicts refuses the calls that may not be sent, if the dry run has not. stored is nil if the turn may yet pass.
