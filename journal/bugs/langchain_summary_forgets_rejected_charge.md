@@ -7,6 +7,6 @@ A tester (a model) found it with LangChain's `SummarizationMiddleware`. A person
 **Cause.** A rejected call never reaches a tool node, so the adapter looked for it in the final messages.
 
 **Fix.** The pause stores the calls that wait. The ledger refuses the Finish until each has come back or is made good, also after a crash or a later pause.
-A call that a node rejects with no pause, or that is rejected within a sub-agent, is still read from the final messages.
+A call that a node rejects with no pause, or that is rejected within a sub-agent, is found among all the messages that the graph's nodes were given.
 
-Tests: `test_a_summary_does_not_erase_a_rejection`, and `approvals.txt`.
+Tests: `test_a_summary_does_not_erase_a_rejection` and its twin, and `approvals.txt`.

@@ -2,10 +2,15 @@
 
 import asyncio
 import itertools
+import json
+import os
+import signal
+import time
 import uuid
 from contextlib import nullcontext
 
 import pytest
+from conftest import dev_cluster
 from langchain.agents import create_agent
 from langchain.agents.middleware import (
     AgentMiddleware,
@@ -15,6 +20,7 @@ from langchain.agents.middleware import (
     SummarizationMiddleware,
     ToolCallLimitMiddleware,
     ToolRetryMiddleware,
+    after_model,
     before_model,
 )
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
@@ -406,3 +412,68 @@ def test_a_model_that_only_talks_finishes_a_step_only_if_it_may(run, tools):
         run(agent(tools, "Your room is booked."))
     assert unmet.value.result == "Your room is booked."
     assert run(agent(tools, "Check-in is at three."), requires=[]).result == "Check-in is at three."
+
+
+@pytest.mark.parametrize("rejected_by", ["a person, in a sub-agent", "a middleware, with no pause"])
+@pytest.mark.parametrize("pays_later", [False, True])
+def test_a_summary_does_not_erase_a_rejection_that_no_pause_shows(run, tools, bank, rejected_by, pays_later):
+    @after_model(can_jump_to=["model"])
+    def vetoes(state, runtime):
+        call = next(iter(state["messages"][-1].tool_calls), None)
+        if call is not None and call["args"] == {"cents": 900}:
+            return {"messages": [ToolMessage("No.", tool_call_id=call["id"])], "jump_to": "model"}
+        return None
+
+    in_sub_agent = rejected_by.startswith("a person")
+    asks = HumanInTheLoopMiddleware(
+        {"pay": {"allowed_decisions": ["reject"], "when": lambda r: r.tool_call["args"] != PAY[1]}}
+    )
+    summaries = Model(messages=itertools.repeat("A summary."))
+    middleware = [
+        asks if in_sub_agent else vetoes,
+        SummarizationMiddleware(summaries, trigger=("messages", 6), keep=("messages", 2)),
+    ]
+    script = [
+        [HARBOUR],
+        [("pay", {"cents": 900})],
+        *[[("search", {})]] * 3,
+        *[[PAY]] * pays_later,
+        *[[("search", {})]] * 3,
+        "Done.",
+    ]
+    graph = planner = agent([*tools, search], *script, saved=not in_sub_agent, middleware=middleware)
+
+    def plan() -> str:
+        """Plans the trip."""
+        return planner.invoke(ASK)["messages"][-1].content
+
+    given = ASK
+    if in_sub_agent:
+        graph, given = agent([plan], [("plan", {})], "Done."), decide("reject")
+        assert run(graph).interrupts
+    with nullcontext() if pays_later else pytest.raises(il.Unmet):
+        assert run(graph, given).result == "Done."
+    assert bank.total() == 300 * pays_later
+
+
+@pytest.mark.parametrize(("name", "paid"), [("Harbour", 300), ("Full", 0)])
+def test_a_charge_waits_for_its_room_through_failovers(binary, tmp_path, hotel, bank, name, paid):
+    @il.protect(provider=hotel.provider, intent=ROOM)
+    def book(grant, name: str) -> str:
+        """Books a room, while each node in turn is frozen."""
+        for node in json.loads((tmp_path / "cluster.json").read_text())["nodes"]:
+            os.kill(node["pid"], signal.SIGSTOP)
+            time.sleep(1)
+            os.kill(node["pid"], signal.SIGCONT)
+        paid_early.append(bank.total())
+        if name == "Full":
+            raise il.Declined("sold out")
+        return hotel.book(grant, name)
+
+    paid_early, graph = [], agent([book, payment(bank)], [("book", {"name": name}), PAY], "Done.", saved=False)
+    with dev_cluster(binary, tmp_path, 3) as addresses, il.Ledger(addresses) as ledger:
+        for provider in hotel.provider, bank.provider:
+            ledger.set_provider(provider)
+        with nullcontext() if paid else pytest.raises(il.Unmet):
+            run_graph(ledger, graph, ASK, task="trip", step="trip", lease=60)
+    assert (paid_early, bank.total()) == ([0], paid)

@@ -144,6 +144,16 @@ def test_standalone_activities_take_turns(ledger, task):
     assert first.run(plan, "first") == rival.run(plan, "again") == "first"
 
 
+def test_another_job_is_not_handed_a_steps_result(ledger, task):
+    @as_step(ledger, task=task, step="charge", step_input=lambda shop: shop)
+    def charge(shop):
+        return f"receipt of {shop}"
+
+    assert environment().run(charge, "A") == environment().run(charge, "A") == "receipt of A"
+    with pytest.raises(il.Conflict):
+        environment().run(charge, "B")
+
+
 def test_a_closed_task_is_not_retried(cluster, ledger, task):
     url, body = f"http://{cluster[0]}/intentledger.v1.Review/CloseTask", json.dumps({"task": task}).encode()
     urllib.request.urlopen(urllib.request.Request(url, body, {"Content-Type": "application/json"})).close()

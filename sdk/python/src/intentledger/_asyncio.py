@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import Any, Self, Unpack
+from typing import Any, NoReturn, Self, Unpack
 
 from . import _base, _current
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
@@ -74,6 +74,10 @@ class AsyncAttempt(BaseAttempt):
             return decode(self._state.result)
         with self._span("finish"):
             return await self._engine.arun(self._finish_job(result))
+
+    async def pause(self, key: str) -> NoReturn:
+        """As `Attempt.pause`."""
+        await self._engine.arun(self._job(steps.ask, key))
 
     async def release(self) -> None:
         """As `Attempt.release`."""

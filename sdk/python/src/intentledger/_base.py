@@ -56,6 +56,8 @@ class StepOptions(TypedDict, total=False):
     """The refusal of a step that is Undone, or its `finish`: run the step again, unless it has been since."""
     requires: Sequence[Intent]
     """The step finishes only if effects that stand in its task cover each of these. Otherwise it is Unmet."""
+    approval: str | None
+    """That of a Paused, once a person has said yes. Calls are Stale if the task has changed since the question."""
     leave_unfounded: bool
     """The step may finish though it has left a charge unfounded. That stays listed until a payment step mends it."""
     allow_undone: bool

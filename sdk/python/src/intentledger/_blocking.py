@@ -3,7 +3,7 @@
 import inspect
 import os
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Self, Unpack
+from typing import Any, NoReturn, Self, Unpack
 
 from . import _base, _current
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
@@ -98,6 +98,13 @@ class Attempt(BaseAttempt):
             return decode(self._state.result)
         with self._span("finish"):
             return self._engine.run(self._finish_job(result))
+
+    def pause(self, key: str) -> NoReturn:
+        """Stores a question to a person, releases the step and raises Paused.
+
+        `key` names who asks. A later question under it takes this one's place.
+        """
+        self._engine.run(self._job(steps.ask, key))
 
     def release(self) -> None:
         """Gives the step up, once provider calls have ended, so that a retry need not wait for the lease."""

@@ -71,6 +71,14 @@ class Finished(LedgerError):
         self.result = result
 
 
+class Paused(LedgerError):
+    """`pause` has stored a question and released the step. After a yes, run the step again with this `approval`."""
+
+    def __init__(self, message: str, approval: str = "") -> None:
+        super().__init__(message)
+        self.approval = approval
+
+
 class Declined(Exception):
     """Raise this from a call for a definite refusal: no send under this token has acted or ever can.
 

@@ -73,6 +73,7 @@ def as_step(
     task: str | Callable[..., str],
     step: str | Callable[..., str],
     approval: Callable[..., str | None] | None = None,
+    step_input: Callable[..., Any] | None = None,
     round: int | Callable[..., int] = 0,
     lease: float = 5,
     patience: float = 60,
@@ -86,6 +87,7 @@ def as_step(
     `task`, `step`, `round`, `requires` and `reopen` may be functions of any of the activity's arguments, which they ask
     for by name. Take the names from the business, never from a run or activity id.
 
+    `step_input` picks what the job was asked to do. A try with another one fails, and is not handed this one's result.
     An activity that may Pause needs `approval`, which picks from its arguments the value of `approval_for`, or None.
 
     A try takes the step over at once from its own workflow's earlier tries, which cannot take it back. It waits for
@@ -103,6 +105,7 @@ def as_step(
         task_of, step_of = from_arguments("task", task, signature), from_arguments("step", step, signature)
         round_of = from_arguments("round", round, signature)
         approval_of = from_arguments("approval", cast(Any, approval), signature)
+        input_of = from_arguments("step_input", cast(Any, step_input), signature)
         reopen_of = from_arguments("reopen", cast(Any, reopen), signature)
         requires_of = from_arguments("requires", requires, signature)
 
@@ -118,6 +121,7 @@ def as_step(
                 allow_undone=allow_undone,
                 leave_unfounded=leave_unfounded,
                 reopen=reopen_of(arguments),
+                step_input=input_of(arguments),
             )
             # A local activity's time is its worker's, which cannot order tries. So it fences none, and waits.
             order = {"rank": 0} if info.is_local else {"may_fence": _try().may_fence}

@@ -287,6 +287,7 @@ async def do(c):
     step |= options(c, "input")
     if "requires" in c:
         step["requires"] = [intent_of(c, "requires", "requires_subject", "requires_in", "requires_out")]
+    step |= options(c, "approval")
     if c.get("reopen"):
         step["reopen"] = undone_refusals[-1]
     match c["op"]:
@@ -342,6 +343,11 @@ async def do(c):
             await sdk(ledger.settle, c["task"], c["token"], found, "by hand", **options(c, "corrects"))
         case "finish":
             await sdk(a.finish, c.get("result"))
+        case "pause":
+            try:
+                await sdk(a.pause, c["key"])
+            except il.Paused as paused:
+                return {"approval": paused.approval}
         case "release":
             await sdk(a.release)
         case "keep":

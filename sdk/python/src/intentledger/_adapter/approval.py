@@ -11,10 +11,9 @@ import xxhash
 
 from .._core.attempt import KEY_PREFIX, AttemptState
 from .._core.scope import Scope
+from .._core.step import OLDEST_VIEW
 from . import pauses
 
-OLDEST_VIEW = "0"
-"""That of the step's first attempt. It also stands for an approval whose id is lost."""
 _RECORD_OF_0_6 = f"{KEY_PREFIX}approval"
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from .._core import step as steps
 from .._core.asks import turn_call
 from .._core.attempt import AttemptState
 from .._core.scope import Scope
@@ -18,8 +19,7 @@ async def pause(a: AttemptState, scope: Scope, key: str, waiting: Sequence[Membe
         for call in map(turn_call, member.asks):
             call.id = call_name(member.id)
             request.calls.append(call)
-    with a.flight(scope):
-        return (await a.do(scope, request, pb.PauseTurnResponse)).turn
+    return await steps.pause(a, scope, request)
 
 
 def paused_at(a: AttemptState, key: str) -> pb.PausedTurn | None:

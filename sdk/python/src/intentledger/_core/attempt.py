@@ -45,6 +45,7 @@ class Step:
     allow_undone: bool | None = None
     leave_unfounded: bool = False
     reopen: Undone | int | None = None
+    approval: str | None = None
     may_fence: Callable[[Cluster, "Step"], Awaitable[bool]] | None = None
     """For an adapter: decides on `takeover` each time that the step is found held."""
 
@@ -54,6 +55,8 @@ class Step:
         millis("patience", self.patience)
         millis("deadline", self.deadline or 0)
         whole("rank", self.rank, 64)
+        if not isinstance(self.approval, str | None):
+            raise Invalid(f"approval must be that of a Paused, or None, not {self.approval!r}")
         if not isinstance(self.requires, Sequence):
             raise Invalid(f"requires must be a list of intents, not {self.requires!r}")
         self.required()

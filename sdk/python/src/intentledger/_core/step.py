@@ -5,6 +5,7 @@ import os
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NoReturn
 
 from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
@@ -19,6 +20,7 @@ from ..errors import (
     Finished,
     LedgerError,
     NotPerformed,
+    Paused,
     Undone,
     Unmet,
     Unresolved,
@@ -31,6 +33,8 @@ from .resolve import adopt, adopt_inherited, clear
 from .scope import GRACE, Scope, spawn
 from .wait import Wait
 
+OLDEST_VIEW = "0"
+"""That of the step's first attempt. It also stands for an approval whose id is lost."""
 _MAX_LOST_BEGINS = 3
 """Bounds how often `begin` starts afresh, since a lease may be too short for any node."""
 
@@ -71,6 +75,7 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             input=asked,
             requires=step.required(),
             reopen=step.finish_to_override(),
+            approval=step.approval or "",
             wait_ms=wait.next_ms() if looked else 0,
         )
         try:
@@ -119,6 +124,19 @@ async def decide(a: AttemptState, scope: Scope, key: str, value: bytes, revise: 
     assert stands is not None
     a.decisions[key] = stands
     return stands.value
+
+
+async def pause(a: AttemptState, scope: Scope, question: pb.PauseTurnRequest) -> str:
+    """Returns the approval that a yes brings back. Observe-only mode stores no question."""
+    with a.flight(scope):
+        return (await a.do(scope, question, pb.PauseTurnResponse)).turn or OLDEST_VIEW
+
+
+async def ask(a: AttemptState, scope: Scope, key: str) -> NoReturn:
+    await scope.wait(a.idle.wait())
+    approval = await pause(a, scope, pb.PauseTurnRequest(attempt=a.ref, key=key, seen=a.seen))
+    await release(a)
+    raise Paused(f"{a.step.task}/{a.step.name} waits for an approval", approval)
 
 
 async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:

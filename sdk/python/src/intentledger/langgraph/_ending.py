@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from functools import wraps
 from typing import Any
 
-from langchain_core.messages import AIMessage, HumanMessage, ToolMessage
+from langchain_core.messages import AIMessage, ToolMessage
 from langgraph.pregel import Pregel
 
 from .._adapter import memory, pauses, turns
@@ -22,6 +22,7 @@ from .._engine import Work
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ._memory import TOKENS, current_task, messages_of, told
 from ._models import model_gave_out
+from ._transcript import removed, since_the_user
 from ._turns import identity, planned_calls, tools_of
 
 _REASON_KEYS = ("finish_reason", "stop_reason", "stopReason", "done_reason", "status")
@@ -36,10 +37,10 @@ def ending_job(
     attempt: BaseAttempt, graph: object, state: Any, result: Callable[[Any], Any], options: Mapping[str, Any]
 ) -> Work[None]:
     """Raises Unmet if the model was cut off. Otherwise gives the job that accounts for the conversation's effects."""
-    messages = _since_the_user(messages_of(state))
+    messages = since_the_user(messages_of(state))
     if reason := _odd_reason(messages, model_gave_out(attempt._state)):
         cut_off(attempt, f"the model's last answer ended with the reason {reason!r}", result(state))
-    _record_calls_that_never_ran(attempt, graph, messages)
+    _record_calls_that_never_ran(attempt, graph, [*removed(attempt._state, messages), *messages])
     if messages and isinstance(messages[-1], AIMessage):
         require_a_call(attempt, options, lambda: result(state))
     return attempt._job(memory.keep_owed, told(state))
@@ -59,7 +60,7 @@ def _odd_reason(messages: Sequence[Any], request_failed: bool) -> str:
 
 def pause_job(attempt: BaseAttempt, graph: object, state: Any, checkpoint: str) -> Work[str]:
     """Stores the pause, with those calls of the model's last message that have yet to run."""
-    messages, memo = _since_the_user(messages_of(state)), memory.at_pause(attempt._state)
+    messages, memo = since_the_user(messages_of(state)), memory.at_pause(attempt._state)
     at = max((i for i, message in enumerate(messages) if isinstance(message, AIMessage)), default=None)
     if at is None:
         return attempt._job(pauses.pause, checkpoint, [], memo)
@@ -69,11 +70,6 @@ def pause_job(attempt: BaseAttempt, graph: object, state: Any, checkpoint: str) 
     waiting = [turns.member_of(attempt, call) for call in calls if (call.tool, call.id) not in ran]
     memo["waiting"] = [identity(messages[at], call) for call in messages[at].tool_calls if call["id"] not in answered]
     return attempt._job(pauses.pause, checkpoint, waiting, memo)
-
-
-def _since_the_user(messages: Sequence[Any]) -> Sequence[Any]:
-    start = max((i for i, message in enumerate(messages) if isinstance(message, HumanMessage)), default=0)
-    return messages[start:]
 
 
 def _record_calls_that_never_ran(attempt: BaseAttempt, graph: object, messages: Sequence[Any]) -> None:
@@ -109,12 +105,13 @@ def _if_sub_agent(graph: Pregel[Any]) -> Iterator[list[Any]]:
     if (attempt := current_attempt()) is None or (parent := turns.enclosing_call(attempt)) is None:
         yield states
         return
+    within = f"{current_task().get('checkpoint_ns')}|"
     try:
         yield states
     finally:
-        request_failed = model_gave_out(attempt._state, current_task().get("checkpoint_ns") or "|")
-    messages = _since_the_user(messages_of(states[0]))
-    _record_calls_that_never_ran(attempt, graph, messages)
+        messages = since_the_user(messages_of(states[0])) if states else []
+        request_failed, earlier = model_gave_out(attempt._state, within), removed(attempt._state, messages, within)
+    _record_calls_that_never_ran(attempt, graph, [*earlier, *messages])
     if _odd_reason(messages, request_failed):
         turns.sub_agent_cut_off(attempt._state, parent)
 

@@ -15,16 +15,17 @@ from langgraph.pregel import Pregel
 from langgraph.types import Interrupt
 
 from .._adapter import memory
-from .._adapter.approval import OLDEST_VIEW
 from .._adapter.arguments import briefing_of
 from .._asyncio import AsyncLedger
 from .._base import BaseAttempt, StepOptions
 from .._blocking import Attempt, Ledger
+from .._core.step import OLDEST_VIEW
 from .._engine import Job, Work
 from ..errors import Finished
 from ._ending import ending_job, pause_job
 from ._memory import checkpoint_metadata, current_task, messages_of, recall, resumes
 from ._models import ModelRequests
+from ._transcript import Transcript
 from ._turns import schemas_of, tools_of
 
 
@@ -198,7 +199,8 @@ def _whole_config(graph: Runnable[Any, Any], config: RunnableConfig | None) -> R
 def _config_for(attempt: BaseAttempt, config: RunnableConfig | None, pauses: "_Pauses") -> RunnableConfig:
     given = ensure_config(config)
     callbacks = merge_configs(
-        {"callbacks": given["callbacks"]}, {"callbacks": [pauses, ModelRequests(attempt._state)]}
+        {"callbacks": given["callbacks"]},
+        {"callbacks": [pauses, ModelRequests(attempt._state), Transcript(attempt._state)]},
     )["callbacks"]
     return {**(config or {}), "callbacks": callbacks, "metadata": given["metadata"] | checkpoint_metadata(attempt)}
 
