@@ -103,3 +103,18 @@ def test_only_its_own_key_makes_a_declined_follow_up_good(ledger, task, hotel, d
     sale = ledger.run(task, "pay", lambda attempt: card(attempt, "hold" if declined == "release" else "charge"))
     with nullcontext() if finishes else pytest.raises(il.Unmet):
         ledger.run(task, "return", work)
+
+
+@pytest.mark.parametrize("names_its_base", [False, True])
+def test_a_retry_that_falls_back_to_its_own_second_choice_finishes(ledger, task, hotel, names_its_base):
+    def change(attempt):
+        for room, call in ("Full", decline), ("Station", hotel.book):
+            base = ledger.standing(task).effects[0] if names_its_base else None
+            with suppress(il.NotPerformed):
+                options = {"provider": hotel.provider, "request": room, "if_differs": "swap", "replaces": base}
+                return attempt.perform(ROOM, call, **options).token
+
+    ledger.run(task, "book", lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider, request="Harbour").token)
+    with ledger.begin(task, "change") as attempt:
+        station = change(attempt)
+    assert ledger.run(task, "change", change) == station

@@ -138,6 +138,7 @@ class _Recorder:
 
     def __init__(self, a: AttemptState) -> None:
         self._record, self._place, self.call = a.calls, a.calls.locate(), tool_call_of(a)
+        self._step = a.step.name
 
     def ended(self, ask: Ask, end: Performed | Claim | BaseException) -> None:
         if self.call is not None and self.call.member.phase is Phase.ENDED:
@@ -148,7 +149,7 @@ class _Recorder:
             self._refused(ask, end)
         elif isinstance(end, Performed):
             standing = end.amended_to or end.claim
-            how = pb.CallEnd.KEPT if end.differs else pb.CallEnd.OBTAINED
+            how = pb.CallEnd.KEPT if end.differs or self._repeats_own_change(end) else pb.CallEnd.OBTAINED
             assert isinstance(ask, Effect)
             opens_a_sale = not end.existed and not end.claim.amended
             outcome = pb.CallOutcome(end=how, token=standing.token, intent=ask.request.intent)
@@ -159,6 +160,12 @@ class _Recorder:
             self._add(pb.CallOutcome(end=pb.CallEnd.KEPT, token=end.token))
         else:
             self._add(pb.CallOutcome(token=end.token, intent=intent_message(end.intent)), follow_up=ANY)
+
+    def _repeats_own_change(self, end: Performed) -> bool:
+        """A retry's first choice may fail over the room that its second choice had booked. Only keeping mends that."""
+        base = end.claim.follows
+        is_own_change = end.existed and end.claim.step == self._step and base is not None and base.how != "amend"
+        return is_own_change and not self._record.by_adapter
 
     def failed(self, outcome: pb.CallOutcome | None, error: BaseException, **about: Any) -> None:
         if self.call is not None and is_signal(error):
