@@ -251,8 +251,9 @@ func (t folder) foldMoved(f *fact, c *claim, o Observer) {
 		t.foldMoveInGraph(c, f.cause)
 		t.creditAmendment(c)
 	}
-	undone := c.commitSeq != 0 && c.state == compensated && was.state != compensated && !c.flags.has(flagEndListed)
-	if c.commitSeq != was.commitSeq || undone || f.cause == causeSucceeded {
+	undone := c.commitSeq != 0 && c.state == compensated && was.state != compensated && (!c.flags.has(flagEndListed) || c.entered)
+	revised := c.commitSeq != 0 && c.entered && c.state.holds() && (was.state == compensated || c.amount != was.amount)
+	if c.commitSeq != was.commitSeq || undone || revised || f.cause == causeSucceeded {
 		t.effects = append(t.effects, f.at)
 		t.lastEffect++
 	}

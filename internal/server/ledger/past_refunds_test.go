@@ -35,7 +35,7 @@ func TestALaterAmountLeavesThePastOfARefundAsItWas(t *testing.T) {
 	if got, want := slices.Compact(inHistory), []int64{200, 50, 0}; !slices.Equal(got, want) {
 		t.Errorf("the history shows refunds of %v, want %v", got, want)
 	}
-	if want := []int64{50}; !slices.Equal(inEffects, want) {
+	if want := []int64{50, 0}; !slices.Equal(inEffects, want) {
 		t.Errorf("the effects show refunds of %v, want %v", inEffects, want)
 	}
 }

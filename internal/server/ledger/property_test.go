@@ -171,6 +171,9 @@ func (w *witness) apply(cmd *wire.Command) *v1.Result {
 		w.learnOfCorrection(finding, was)
 	}
 	w.learnOfLateWord(cmd, was, heeded)
+	if now := w.Claim(was.GetToken()); was.GetCommitSeq() != 0 && holds(now) && now.Amount != was.Amount {
+		w.effects = append(w.effects, &v1.Effect{Seq: uint64(len(w.effects) + 1), Claim: now})
+	}
 	if outcome.Changed {
 		w.takeLooseEnds()
 	}

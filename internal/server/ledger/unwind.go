@@ -83,7 +83,7 @@ func (x *call) nextCommitToCancel() (next *claim) {
 	}
 	passed, n := fact{kind: factPassed, number: cursor}, min(cursor, unwindEffects)
 	for _, at := range slices.Backward(x.effectsAfter(cursor-n, int(n))) {
-		if then := x.claimAsOf(at); then.state == committed {
+		if then := x.claimAsOf(at); then.state == committed && then.commitSeq == passed.number {
 			c := x.heir(x.findClaim(then.token)) // The close itself may have adopted an amendment.
 			if c.state == committed && !x.staysForNow(c) {
 				next = c
