@@ -94,10 +94,12 @@ func (x *call) enter(c *claim, f *fact) {
 	if next.entered = true; next.state == amended {
 		return
 	}
-	if at := x.graph.amendedBy(c.at); at != 0 && next.commitSeq != c.commitSeq {
-		if base := x.claimAt(at); base.state == amended {
-			before = base.totals()
-		}
+	switch at := x.graph.amendedBy(c.at); {
+	case at == 0:
+	case next.commitSeq != c.commitSeq && x.claimAt(at).state == amended:
+		before = x.claimAt(at).totals()
+	case next.commitSeq == 0 && next.state == duplicate && c.purpose() == unstated && (c.state != duplicate || next.amount != c.amount):
+		next.editDetails(func(d *details) { d.own = next.amount - x.claimAt(at).amount })
 	}
 	after, e := x.movedBy(c, next), &f.entry
 	e.saleTotals = saleTotals{after.paid - before.paid + f.fee, after.held - before.held}

@@ -11,7 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// existing adds up the claims whose effects are known to exist, and the fees, without reading an entry.
+// existing adds up the claims whose effects are known to exist, and the fees.
 func (s *script) existing() (sum int64) {
 	counted := map[string]bool{}
 	for _, e := range s.events(1000, false) {
@@ -27,6 +27,8 @@ func (s *script) existing() (sum int64) {
 			case c.CommitSeq != 0 || c.Follows.GetHow() != v1.Succession_SUCCESSION_AMEND:
 				sum += c.Amount
 			case c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE: // A follow-up that is FOUND counts once it is adopted.
+			case purpose == v1.Purpose_PURPOSE_UNSPECIFIED: // What it moved is a guess, which guesses.txt pins.
+				sum += sumOf(slices.DeleteFunc(s.entries(), func(e *v1.Entry) bool { return e.Token != c.Token }))
 			case purpose == v1.Purpose_PURPOSE_REFUND:
 				sum -= c.Part.Amount
 			case purpose == v1.Purpose_PURPOSE_ADD || purpose == v1.Purpose_PURPOSE_CAPTURE:

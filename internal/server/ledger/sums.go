@@ -24,7 +24,7 @@ type saleTotals struct{ paid, held int64 }
 
 // details are the part of a status that few claims have. Statuses share them, so they are replaced and never changed.
 type details struct {
-	own           int64 // Of a stated part: the amount of its call.
+	own           int64 // The amount of its call, if that is stated, or if it is an amendment that has turned up late.
 	held          int64
 	opened        offset // Its last fact from before entries, if money had moved by then.
 	reportedID    uint32 // A hash of the receipt that its provider first reported.
