@@ -6,6 +6,6 @@ A tester (a model) found it in 0.5.0, and 0.4.0 has it too. The first of two ref
 
 **Cause.** A correction recounted only the last part, which cannot give back less than nothing.
 
-**Fix.** If an earlier part has ended, a change of the total is for that part first. The first form caused [K123](K123-correction-rewrites-a-listed-effect.md) and [K124](K124-second-correction-takes-a-good-refund-back.md).
+**Fix.** A part that ends leaves the totals at once. An earlier fix, which shared the correction out among the parts, caused [K123](K123-correction-rewrites-a-listed-effect.md) and [K124](K124-second-correction-takes-a-good-refund-back.md).
 
 **Test.** `put_right.txt` in `internal/server/ledger/testdata/scenarios`.

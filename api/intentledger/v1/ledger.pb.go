@@ -115,7 +115,7 @@ const (
 	LooseEnd_LOOSE_END_DISPUTED        LooseEnd = 9  // Its provider says that a part of this amended effect has ended.
 	LooseEnd_LOOSE_END_OVERDUE         LooseEnd = 50 // It stands, and its task has missed its deadline.
 	LooseEnd_LOOSE_END_PART_FAILED     LooseEnd = 40 // A capture, addition or refund of it has failed, and has not been made anew.
-	LooseEnd_LOOSE_END_REFUND_UNCLEAR  LooseEnd = 41 // Its price may leave out an amount that was taken for a refund, and was none.
+	LooseEnd_LOOSE_END_REFUND_UNCLEAR  LooseEnd = 41 // It was priced on earlier refunds that were guessed, or have changed since.
 )
 
 // Enum value maps for LooseEnd.
@@ -5146,11 +5146,11 @@ func (x *ListEffectsResponse) GetMore() bool {
 	return false
 }
 
-// A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
+// A commit, or a later change of that effect. Only an effect's last one counts. For money, use ListEntries.
 type Effect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`    // 1, 2, 3... in the task's commit order.
-	Claim *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
+	Claim *Claim                 `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // As it was then. If seq is not its commit_seq, it has ended, been followed, got another amount or come back.
 	// For an effect that has since been amended: the amount that was claimed, if the actual one is another.
 	ClaimedAmount *int64 `protobuf:"varint,3,opt,name=claimed_amount,json=claimedAmount,proto3,oneof" json:"claimed_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -298,6 +298,7 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.
 		x.cancelForReplacement(s, v.base)
 	case v.ruling == claimExists:
 		x.handOver(r, v)
+		x.repeatRelease(s, v.claim)
 	}
 	return x.answerClaim(r, v)
 }

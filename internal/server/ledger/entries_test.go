@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // existing adds up the claims whose effects are known to exist, and the fees.
@@ -102,5 +103,39 @@ func TestTheEntriesOfStoredTasksAddUpToWhatTheyHad(t *testing.T) {
 	}
 	if total == 0 {
 		t.Errorf("none of %d stored tasks has any money", len(files))
+	}
+}
+
+func TestOnlyAWholeListHasTotalsByKind(t *testing.T) {
+	t.Parallel()
+	s := newScript(newReplica(t, nil))
+	s.lastAnswer("begin s a; claim s/1 A room subject=a amount=1; commit s/1 A; claim s/1 B room subject=b amount=2; commit s/1 B")
+	for after, want := range []int{1, 0} {
+		page := s.must(&v1.GetStandingRequest{Task: key.Name, AfterSeq: uint64(after)}).GetGetStanding()
+		if len(page.Totals) != want || len(page.TotalsByBudget) != 1 {
+			t.Errorf("the page after %d has the totals %v, and by budget %v", after, page.Totals, page.TotalsByBudget)
+		}
+	}
+}
+
+func TestTermsThatMakeNoSenseAreRefusedByName(t *testing.T) {
+	t.Parallel()
+	s := newScript(newReplica(t, nil))
+	for line, field := range map[string]string{
+		"claim s/1 X payment for=refund amount=1":               "terms.key",
+		"claim s/1 X payment for=charge key=k":                  "terms.key",
+		"claim s/1 X payment for=cancel":                        "terms.purpose",
+		"claim s/1 X payment for=refund key=k amount=-1":        "amount",
+		"claim s/1 X payment for=release amount=1":              "amount",
+		"claim s/1 X payment for=hold rest":                     "terms.releases_rest",
+		"claim s/1 X payment for=capture amends=P":              "follows",
+		"claim s/1 X payment cur=" + strings.Repeat("x", 33):    "terms.currency",
+		"group s/1 X payment for=capture":                       "claims[0].terms.purpose",
+		"group s/1 X a budget=b cur=usd + Y b budget=b cur=eur": "claims[1].terms.currency",
+		"report P CONFIRMED for=charge amount=1":                "terms.purpose",
+		"report P CONFIRMED for=capture amount=1":               "terms.key",
+		"report P UNDO_FAILED for=refund key=k":                 "outcome",
+	} {
+		requireInvalid(t, wire.OpOf(s.request(strings.Fields(line))), field+" ")
 	}
 }

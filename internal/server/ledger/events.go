@@ -115,7 +115,7 @@ func (t presenter) event(at offset) *v1.Event {
 	case factGranted:
 		c := t.claimAsOf(at)
 		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_GRANTED, t.showBare(c)
-		e.Text = fmt.Sprintf("was granted %s: %s at %s", c.tokenText(), c.what(), c.provider)
+		e.Text = fmt.Sprintf("was granted %s: %s at %s", c.tokenText(), c.what(), c.provider) + c.statedInWords()
 		if e.Claim.TraceId != "" {
 			e.Text += ", in trace " + e.Claim.TraceId
 		}
@@ -181,7 +181,7 @@ func (t presenter) showMove(f *fact, e *v1.Event) {
 		why = "the close kept it"
 	case f.cause == causeClosed && c.state == cancelling:
 		why = "the close cancels it"
-	case c.state == void && c.flags.has(flagUnread) && !c.flags.has(flagDeclined):
+	case c.state == void && c.flags.has(flagUnread) && c.failure != declined:
 		why += ", with its token unread"
 	case f.cause == causeFail && c.state == void:
 		why = "reported a declined call"

@@ -5,13 +5,28 @@ import (
 	"encoding/json"
 
 	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
 )
 
-// evidence says where a claim's amount and receipt are from, and what was guessed of its amount. It is stored among the flags.
+// evidence says where a claim's amount and receipt are from, what was guessed of its amount, and how its call failed. It is stored among the flags.
 type evidence struct {
 	amountFrom  source // A correction counts as a report.
 	receiptFrom source // A final answer is not recorded.
 	fall        fall
+	failure     failure
+}
+
+// A failure is what the Fail of a claim's own attempt said. The numbers are stored.
+type failure uint8
+
+const noFailure, unsure, declined failure = 0b00, 0b01, 0b11
+
+func failureIn(r *v1.FailRequest) failure {
+	if r.Declined {
+		return declined
+	}
+	return unsure
 }
 
 // The stored bits, weightiest last.
@@ -22,11 +37,12 @@ var (
 
 const (
 	fallShift          = 49
-	evidenceBits flags = 0b11111<<23 | 1<<47 | 0b11<<fallShift
+	failureShift       = 3
+	evidenceBits flags = 0b11111<<23 | 1<<47 | 0b11<<fallShift | 0b11<<failureShift
 )
 
 func (e evidence) bits() flags {
-	return amountBits[e.amountFrom] | receiptBits[e.receiptFrom] | flags(e.fall)<<fallShift
+	return amountBits[e.amountFrom] | receiptBits[e.receiptFrom] | flags(e.fall)<<fallShift | flags(e.failure)<<failureShift
 }
 
 func evidenceIn(stored flags) (e evidence) {
@@ -41,7 +57,7 @@ func evidenceIn(stored flags) (e evidence) {
 		}
 		return from
 	}
-	return evidence{weightiest(amountBits[:]), weightiest(receiptBits[:]), fall(stored >> fallShift & 0b11)}
+	return evidence{weightiest(amountBits[:]), weightiest(receiptBits[:]), fall(stored >> fallShift & 0b11), failure(stored >> failureShift & 0b11)}
 }
 
 // idIn returns the provider's id in a receipt: a JSON object's "id", a JSON string, or else the text itself. An object with no id has none.

@@ -221,8 +221,17 @@ func (x *call) endIfReleased(c *claim) {
 		f := x.move(c, to, causeNoted)
 		if f.status.cancelledBy = x.attemptOf(c.at); to == compensated {
 			f.cause = causeReleasedHold
+		} else {
+			f.status.want = x.wantOnCancel(c, &v1.ResolveRequest{})
 		}
 		x.record(&f, nil, c)
+	}
+}
+
+// repeatRelease follows the handing out of a hold that has gone. If its step released it, the retry too does without it.
+func (x *call) repeatRelease(s *step, hold *claim) {
+	if hold = x.claimAt(hold.at); hold.state == compensated && x.cancellerOf(hold) == s.name {
+		x.askToDoWithout(s, hold, &v1.ResolveRequest{})
 	}
 }
 

@@ -71,7 +71,7 @@ func (x *call) carryRefundsOn(c, base *claim) (doubts flags) {
 		return 0
 	}
 	x.setRefunded(c, x.refundsHonoured(c, earlier))
-	if x.restsOnUnclearRefund(c, earlier) {
+	if earlier.flags.has(flagRefundUnclear) || x.restsOnUnclearRefund(c, earlier) {
 		doubts |= flagRefundUnclear
 	}
 	if x.hasFailedRefund(earlier) {

@@ -24,8 +24,6 @@ const (
 	flagStandsAlone    // Its step never finishes.
 	_
 	flagOverruled // A person has found that it exists, after a report that it had ended.
-	_
-	flagOtherAmount // It is AMENDED, and a report of another amount for it has been listed.
 )
 
 // looseEnds returns the flags for which a claim in this status is listed.

@@ -162,22 +162,19 @@ func (x *call) fail(r *v1.FailRequest) *v1.Result {
 	s, c := x.findStep(a.Step), x.findClaimByText(r.Token)
 	own := c != nil && c.madeBy(a)
 	switch {
-	case own && c.flags.has(flagFailed) && (s.runs(a.Epoch) || r.Declined == c.flags.has(flagDeclined)):
+	case own && c.failure != noFailure && (s.runs(a.Epoch) || c.failure == failureIn(r)):
 		// Once in doubt, a claim is not voided by a decline: a check may be repeating the call.
 	case own && s.runs(a.Epoch) && c.flags.has(flagEnded) && c.commitSeq == 0:
 		// Its provider's report of the same failure came first.
 	case own && s.runs(a.Epoch) && c.state == claimed:
-		to, flags := inDoubt, flagFailed
-		if r.Declined {
-			flags |= flagDeclined
-		}
+		to, unread := inDoubt, flags(0)
 		if r.Declined || c.flags.has(flagUnread) { // A check would make the call that the tool never did.
 			to = void
 		} else if r.TokenUnread && x.env.Level >= wire.MoneyLevel {
-			flags |= flagUnread
+			unread = flagUnread
 		}
 		f := x.moveBy(s, c, to, causeFail)
-		f.status.flags |= flags
+		f.status.flags, f.status.failure = f.status.flags|unread, failureIn(r)
 		x.record(&f, nil, c)
 		x.followMoves()
 	default:

@@ -29,11 +29,15 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 	switch {
 	case inTheWay.state.pending() || sale.flags.has(flagPending): // That may be the very call.
 		return nil, x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{inTheWay}, "%v, and is not final; report this again once it is", inTheWay)
-	case sale.state == compensated && sale.commitSeq != 0:
+	case (sale.state == compensated || sale.state == duplicate) && sale.commitSeq != 0:
 		x.doubtCancellation(sale, r)
 		return nil, x.reported(sale)
 	case sale.state != committed:
 		why = "it does not stand"
+	case terms.Purpose == purposeRelease && r.Outcome == v1.Report_REPORT_CONFIRMED && x.onlyHeld(sale): // No step asked to do without it.
+		x.endWhole(sale, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
+		x.unwind()
+		return nil, x.reported(sale)
 	case x.graph.amendments(sale.at) >= MaxAmendments:
 		why = "it has as many parts as are allowed"
 	case r.Amount == nil && terms.Purpose != purposeRelease:
@@ -45,12 +49,13 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 	return x.recordOutside(sale, terms, r), nil
 }
 
-// doubtCancellation lists a sale that has gone, if a report tells of a move that was not its cancellation. The sale
+// doubtCancellation lists a sale that has gone, or should have, if a report tells of a move that was not its cancellation. The sale
 // that took its place was priced without that.
 func (x *call) doubtCancellation(sale *claim, r *v1.ReportRequest) {
 	isItsOwn := r.Terms.Purpose == purposeRelease || r.Terms.Purpose == purposeRefund && r.GetAmount() == sale.totals().paid-x.feeOf(sale)
-	if !isItsOwn || r.Outcome == v1.Report_REPORT_ENDED {
-		x.setFlags(sale, sale.flags|flagUnproven)
+	if !isItsOwn || sale.state == duplicate || r.Outcome == v1.Report_REPORT_ENDED {
+		x.setFlags(sale, sale.flags&^flagWrittenOff|flagUnproven|flagRefundUnclear)
+		x.doubtLaterPrices(sale)
 	}
 }
 

@@ -46,6 +46,24 @@ func (t rulebook) refundsComeFrom(base *claim, s *slot) *claim {
 	return base
 }
 
+// doubtLaterPrices lists the sale that has taken another's place, or is about to, once the other's refunds turn out not to be what it was priced on.
+func (x *call) doubtLaterPrices(earlier *claim) {
+	if x.env.Level < wire.MoneyLevel {
+		return
+	}
+	for c := range x.members(x.graph.latestOf(earlier.at)) {
+		if x.graph.original(c.at) <= earlier.at {
+			break
+		}
+		if c.commitSeq != 0 || c.state.holds() {
+			x.setFlags(c, c.flags|flagRefundUnclear)
+		}
+		if c.commitSeq != 0 {
+			break
+		}
+	}
+}
+
 // refundUnseen is nil unless a charge that its caller has priced would take back a refund that came after the caller's view.
 func (t rulebook) refundUnseen(r *v1.ClaimRequest, v *claimVerdict) *objection {
 	if len(v.needs) == 0 || amends(r) || v.unpriced || leavesRefundsToLedger(r.Terms) {

@@ -46,24 +46,24 @@ func (s state) String() string {
 type flags uint64
 
 const (
-	flagWatched       flags = 1 << iota // VOID on the word of ABSENT, with rechecks to come.
-	flagKept                            // The provider will never undo it.
-	flagCommitted                       // Its attempt's Commit landed.
-	flagFailed                          // Its attempt's Fail landed,
-	flagDeclined                        // and said "declined".
-	flagCommitRefused                   // The history already shows its attempt's refused Commit.
-	flagUnread                          // Its tool has not been given the token,
-	flagRead                            // or has, for good.
-	flagFuture                          // It was once seen stamped in the future.
-	_                                   // storesTimes
-	flagCancelDropped                   // A cancellation of it was given up, by a person or because no worker had a cancel function.
-	flagPending                         // Its provider has accepted the call, and its result is still to come,
-	flagConfirmed                       // or has reported that it is final,
-	flagEnded                           // or that it has ended,
-	flagUndoFailed                      // or that its cancellation has failed.
-	_                                   // Each blank is a bit of stored_ends.go.
-	flagCancelOnLoss                    // It is to be cancelled once an effect that it needs has gone.
-	flagDisputed                        // A part of its chain of amendments was reported as ended.
+	flagWatched   flags = 1 << iota // VOID on the word of ABSENT, with rechecks to come.
+	flagKept                        // The provider will never undo it.
+	flagCommitted                   // Its attempt's Commit landed.
+	_
+	_
+	flagCommitRefused // The history already shows its attempt's refused Commit.
+	flagUnread        // Its tool has not been given the token,
+	flagRead          // or has, for good.
+	flagFuture        // It was once seen stamped in the future.
+	_                 // storesTimes
+	flagCancelDropped // A cancellation of it was given up, by a person or because no worker had a cancel function.
+	flagPending       // Its provider has accepted the call, and its result is still to come,
+	flagConfirmed     // or has reported that it is final,
+	flagEnded         // or that it has ended,
+	flagUndoFailed    // or that its cancellation has failed.
+	_                 // Each blank is a bit of stored_ends.go or evidence.go.
+	flagCancelOnLoss  // It is to be cancelled once an effect that it needs has gone.
+	flagDisputed      // A part of its chain of amendments was reported as ended.
 	_
 	flagChanged   // It is AMENDED, to another amount or intent.
 	flagGrouped   // It was granted with others.
@@ -73,7 +73,7 @@ const (
 	// The bits between are evidence.
 	flagFeeAwaited    flags = 1 << 28 // It was cancelled or has ended, and no fee is on record for that.
 	flagPartFailed    flags = 1 << 52 // A stated follow-up of its sale has failed, and has not been made anew.
-	flagRefundUnclear flags = 1 << 53 // It is a charge whose price rests on an unclear fall.
+	flagRefundUnclear flags = 1 << 53 // It is a charge whose price rests on refunds that are in doubt.
 )
 
 // These bits of a moved fact's flags say which optional fields it has.

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"fmt"
+	"strings"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -113,6 +116,18 @@ func (t rulebook) keepsPlan(c *claim) bool {
 
 // failed reports whether a part was made, and its provider has said since that it ended.
 func (s *status) failed() bool { return s.commitSeq != 0 && s.flags.has(flagEnded) }
+
+// statedInWords is like ", to refund 80 usd under the key return-1", or empty.
+func (c *claim) statedInWords() string {
+	if c.purpose() == unstated {
+		return ""
+	}
+	words := strings.TrimSpace(fmt.Sprintf(", to %s %d %s", nameOf(c.purpose()), c.details().own, c.currency()))
+	if c.stated.key != "" {
+		words += " under the key " + c.stated.key
+	}
+	return words
+}
 
 // showPart is nil for a claim that states nothing.
 func (t presenter) showPart(c *claim) *v1.Part {

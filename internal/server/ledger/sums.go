@@ -7,7 +7,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/ledger/history"
-	"intentledger/internal/server/wire"
 )
 
 // Each part has its sale's totals after it. They are the sum of the parts so far, so when one part fails or turns out to
@@ -179,9 +178,8 @@ func (x *call) carryForward(c *claim, was *status, why entry) {
 		x.record(&f, nil, next)
 		x.setRefunded(next, plus(x.refundedOf(c), refund))
 	}
-	// A swap that is under way was priced on the old refunds.
-	if swap := x.openSuccessor(c); swap != nil && x.refundedOf(c) != oldRefunded && x.graph.amendedBy(swap.at) == 0 && x.env.Level >= wire.MoneyLevel {
-		x.setFlags(swap, swap.flags|flagRefundUnclear)
+	if x.refundedOf(c) != oldRefunded {
+		x.doubtLaterPrices(c)
 	}
 }
 

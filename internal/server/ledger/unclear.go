@@ -138,8 +138,8 @@ func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 		}
 	case !otherAmount, c.failed() && x.graph.amendedBy(c.at) != 0:
 	case c.state == amended:
-		if heir := x.heir(c); heir.state == committed && !c.flags.has(flagOtherAmount) {
-			x.setFlags(c, c.flags|flagConfirmed|flagOtherAmount)
+		if heir := x.heir(c); heir.state == committed && !c.flags.has(flagContradicted) { // So a copy lists nothing again.
+			x.setFlags(c, c.flags|flagConfirmed|flagContradicted)
 			x.contradict(heir, heir.flags)
 		}
 	case x.amountSource(c) == fromReport:

@@ -2468,7 +2468,7 @@ export const ListEffectsResponseSchema: GenMessage<ListEffectsResponse> = /*@__P
   messageDesc(file_intentledger_v1_ledger, 56);
 
 /**
- * A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
+ * A commit, or a later change of that effect. Only an effect's last one counts. For money, use ListEntries.
  *
  * @generated from message intentledger.v1.Effect
  */
@@ -2481,7 +2481,7 @@ export type Effect = Message<"intentledger.v1.Effect"> & {
   seq: bigint;
 
   /**
-   * As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
+   * As it was then. If seq is not its commit_seq, it has ended, been followed, got another amount or come back.
    *
    * @generated from field: intentledger.v1.Claim claim = 2;
    */
@@ -3325,7 +3325,7 @@ export enum LooseEnd {
   PART_FAILED = 40,
 
   /**
-   * Its price may leave out an amount that was taken for a refund, and was none.
+   * It was priced on earlier refunds that were guessed, or have changed since.
    *
    * @generated from enum value: LOOSE_END_REFUND_UNCLEAR = 41;
    */

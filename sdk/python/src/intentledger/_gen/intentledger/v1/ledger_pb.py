@@ -3291,7 +3291,7 @@ _EffectFields: TypeAlias = Literal["seq", "claim", "claimed_amount"]
 
 class Effect(Message[_EffectFields]):
     """
-    A commit, or the end of an earlier one. Adding these up overcharges: use GetStanding.
+    A commit, or a later change of that effect. Only an effect's last one counts. For money, use ListEntries.
 
     ```proto
     message intentledger.v1.Effect
@@ -3305,7 +3305,7 @@ class Effect(Message[_EffectFields]):
             uint64 seq = 1;
             ```
         claim:
-            As it was then: COMMITTED or COMPENSATED; or, just before its successor, AMENDED or CANCELLING.
+            As it was then. If seq is not its commit_seq, it has ended, been followed, got another amount or come back.
 
             ```proto
             optional intentledger.v1.Claim claim = 2;
@@ -4352,7 +4352,7 @@ class LooseEnd(Enum):
             LOOSE_END_PART_FAILED = 40
             ```
         REFUND_UNCLEAR:
-            Its price may leave out an amount that was taken for a refund, and was none.
+            It was priced on earlier refunds that were guessed, or have changed since.
 
             ```proto
             LOOSE_END_REFUND_UNCLEAR = 41
