@@ -179,6 +179,7 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 	}
 	s.finishedAt, s.live = m.clock, nil
 	m.listUndoneBy(s)
+	m.unlistOthersWork(s)
 	s.finishedWith = m.where(func(c *claim) bool { return s.countsOn(c) && c.in(committed) && !c.disputed })
 	return say("ok")
 }

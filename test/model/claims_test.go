@@ -222,6 +222,9 @@ func (m *record) grant(p *plea, bases []*claim) *claim {
 		c.before = m.placeFor(c)
 	}
 	m.noteRefunds(c, p)
+	if p.how == amend && p.Needs == nil {
+		m.fitIfAtThePrice(c)
+	}
 	isEarlierAmendment := func(o *claim) bool { return o.how == amend && m.latest(o) == p.base && !p.hasSeenPast(o) }
 	if p.how == amend && slices.ContainsFunc(m.unrepeated(p.by), isEarlierAmendment) {
 		m.keepUnasked(p.by, p.base)

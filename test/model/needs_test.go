@@ -127,12 +127,42 @@ func (m *record) unfoundedBy(c *claim) (by *attempt) {
 	return by
 }
 
-// wasAmendedSince reports whether the step that took a base away has since dealt with the claim by amending it.
+// wasAmendedSince reports whether the claim amends one that its provider refused to cancel after the loss, which let the step off.
 func (c *claim) wasAmendedSince(loss *change) bool {
 	if c.how != amend || c.claimedAt < loss.effect.goneAt {
 		return false
 	}
-	return c.by.step == loss.by.step || c.base.kept || c.base.wasAmendedSince(loss)
+	return c.base.kept || c.base.wasAmendedSince(loss)
+}
+
+// fitIfAtThePrice is for an amendment with no needs. One by the step that took a base away mends the charge, if it comes
+// to the price of what the needs name now.
+func (m *record) fitIfAtThePrice(c *claim) {
+	if by := m.unfoundedBy(c.base); by == nil || by.step != c.by.step {
+		return
+	}
+	needs := m.needsOf(c)
+	named := m.where(func(b *claim) bool {
+		namesIt := func(need *v1.Need) bool {
+			return slices.Contains(m.namedBy(need), b) && (need.Intent != nil || !b.in(duplicate))
+		}
+		return b != c.base && b.holds() && slices.ContainsFunc(needs, namesIt) || slices.Contains(m.laterBases(c), b)
+	})
+	price := -c.base.refunded
+	for _, b := range named {
+		if !b.in(committed) || b.pending || b.disputed || b.amountUnknown {
+			return
+		}
+		price += b.amount
+	}
+	if c.amount == max(price, 0) && !c.amountUnknown {
+		m.saw("an amendment came to the new price")
+		c.bases, c.fittedAt = named, m.clock
+		c.needs = filter(needs, func(need *v1.Need) bool { return need.Intent != nil })
+		for _, b := range named {
+			c.needs = append(c.needs, &v1.Need{Token: m.token(b)})
+		}
+	}
 }
 
 // leftUnfoundedBy returns the claims that a step must deal with before it finishes.

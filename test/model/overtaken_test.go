@@ -46,7 +46,26 @@ func (m *record) unaccompanied(c *claim) bool {
 	return c.in(committed) && c.needs == nil && !slices.ContainsFunc(m.claims, needsIt)
 }
 
+// unlistOthersWork is for a step that runs again, or finishes. Another's effect that was listed on its account stays so only if that other has stopped too.
+func (m *record) unlistOthersWork(s *step) {
+	for _, c := range m.where(func(c *claim) bool { return c.loose[stepDied] && c.diedWith == s && c.lastActor() != s }) {
+		if actor := c.lastActor(); actor.finishedAt == 0 && actor.live == nil {
+			c.diedWith = actor
+		} else {
+			delete(c.loose, stepDied)
+		}
+	}
+}
+
+func (c *claim) lastActor() *step {
+	if c.canceller != nil && c.in(cancelling, compensated) {
+		return c.canceller.step
+	}
+	return c.by.step
+}
+
 func (m *record) unlistRetried(s *step) {
+	m.unlistOthersWork(s)
 	for _, c := range m.where(func(c *claim) bool { return m.awaitsRetryOf(s, c) }) {
 		delete(c.loose, stepDied)
 	}
@@ -54,10 +73,7 @@ func (m *record) unlistRetried(s *step) {
 
 // awaitsRetryOf reports whether a step's next attempt takes a claim's death off the list.
 func (m *record) awaitsRetryOf(s *step, c *claim) bool {
-	actor := c.by.step
-	if c.canceller != nil && c.in(cancelling, compensated) {
-		actor = c.canceller.step
-	}
+	actor := c.lastActor()
 	if c.in(compensated) && slices.ContainsFunc(m.changes, func(ch *change) bool { return ch.effect == c && ch.isByStep(s) && ch.at > s.rank }) {
 		return true // Even if its provider refused at first, and ended it later.
 	}

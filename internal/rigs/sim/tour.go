@@ -17,7 +17,10 @@ type tour struct {
 	limit   int64
 	sales   []*sale
 	tokens  map[string]*tokenRecord
-	closure *v1.CloseTaskRequest // once it has been sent
+	closure *v1.CloseTaskRequest // once it has been sent, or its deadline is seen to have closed it
+
+	deadline *v1.Deadline
+	began    time.Duration
 }
 
 // tourism is the part of the firm that runs tours.
@@ -38,8 +41,10 @@ type tokenRecord struct {
 	bases [][]string
 	// lostSome says that it was already unfounded when its grant was heard.
 	lostSome bool
-	// seenFounded says that some answer has shown it committed, and not unfounded.
-	seenFounded bool
+	// seenFinal says that some answer has shown it committed, and not pending.
+	seenFinal bool
+	// seenCancelled says that one has shown it cancelled after a commit, with no word yet that it had ended.
+	seenCancelled bool
 	// When a report was first acknowledged, or the claim seen gone, by tourism.heard. 0 if never.
 	confirmedAt, endedAt, goneAt int
 }
@@ -69,9 +74,12 @@ func (a *actor) planTours() {
 	}
 	for !a.healed {
 		t := &tour{world: a.world, task: a.unique("tour"), limit: pick[int64](a.dice, 200, 400, 2000), tokens: map[string]*tokenRecord{}}
-		a.ask(&v1.SetTaskRequest{Task: t.task, Gate: pick(a.dice, v1.Gate_GATE_TASK, v1.Gate_GATE_STEP), Budgets: map[string]int64{budgetName: t.limit}})
+		t.deadline, t.began = deadlineOf(len(a.tours)), a.now
+		a.ask(&v1.SetTaskRequest{
+			Task: t.task, Gate: pick(a.dice, v1.Gate_GATE_TASK, v1.Gate_GATE_STEP), Budgets: map[string]int64{budgetName: t.limit}, Deadline: t.deadline,
+		})
 		a.tours = append(a.tours, t)
-		if a.closes && a.chance(0.5) {
+		if a.closes && a.chance(0.5) && !t.cancelsWhenOverdue() {
 			a.employ("closer", t.closeLater)
 		}
 		for round := 0; round < 6 && !a.healed && t.closure == nil; round++ {
@@ -135,9 +143,8 @@ func (t *tour) judgeClaim(c *v1.Claim, before func(at int) bool) {
 	if c.CommitSeq != 0 {
 		record.committedAt = cmp.Or(record.committedAt, t.heard)
 	}
-	if c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && !c.Unfounded {
-		record.seenFounded = true
-	}
+	record.seenFinal = record.seenFinal || c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && !c.Pending
+	record.seenCancelled = record.seenCancelled || c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && c.CommitSeq != 0 && !c.Ended
 	if c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && record.goneAt == 0 {
 		record.goneAt = t.heard
 	}
@@ -191,6 +198,19 @@ func (t *tour) judgeNeeds(grant *v1.ClaimResponse, before func(at int) bool) {
 	}
 	record := t.token(grant.Claim.Token)
 	record.bases, record.lostSome = append(record.bases, bases), grant.Claim.Unfounded
+	if followsPrice(grant) {
+		record.bases = append(record.bases, bases) // It is kept on those, as by a rebase.
+	}
+}
+
+// followsPrice reports whether an amendment brings a charge to the price of its needs, less its earlier refunds.
+func followsPrice(grant *v1.ClaimResponse) bool {
+	var price int64
+	for _, base := range grant.Needs {
+		price += base.Amount
+	}
+	c := grant.Claim
+	return c.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND && !c.Unfounded && c.Amount == price-c.Refunded
 }
 
 // judgeGroup takes the open claims as they were before any call of the group was made.
@@ -240,6 +260,7 @@ func (t *tour) judgeDeal(d *deal) {
 
 // judgeCancel demands that a cancellation names the whole sale, and that somebody wanted it.
 func (t *tour) judgeCancel(d *deal, c *v1.Claim) {
+	t.noticeDeadline()
 	s := d.sale
 	place := slices.Index(s.deals, d)
 	// A stale chore may come after the vendor has said KEPT, and does no harm then.

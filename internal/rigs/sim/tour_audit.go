@@ -19,9 +19,11 @@ func (a *actor) auditTours() {
 		state := a.askOnTour(&v1.GetTaskRequest{Task: t.task}).GetGetTask()
 		for _, c := range state.Open {
 			t.auditLooseEnds(c)
-			c.Why, c.Remedy = "", "" // No other answer has them.
+			c.Why, c.Remedy, c.StoppedStep = "", "", "" // No other answer has them.
 		}
 		t.auditBooks(standing, state)
+		t.auditFailedRefunds(state.Open)
+		t.auditDeadline(standing, state)
 		for _, e := range standing.Effects {
 			t.auditNeeds(e.Claim, state.Open)
 		}
@@ -31,7 +33,11 @@ func (a *actor) auditTours() {
 func (w *world) unsettledTour() string {
 	for _, t := range w.tours {
 		task := w.model.task(t.task)
-		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
+		state := task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask()
+		if what := t.unnoticedDeadline(state); what != "" {
+			return what
+		}
+		for _, c := range state.GetOpen() {
 			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE && !isSettled(c.State) {
 				return sprintf("%v is not settled", c)
 			}
@@ -133,17 +139,11 @@ func (t *tour) auditNeeds(c *v1.Claim, open []*v1.Claim) {
 		t.count("tour: an unfounded charge listed")
 	case d.sale.deals[0].cancelOnLoss:
 		t.fail(checkNeeds, "%v is unfounded, and has not been cancelled as it asked", c)
-	case t.closure == nil && !t.anyBase(d, byVendor) && !t.mayHaveBeenAmendedUnfounded(d):
+	case t.closure == nil && !t.anyBase(d, byVendor):
 		t.fail(checkNeeds, "%v is unfounded, and the step that ended its base has finished", c)
 	default:
 		t.count("tour: an unfounded charge listed")
 	}
-}
-
-// mayHaveBeenAmendedUnfounded matters because such an amendment lets the step finish. One that stood
-// on all its bases first binds the step as any charge does.
-func (t *tour) mayHaveBeenAmendedUnfounded(d *deal) bool {
-	return len(d.sale.deals) > 1 && (d != d.sale.deals[len(d.sale.deals)-1] || !t.token(d.token).seenFounded)
 }
 
 // auditLooseEnds demands that the vendors' books bear out each reason for which a claim is listed.
@@ -159,15 +159,37 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
-			failedRefund := d.failed && d.sale.cancelled && d.base != "" && d.price < t.deal(d.base).price
-			right = (d.sale.ended || failedRefund) && len(d.sale.deals) > 1
-		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED:
-			right = true // auditNeeds and auditBooks judge these.
+			right = d.how == v1.Succession_SUCCESSION_AMEND && d.sale.ended || t.isFailedRefund(d)
+		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED, v1.LooseEnd_LOOSE_END_OVERDUE:
+			right = true // auditNeeds, auditBooks and auditDeadline judge these.
 		}
 		if !right || c.Why == "" || c.Remedy == "" {
 			t.fail(checkStanding, "%v is listed as %v, for no cause or with no remedy", c, end)
 		}
 		t.count("tour: listed as " + end.String())
+	}
+}
+
+// isFailedRefund reports whether a deal is a refund that came to nothing, of a sale that was then cancelled.
+func (t *tour) isFailedRefund(d *deal) bool {
+	return d.how == v1.Succession_SUCCESSION_AMEND && d.failed && d.sale.cancelled && d.price < t.deal(d.base).price
+}
+
+// auditFailedRefunds demands that such a refund is listed if the report of its failure came after the cancellation. That gave back only the rest.
+func (t *tour) auditFailedRefunds(open []*v1.Claim) {
+	for _, s := range t.sales {
+		for _, d := range s.deals {
+			if !t.isFailedRefund(d) || !t.token(d.token).seenCancelled {
+				continue
+			}
+			t.count("tour: a refund failed after its cancellation")
+			unproven := func(c *v1.Claim) bool {
+				return c.Token == d.token && slices.Contains(c.LooseEnds, v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN)
+			}
+			if !slices.ContainsFunc(open, unproven) {
+				t.fail(checkStanding, "the refund %s of %s failed after its cancellation, and is not listed", d.token, t.task)
+			}
+		}
 	}
 }
 
@@ -208,19 +230,40 @@ func (t *tour) rebased(d *deal) bool {
 	return slices.ContainsFunc(d.sale.deals, func(part *deal) bool { return len(t.token(part.token).bases) > 1 })
 }
 
-// needsStand reports whether a sale stands that a deal was made for, or that its needs match. A need by token
-// goes on to the slot of its effect's amendment.
+// needsStand reports whether a sale stands that a deal was made for, or that its needs match now. A need by token
+// goes on to the slot of the amendment that changed its effect.
 func (t *tour) needsStand(d *deal) bool {
+	isOnRecord := func(part *deal) bool { return part == t.lastCommitted(part.sale) }
 	wanted := t.wantedBy(d)
-	return slices.ContainsFunc(wanted, (*sale).stands) || t.anyBase(d, func(base *deal) bool {
+	return slices.ContainsFunc(t.matchingSales(d, isOnRecord), (*sale).stands) || t.anyBase(d, func(base *deal) bool {
 		byToken := !slices.Contains(wanted, base.sale) || t.rebased(d)
-		return base.sale.stands() || byToken && t.amendedSlotIsFilled(base.sale)
+		if change := t.changeOf(base); change != nil {
+			return byToken && slices.ContainsFunc(t.sales, func(s *sale) bool { return s.stands() && t.lastCommitted(s).slot.overlaps(change.slot) })
+		}
+		return base.sale.stands()
 	})
 }
 
-// amendedSlotIsFilled reports whether a sale stands in a slot that another was amended to.
-func (t *tour) amendedSlotIsFilled(old *sale) bool {
-	return slices.ContainsFunc(old.deals[1:], func(part *deal) bool {
-		return slices.ContainsFunc(t.sales, func(s *sale) bool { return s.stands() && s.current().slot.overlaps(part.slot) })
-	})
+// wasCommitted is the one thing that the vendors' books cannot tell of a part that has failed.
+func (t *tour) wasCommitted(part *deal) bool {
+	return !part.failed || t.model.task(t.task).Claim(part.token).GetCommitSeq() != 0
+}
+
+func (t *tour) lastCommitted(s *sale) *deal {
+	for _, part := range slices.Backward(s.deals) {
+		if t.wasCommitted(part) {
+			return part
+		}
+	}
+	return s.deals[0]
+}
+
+// changeOf returns the first amendment that gave a deal another price or slot, or nil.
+func (t *tour) changeOf(d *deal) *deal {
+	for _, part := range d.sale.deals[slices.Index(d.sale.deals, d)+1:] {
+		if t.wasCommitted(part) && (part.price != d.price || part.slot != d.slot) {
+			return part
+		}
+	}
+	return nil
 }

@@ -118,7 +118,8 @@ func (t rulebook) isOutgrown(c *claim) bool {
 	return false
 }
 
-// inheritBasis is for an amendment that states no needs. It fits as well as its base did, and returns how well that is.
+// inheritBasis is for an amendment that states no needs. It fits as well as its base did, and returns how well that is. But a
+// step that has changed a room of 300 for one of 450, and brings the charge to 450, has made it fit.
 func (x *call) inheritBasis(c, base *claim) ends {
 	misfit := base.ends & endsOfBasis
 	if c.purpose() != purposeRefund && c.purpose() != purposeRelease {
@@ -127,7 +128,27 @@ func (x *call) inheritBasis(c, base *claim) ends {
 	if misfit != 0 {
 		x.noteBasis(c, x.graph.basisOf(base.at))
 	}
+	if base.blamed != 0 && x.stepNameOf(base.blamed) == c.stepName && x.paysExactly(c, x.refundedOf(base)) {
+		x.needWhatMatchesNow(c)
+		x.noteBasis(c, basis{since: x.history.End()})
+		return 0
+	}
 	return misfit
+}
+
+// paysExactly reports whether a claim's total is the final price of all that its needs name now, less earlier refunds.
+func (t rulebook) paysExactly(c *claim, refunded int64) bool {
+	bases := t.namedNow(c)
+	unclear := func(base *claim) bool {
+		return base.state != committed || base.flags.has(flagPending|flagDisputed|flagAmountUnknown) || !sameCurrency(base.currency(), c.currency())
+	}
+	return !c.flags.has(flagAmountUnknown) && !slices.ContainsFunc(bases, unclear) && c.amount == max(totalOf(bases)-refunded, 0)
+}
+
+// namedNow returns the claims that a claim's needs name, by intent or through their lineages, oldest first.
+func (t rulebook) namedNow(c *claim) []*claim {
+	named := append(take(t.firstNamedByNeeds(c, MaxNeeds), 2*MaxNeeds), t.inPlaceOfLostBases(c)...)
+	return oldestOf(slices.DeleteFunc(named, func(other *claim) bool { return other.at == t.graph.at(c.at).follows }), MaxNeeds)
 }
 
 // followLostBases is for a claim that is about to lose bases. It goes on needing the lineages of those that it named by token.
@@ -158,10 +179,9 @@ func (t rulebook) inPlaceOfLostBases(c *claim) (effects []*claim) {
 	return effects
 }
 
-// needWhatMatchesNow is for an unfounded claim that a person accepts as it is. It is listed again when any of these changes.
+// needWhatMatchesNow is for an unfounded claim that fits its bookings as they are now. It is listed again when any of these changes.
 func (x *call) needWhatMatchesNow(c *claim) {
-	bases := append(take(x.firstNamedByNeeds(c, MaxNeeds), MaxNeeds), x.inPlaceOfLostBases(c)...)
-	x.setBases(c, oldestOf(slices.DeleteFunc(bases, func(base *claim) bool { return base.state != committed }), MaxNeeds))
+	x.setBases(c, slices.DeleteFunc(x.namedNow(c), func(base *claim) bool { return base.state != committed }))
 }
 
 // addsToNeeds reports whether a claim that is being committed may leave another unfounded. An amendment

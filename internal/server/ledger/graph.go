@@ -15,9 +15,10 @@ type graph struct {
 	// losses are the bases that have gone, and whose dependents have not all been told.
 	losses []loss
 	vacancies
-	wanting       [wantsOfStopped + 1]slotIndex // See wants.go.
-	chargeKinds   []string                      // See basis.go.
-	unownedOfKind map[string][]offset           // See unowned.go.
+	wanting        [wantsOfStopped + 1]slotIndex // See wants.go.
+	notedAsStopped map[string][]offset           // The claims that have had each name as their stoppedStep.
+	chargeKinds    []string                      // See basis.go.
+	unownedOfKind  map[string][]offset           // See unowned.go.
 
 	beganAtLevelOne *bool // Nil until it is asked. See oldneeds.go.
 }

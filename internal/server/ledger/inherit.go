@@ -57,7 +57,7 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inher
 	}
 	if amends && len(needs) == 0 {
 		in.ends = x.inheritBasis(c, base)
-		if base.blamed != 0 && x.stepNameOf(base.blamed) != c.stepName { // The step that amends has dealt with it, and may finish.
+		if in.ends != 0 {
 			in.blamed = base.blamed
 		}
 	}

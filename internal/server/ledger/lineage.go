@@ -166,6 +166,7 @@ func (t folder) foldLineageNote(f *fact, note *wire.Note) {
 		g.editTroubles(f.claim).chargeKind, g.chargeKinds = kind, append(g.chargeKinds, kind)
 	case note.StoppedStep != "":
 		g.editTroubles(f.claim).stoppedStep = note.StoppedStep
+		g.trackStopped(f.claim)
 	default:
 		t.foldStop(f, note)
 	}
@@ -177,6 +178,7 @@ func (g *graph) loadLineage(at offset) {
 		g.join(at)
 	}
 	g.trackBasis(at, +1)
+	g.trackStopped(at)
 	if kind := g.at(at).trouble().chargeKind; kind != "" {
 		g.chargeKinds = append(g.chargeKinds, kind)
 	}

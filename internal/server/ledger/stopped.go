@@ -74,6 +74,9 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
 	if x.closure == nil && x.changeLog != nil {
 		x.listUndoneBy(s, why)
 	}
+	if why == causeFinished { // An attempt that was refused may go on, and make that good.
+		x.unlistNoted(s)
+	}
 	if why != causeExpired && why != causeFenced && why != causeReleased {
 		return
 	}
@@ -290,6 +293,7 @@ func (x *call) unlistStep(s *step) {
 	if x.active.count == 0 {
 		return
 	}
+	x.unlistNoted(s)
 	for _, e := range s.claims {
 		c := e.resident
 		if e.state == amended {
@@ -306,13 +310,44 @@ func (x *call) unlistStep(s *step) {
 	}
 }
 
+// unlistNoted is for the claims of other steps that are listed on a step's account.
+func (x *call) unlistNoted(s *step) {
+	if x.graph == nil {
+		return
+	}
+	for _, at := range x.graph.notedAsStopped[s.name] {
+		switch c := x.activeAt(at); {
+		case c == nil || !c.ends.has(endStopped) || x.stoppedStepOf(c) != s.name:
+		case x.awaitsOtherStep(c, s):
+			x.note(0, at, &wire.Note{StoppedStep: x.lastToActOn(c)})
+		default:
+			x.setEnds(c, c.ends&^endStopped)
+		}
+	}
+}
+
+func (g *graph) trackStopped(claim offset) {
+	name := g.at(claim).trouble().stoppedStep
+	if name == "" {
+		return
+	}
+	if g.notedAsStopped == nil {
+		g.notedAsStopped = map[string][]offset{}
+	}
+	g.notedAsStopped[name] = withOffset(g.notedAsStopped[name], claim)
+}
+
+func (t rulebook) lastToActOn(c *claim) string {
+	if c.cancelledBy != 0 && (c.state == cancelling || c.state == compensated) {
+		return t.cancellerOf(c)
+	}
+	return c.stepName
+}
+
 // awaitsOtherStep reports whether the last step to act on a claim is another, which has stopped short of its Finish.
 // If that one is live, the claim is not listed on its account, and its Finish would not clear it.
 func (t rulebook) awaitsOtherStep(c *claim, s *step) bool {
-	actor := c.stepName
-	if c.cancelledBy != 0 && (c.state == cancelling || c.state == compensated) {
-		actor = t.cancellerOf(c)
-	}
+	actor := t.lastToActOn(c)
 	other := t.mustFindStep(actor)
 	return actor != s.name && !other.done() && !other.live()
 }
