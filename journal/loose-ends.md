@@ -1,5 +1,7 @@
 # Loose ends
 
+The flags of this entry have since become computed results: see [lineages.md](lineages.md).
+
 ## The problem
 
 The list for a person had only claims that were unresolved, duplicate, unfounded or disputed. Small programs showed money going wrong with

@@ -8,4 +8,4 @@ An independent tester (a model) suspected it from the code of 0.4.0, and a trans
 
 **Fix.** From level 4 such a charge is *moot* until its step finishes: it is not listed, but keeps its needs, and is UNPAID again when one of them is booked.
 
-**Test.** Three cases in `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`. The model has the rule too.
+**Test.** Three cases in `wanted.txt` in `internal/server/ledger/testdata/scenarios`. The model has the rule too.

@@ -7,4 +7,4 @@ A tester (a model) found it while trying to break the fix of [C20](C20-moved-cha
 **Cause.** Only a charge that the step had cancelled itself passed its refunds on. One that goes with the step's room is now moot too, as in [C11](C11-change-of-hotel-leaves-a-room-unpaid-and-unlisted.md), from level 4.
 It cannot count as withdrawn, since the step's finish would then take it off the list while other rooms stand.
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

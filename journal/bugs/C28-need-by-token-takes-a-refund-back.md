@@ -6,4 +6,4 @@ A tester (a model) found it while trying to break the fix of [C20](C20-moved-cha
 
 **Cause.** The charge had forgotten its only base, and so did not count as one with needs. An unfounded claim now does.
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -4,4 +4,4 @@ Status: fixed.
 
 A tester (a model) found it while trying to break the fix of [C11](C11-change-of-hotel-leaves-a-room-unpaid-and-unlisted.md). 0.4.0 had it too. Its cause and fix are those of [C27](C27-cancel-on-loss-takes-a-refund-back.md).
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -8,4 +8,4 @@ An independent tester (a model) found it in 0.4.0. A step cancelled a charge und
 
 **Cost.** J3 is as it was until the last node of 0.3.0 is upgraded.
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -13,4 +13,4 @@ way, and would have stopped programs that are right today.
 **Cost.** Such a charge is listed between the cancel and the Finish, and stays so if the step is released and never retried. A charge that is cancelled when none of its
 bookings stands is not listed: a booking that comes later is unpaid as any new one is, which `requires` guards.
 
-Test: `testdata/scenarios/withdrawn.txt`, and test/model.
+Test: `testdata/scenarios/wanted.txt`, and test/model.

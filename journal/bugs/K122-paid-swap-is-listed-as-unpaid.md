@@ -6,6 +6,6 @@ A tester (a model) found it while trying to break the fix of [K21](K21-charge-fo
 
 **Cause.** The old charge was given the new room's slot, and only a charge in its own slot mends it.
 
-**Fix.** That part of K21's fix is undone: a token follows only an amendment. Advice to charge twice was worse than what is left, which is K130.
+**Fix.** A token follows its room's lineage, but not to a room that has a new charge of its own. See [K130](K130-charge-is-lost-from-sight-after-its-room.md).
 
 **Test.** `by_token.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -1,19 +1,13 @@
 # K130: a charge that went with its room is forgotten, if nothing ties it to the next room
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it with random changes of hotel, in about one trip of fifty. 0.5.0 has it too. It shows in three ways:
+A tester (a model) found it with random changes of hotel, in about one trip of fifty. A charge that needed its room by token was not listed when the room was swapped.
+A step that gave up a lost room and booked another lost the old charge's refunds. A Finish with `leave_unfounded` did without the charge that it meant to leave to a payment step.
 
-- A charge needs its room by token, and the room is swapped or replaced. If no new charge is made, nothing is listed.
-- A step gives up a room that its hotel has ended, and then books another. The next charge lacks the old one's refunds.
-- A refund fails, and the charge's last amendment only followed a new price. The correction leaves that refund in `refunded`.
+**Cause.** A token named one effect, and the flags that remembered a cancelled charge were cleared once nothing was listed.
 
-A later tester saw three more, all with `cancel_on_loss` and none with a script. A need by token loses the refund if the hotel has ended the room, or a retry changes the new room again.
-And a retry that repeats its cancels, books anew and finishes with `leave_unfounded` left the trip unpaid and unlisted.
+**Fix.** A token follows its effect's lineage, and a charge stays wanted until somebody chooses to do without it. A room with a new charge of its own is left out, which avoids
+[K122](K122-paid-swap-is-listed-as-unpaid.md). See [lineages.md](../lineages.md). The report's third way, a failed refund that stays in `refunded`, is a matter of stated refunds: see [K161](K161-failed-addition-is-taken-for-a-refund.md).
 
-**Cause.** A token names one effect, and a cancel of a lost room says that the trip does without it. In the third case the ledger keeps no earlier values of `refunded` for that part.
-
-**Tried.** Following the token to the new room was built for [K21](K21-charge-forgets-its-changed-room.md), and undone: it listed rooms that had their own charge as unpaid ([K122](K122-paid-swap-is-listed-as-unpaid.md)). Recounting every part was built for [K62](K62-failed-refund-still-counts.md), and undone, since it rewrote
-entries that had been read ([K123](K123-correction-rewrites-a-listed-effect.md)). No fix was tried for the second case. Name needs by intent, and replace a lost room without cancelling it first.
-
-Test: `test/known/run.py K130` shows the first two.
+Test: `lineages.txt` among the ledger's scenarios.

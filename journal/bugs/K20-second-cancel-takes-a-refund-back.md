@@ -8,4 +8,4 @@ A tester (a model) found it in 0.5.0, and 0.4.0 has it too. A step cancelled a r
 
 **Fix.** That cancel now withdraws the charge, as if it had come first. Carrying refunds by the log of changes alone was considered. It would also carry them into a new trip after a finished cancellation.
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -8,4 +8,4 @@ A tester (a model) found it in 0.5.0, and 0.4.0 has it too. The old charge named
 
 **Fix.** It now is, until its step finishes.
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -8,4 +8,4 @@ A tester (a model) found it in 0.5.0, and 0.4.0 has it too. `cancel_on_loss` had
 
 **Fix.** One that no step has cancelled is moot while something that it needs is listed as LOST. A step that first gives the lost room up has done without the charge too.
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -8,4 +8,4 @@ A tester (a model) found it in 0.5.0, and 0.4.0 has it too. The reopened step re
 
 **Fix.** The repeat is noted as a change by the step as it is now. Other steps that need that slot may be told STALE once more.
 
-**Test.** `withdrawn.txt` in `internal/server/ledger/testdata/scenarios`.
+**Test.** `wanted.txt` in `internal/server/ledger/testdata/scenarios`.

@@ -9,6 +9,9 @@ import (
 
 // auditTours waits for the tours to settle, has a person look at the disputes, and holds the ledger to the vendors' books.
 func (a *actor) auditTours() {
+	for _, t := range a.tours {
+		t.dropDeadlineIfPutOff(a)
+	}
 	a.demand(healWithin, a.unsettledTour)
 	for _, t := range a.tours {
 		t.settleDisputes(a)
@@ -33,11 +36,10 @@ func (a *actor) auditTours() {
 func (w *world) unsettledTour() string {
 	for _, t := range w.tours {
 		task := w.model.task(t.task)
-		state := task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask()
-		if what := t.unnoticedDeadline(state); what != "" {
-			return what
+		if t.awaitsDeadline() {
+			return sprintf("the deadline of %s has not passed", t.task)
 		}
-		for _, c := range state.GetOpen() {
+		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
 			if c.State != v1.ClaimState_CLAIM_STATE_DUPLICATE && !isSettled(c.State) {
 				return sprintf("%v is not settled", c)
 			}

@@ -54,16 +54,19 @@ func (t *tour) noticeDeadline() {
 	}
 }
 
-// unnoticedDeadline is empty unless a tour lacks its room, and the ledger has yet to say so. A clock that has jumped may put that off for hours.
-func (t *tour) unnoticedDeadline(state *v1.GetTaskResponse) string {
+// awaitsDeadline reports whether the ledger has yet to come to a tour's deadline.
+func (t *tour) awaitsDeadline() bool {
 	t.noticeDeadline()
-	lacks := !slices.ContainsFunc(t.sales, func(s *sale) bool {
-		return s.stands() && slices.ContainsFunc(s.deals, func(d *deal) bool { return d.slot.overlaps(dueNight) })
-	})
-	if t.deadline != nil && t.closure == nil && lacks && len(state.Overdue) == 0 && !slices.ContainsFunc(t.faults, fault.movesClocks) {
-		return sprintf("%s has missed its deadline, and does not show it", t.task)
+	return t.deadline != nil && t.closure == nil && !t.model.task(t.task).Plain()
+}
+
+// dropDeadlineIfPutOff is for the end of a run. A clock that has jumped may put a deadline off for hours, or until the midst of the audit.
+func (t *tour) dropDeadlineIfPutOff(a *actor) {
+	if t.awaitsDeadline() && slices.ContainsFunc(t.faults, fault.movesClocks) {
+		a.ask(&v1.SetTaskRequest{Task: t.task, SettingsVersion: 1, Budgets: map[string]int64{budgetName: t.limit}, Deadline: &v1.Deadline{}})
+		t.noticeDeadline()
+		t.deadline = nil
 	}
-	return ""
 }
 
 // auditDeadline demands that all which stands is listed if the deadline is missed, and that the vendors' books bear that out.
@@ -74,6 +77,10 @@ func (t *tour) auditDeadline(standing *v1.GetStandingResponse, state *v1.GetTask
 	}
 	if missed && (t.deadline == nil || t.closure != nil || t.hasDueNight(sound)) {
 		t.fail(checkStanding, "%s is overdue for no cause: %v", t.task, state)
+	}
+	mayHaveIt := func(s *sale) bool { return s.stands() && t.lastCommitted(s).slot.overlaps(dueNight) }
+	if !missed && t.deadline != nil && t.closure == nil && !slices.ContainsFunc(t.sales, mayHaveIt) {
+		t.fail(checkStanding, "%s has missed its deadline, and does not show it", t.task)
 	}
 	for _, e := range standing.Effects {
 		listed := slices.Contains(e.Claim.LooseEnds, v1.LooseEnd_LOOSE_END_OVERDUE)
