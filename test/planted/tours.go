@@ -30,7 +30,7 @@ var tourBugs = []bug{
 		{"ledger/report.go", "c.state != claimed && !c.flags.has(flagPending):", "!c.flags.has(flagPending):"},
 	}},
 	{"group: the members before a refusal are granted", []edit{
-		{"ledger/group.go", "last := len(verdicts) - 1\n", "last := len(verdicts) - 1\nfor i := range last {\nx.actOnClaim(r.Claims[i], &verdicts[i], flagGrouped)\n}\n"},
+		{"ledger/group.go", "last := len(verdicts) - 1\n", "last := len(verdicts) - 1\nfor i := range last {\nx.actOnClaim(r.Claims[i], &verdicts[i], grantedInGroup)\n}\n"},
 	}},
 	{"group: a check may repeat an item that has no key", []edit{
 		{"partition/leadership.go", "unkeyed := c.Grouped &&", "unkeyed := false &&"},

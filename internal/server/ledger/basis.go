@@ -283,14 +283,19 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 	if t.isPayment(booking) || booking.provider == shadowProvider {
 		return nil
 	}
+	silent := func(c *claim) bool { return !t.hasNeeds(c) && t.isPayment(c) }
 	unrelated := func(c *claim) bool {
-		return t.hasNeeds(c) || c.state.late() || !t.isPayment(c) || t.graph.basisOf(c.at).since < t.graph.original(booking.at)
+		return !silent(c) || c.state.late() || t.graph.basisOf(c.at).since < t.graph.original(booking.at)
 	}
 	for _, kind := range t.chargeKinds() {
 		scope := slot{kind: kind, subject: booking.heldSlot().subject}.atAnyTime()
-		near := t.firstHolders(&scope, MaxNeeds)
+		near := t.holders(&scope)
 		if len(near) == 0 && scope.subject != "" {
 			scope.subject = ""
+			near = t.holders(&scope)
+		}
+		// A big task whose charges state their needs does not read them all at each change.
+		if len(near) == MaxRefusalClaims && slices.ContainsFunc(near, silent) {
 			near = t.firstHolders(&scope, MaxNeeds)
 		}
 		charges = append(charges, slices.DeleteFunc(near, unrelated)...)

@@ -278,11 +278,11 @@ func (t rulebook) claimWaits(r *v1.ClaimRequest) bool { return t.judgeClaim(r).w
 
 func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 	v := x.judgeClaim(r)
-	return x.actOnClaim(r, &v, 0)
+	return x.actOnClaim(r, &v, grantedAlone)
 }
 
-// actOnClaim carries a verdict out. A claim that is granted gets the flags.
-func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.Result {
+// actOnClaim carries a verdict out. A claim that is granted gets the origin.
+func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, from origin) *v1.Result {
 	r = v.asJudged(r)
 	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers() && x.env.MayLinger && r.Turn == nil
 	switch s := v.step; {
@@ -293,7 +293,7 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.
 		x.holdAtOdds(s, slices.DeleteFunc(slices.Clone(v.others), func(c *claim) bool { return !x.owesImport(s, c.at) }))
 	case r.Dry != nil:
 	case v.ruling == claimGranted:
-		x.grant(r, v, flags)
+		x.grant(r, v, from)
 	case v.ruling == claimCancelsFirst:
 		x.cancelForReplacement(s, v.base)
 	case v.ruling == claimExists:
@@ -303,7 +303,7 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, flags flags) *v1.
 	return x.answerClaim(r, v)
 }
 
-func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
+func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, from origin) {
 	s := v.step
 	for _, d := range r.Decisions {
 		x.journal(s, d, true)
@@ -316,6 +316,7 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: v.atGrant, terms: granted}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	v.claim = c
+	var flags flags
 	if r.CancelOnLoss {
 		flags |= flagCancelOnLoss
 	}
@@ -328,10 +329,10 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, flags flags) {
 	x.holdAmount(c, r, v.base)
 	inherited := x.recordNeeds(c, r.Needs, v.needs)
 	flags |= c.flags | inherited.flags | x.flagsAskedBy(r, v.needs) | unreadIfAsked(r, c)
-	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 || inherited != (inheritance{}) {
+	if lag := x.workerLagMs(r.WorkerTimeMs); lag > 0 || flags != 0 || from != grantedAlone || inherited != (inheritance{}) {
 		f := x.move(c, claimed, causeNoted)
 		inherited.giveTo(&f.status)
-		f.status.flags, f.status.workerLagMs = flags, lag
+		f.status.flags, f.status.origin, f.status.workerLagMs = flags, from, lag
 		x.record(&f, nil, c)
 	}
 }

@@ -237,7 +237,7 @@ func (f *fact) codeMove(c *codec) {
 	c.Byte((*uint8)(&f.cause))
 	form, hasDetails := f.codeState(c)
 	// Format 1 stored a byte, which for its flags is the same as a uint.
-	stored := s.flags | s.storedEnds() | s.bits()
+	stored := s.flags | s.storedEnds() | s.bits() | originBits[s.origin]
 	if s.waitedMs+s.workerLagMs > 0 {
 		stored |= storesTimes
 	}
@@ -250,6 +250,7 @@ func (f *fact) codeMove(c *codec) {
 	history.Number(c, &stored)
 	s.flags, s.evidence = stored&^(storesTimes|storesBlamed|storesByHand|evidenceBits), evidenceIn(stored)
 	s.takeStoredEnds()
+	s.takeStoredOrigin()
 	c.Int(&s.amount)
 	c.Ref(&s.receipt, f.at)
 	c.Uint(&s.commitSeq)

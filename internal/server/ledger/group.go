@@ -76,14 +76,14 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 	verdicts, refused := x.judgeGroup(r)
 	if refused {
 		last := len(verdicts) - 1
-		return x.actOnClaim(r.Claims[last], &verdicts[last], 0)
+		return x.actOnClaim(r.Claims[last], &verdicts[last], grantedInGroup)
 	}
 	if !x.groupFitsReply(verdicts) {
 		return x.errorf(connect.CodeInvalidArgument, "claims: the effects that they meet and need have over %d bytes; send smaller groups", MaxGroupReplyBytes)
 	}
 	response := &v1.ClaimAllResponse{}
 	for i, member := range r.Claims {
-		response.Claims = append(response.Claims, x.actOnClaim(member, &verdicts[i], flagGrouped).GetClaim())
+		response.Claims = append(response.Claims, x.actOnClaim(member, &verdicts[i], grantedInGroup).GetClaim())
 	}
 	if !x.answer {
 		return nil

@@ -160,7 +160,10 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	f.attempt, f.manual, f.actor, f.note = 0, true, x.actor, r.Note
 	inherited.giveTo(&f.status)
 	x.learn(&f, c, r.Receipt, &r.Amount)
-	f.status.flags |= x.flagsOfImport(r)
+	f.status.flags, f.status.origin = f.status.flags|x.flagsOfImport(r), importedWhole
+	if r.RequestUnknown {
+		f.status.origin = importedWithoutRequest
+	}
 	x.record(&f, nil, c)
 	x.end(s, causeImported, nil)
 	return c
@@ -173,16 +176,13 @@ func (x *call) flagsOfImport(r *v1.ImportRequest) (said flags) {
 	if r.AmountUnknown {
 		said |= flagAmountUnknown
 	}
-	if r.RequestUnknown {
-		said |= flagRequestUnknown
-	}
 	if r.Pending {
 		said |= flagPending
 	}
 	if x.tokenIsShared {
 		said |= flagContradicted
 	}
-	return said | flagImported
+	return said
 }
 
 // importToken derives a token that is left out from the effect and its base. It differs after a restore.

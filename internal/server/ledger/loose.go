@@ -7,21 +7,21 @@ import (
 // A loose end is something about a claim that no check or retry is known to mend, so that the claim is listed for
 // a person. Some are what a provider has said, and are the flags here. The others are computed: see listing.go.
 
-// These flags are stored from level 2 on. Each blank is a bit of stored_ends.go or evidence.go.
+// These flags are stored from level 2 on. Each blank is a bit of stored_ends.go, origin.go or evidence.go.
 const (
 	_ flags = 1 << (32 + iota)
 	_
 	_
 	_
-	flagUntold         // It was added or corrected, and some claims that need it have yet to be compared with that.
-	flagCancelRefused  // Its provider answered a cancellation with KEPT.
-	flagWrittenOff     // A person has accepted that it stands unwanted.
-	flagUnproven       // Its cancellation is not known to have undone all of it.
-	flagContradicted   // A report disagrees with the record.
-	flagAmountUnknown  // Nobody has said what its amount is.
-	flagRequestUnknown // It was imported without its request.
-	flagImported       // It was made outside the ledger.
-	flagStandsAlone    // Its step never finishes.
+	flagUntold        // It was added or corrected, and some claims that need it have yet to be compared with that.
+	flagCancelRefused // Its provider answered a cancellation with KEPT.
+	flagWrittenOff    // A person has accepted that it stands unwanted.
+	flagUnproven      // Its cancellation is not known to have undone all of it.
+	flagContradicted  // A report disagrees with the record.
+	flagAmountUnknown // Nobody has said what its amount is.
+	_
+	_
+	flagStandsAlone // Its step never finishes.
 	_
 	flagOverruled // A person has found that it exists, after a report that it had ended.
 )

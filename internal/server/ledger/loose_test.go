@@ -10,6 +10,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
 )
 
 func newScriptAtLevel(t *testing.T, tuning *ledger.Tuning) *script {
@@ -84,6 +85,22 @@ type looseTrip struct {
 	ids      []string
 	settings int
 	steps    map[string]string // The attempt that asked for each id.
+}
+
+func newLooseTrip(seed uint64) *looseTrip {
+	return &looseTrip{Rand: rand.New(rand.NewPCG(seed, 7)), epochs: map[string]int{}, ids: []string{"none"}, steps: map[string]string{}}
+}
+
+// hear takes the answer to its nth command.
+func (g *looseTrip) hear(n int, line, answer string, s *script) {
+	if w := strings.Fields(line); w[0] == "begin" {
+		epoch := g.epochs[w[1]]
+		_, _ = fmt.Sscanf(answer, "epoch %d", &epoch) // A refusal leaves it as it was.
+		g.epochs[w[1]] = epoch
+	}
+	if id := fmt.Sprint("c", n); s.tokens[id] != "" {
+		g.ids = append(g.ids, id)
+	}
 }
 
 func (g *looseTrip) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
@@ -168,7 +185,7 @@ func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
 			}
 			return answer
 		}
-		g := &looseTrip{Rand: rand.New(rand.NewPCG(seed, 7)), epochs: map[string]int{}, ids: []string{"none"}, steps: map[string]string{}}
+		g := newLooseTrip(seed)
 		if seed%10 == 0 { // Chance seldom leads to a charge that rests on an unclear refund.
 			for line := range strings.SplitSeq("begin old a;claim old/1 H hotel amount=100;commit old/1 H;claim old/1 P charge needs=@hotel amount=200;commit old/1 P;"+
 				"claim old/1 C charge amends=P amount=150;commit old/1 C;claim old/1 N charge needs=@hotel swaps=C amount=50;commit old/1 N;finding C CANCELLED covers-all", ";") {
@@ -176,16 +193,8 @@ func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
 			}
 		}
 		for n := range 300 {
-			w := strings.Fields(g.next(n))
-			answer := play(strings.Join(w, " "))
-			if w[0] == "begin" {
-				epoch := g.epochs[w[1]]
-				_, _ = fmt.Sscanf(answer, "epoch %d", &epoch) // A refusal leaves it as it was.
-				g.epochs[w[1]] = epoch
-			}
-			if id := fmt.Sprint("c", n); steady.tokens[id] != "" {
-				g.ids = append(g.ids, id)
-			}
+			line := g.next(n)
+			g.hear(n, line, play(line), steady)
 			for _, c := range steady.getTask().Open {
 				for _, end := range c.LooseEnds {
 					seen[end]++
@@ -259,6 +268,31 @@ func TestAChargeForFortyRoomsNoticesEachOfThem(t *testing.T) {
 		}
 		if got := s.play("listed"); got != "listed: "+step[1] {
 			t.Errorf("after %s: %s", step[0], got)
+		}
+	}
+}
+
+func TestLooseEndsAtLevelFourStoreNothingNew(t *testing.T) {
+	t.Parallel()
+	for _, level := range []uint32{wire.MoneyLevel - 1, wire.MoneyLevel} {
+		stored := 0
+		for seed := range uint64(40) {
+			s := newScriptAtLevel(t, nil)
+			s.env.Level = level
+			g := newLooseTrip(seed)
+			for n := range 300 {
+				line := strings.ReplaceAll(g.next(n), " charge", " payment")
+				if strings.HasPrefix(line, "begin") {
+					line += " requires=flight"
+				}
+				if !strings.Contains(line, "for=") && !strings.HasPrefix(line, "set") { // A node refuses those below level 5.
+					g.hear(n, line, s.play("%s", line), s)
+				}
+			}
+			stored += min(int(s.OnlyLevelFiveReads()), 1)
+		}
+		if want := 40 * int(level-4); stored != want {
+			t.Errorf("at level %d, %d trips stored something new, and not %d", level, stored, want)
 		}
 	}
 }

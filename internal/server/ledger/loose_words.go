@@ -30,7 +30,7 @@ var looseEndNames = []struct {
 // showLooseEnds is the part of showBare for what is unknown or loose.
 func (t presenter) showLooseEnds(shown *v1.Claim, c *claim) {
 	shown.Refunded = t.graph.at(c.at).refundedAsOf(c.last)
-	shown.AmountUnknown, shown.RequestUnknown = c.flags.has(flagAmountUnknown), c.flags.has(flagRequestUnknown)
+	shown.AmountUnknown, shown.RequestUnknown = c.flags.has(flagAmountUnknown), c.origin == importedWithoutRequest
 	shown.WrittenOff = c.flags.has(flagWrittenOff)
 	shown.SearchOnly = shown.SearchOnly || shown.AmountUnknown && c.checkable()
 	shown.Lineage = t.showLineage(c)

@@ -47,7 +47,7 @@ func (t rulebook) hasUnknownWants(c *claim) bool {
 		return false
 	}
 	original := t.claimAt(t.graph.original(c.at))
-	return !original.spelled && !original.flags.has(flagImported)
+	return !original.spelled && !original.imported()
 }
 
 // mayHaveWanted reports whether a founded claim from level 1 may have needed all that overlaps a slot. It did not

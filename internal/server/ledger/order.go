@@ -100,7 +100,7 @@ func (t rulebook) laterClaimTo(effect, part *claim, s *step, takesAway bool) *ob
 		o.laterStep = t.stepNameOf(finisher)
 	case own || maker.order() <= s.order():
 		return nil
-	case maker.done() || part.flags.has(flagStandsAlone|flagImported):
+	case maker.done() || part.flags.has(flagStandsAlone) || part.imported():
 		o.laterStep = maker.name
 		o.onlyAmended = t.mustFindStep(t.claimAt(t.graph.original(part.at)).stepName).order() <= s.order()
 	default: // Its retry may still give the effect up, and then nothing would have replaced this request.

@@ -247,7 +247,7 @@ func (t rulebook) mayBeAnothers(effect *claim, r *v1.ClaimRequest, v *claimVerdi
 		return false
 	}
 	original := t.claimAt(t.graph.original(effect.at))
-	return !v.step.awaitsRepeat(original) && !original.flags.has(flagImported) && !v.step.wasHanded(original, r)
+	return !v.step.awaitsRepeat(original) && !original.imported() && !v.step.wasHanded(original, r)
 }
 
 // wasHanded reports whether the live attempt has noted that a copy of this request was handed a claim.
@@ -258,7 +258,7 @@ func (s *step) wasHanded(c *claim, r *v1.ClaimRequest) bool {
 // outOfDate reports whether an effect was made for other needs than those that a claim has.
 func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
 	hasNeeds := len(t.graph.at(effect.at).needs) > 0
-	if effect.unfounded() || v.mends || v.losesNeed && (hasNeeds || effect.flags.has(flagImported)) {
+	if effect.unfounded() || v.mends || v.losesNeed && (hasNeeds || effect.imported()) {
 		return true
 	}
 	if len(r.Needs)+len(v.dry.cancelled) == 0 || !hasNeeds {

@@ -52,7 +52,7 @@ func (t presenter) showBare(c *claim) *v1.Claim {
 	s.WorkerLagMs, s.SearchOnly, s.TraceId = c.workerLagMs, c.flags.has(flagFuture) || t.calledOff(c), c.trace.String()
 	s.Pending, s.Unfounded, s.Ended = c.flags.has(flagPending), c.unfounded(), c.flags.has(flagEnded)
 	s.TokenUnread = c.state == inDoubt && c.flags.has(flagUnread)
-	s.Disputed, s.Grouped = c.flags.has(flagDisputed), c.flags.has(flagGrouped)
+	s.Disputed, s.Grouped = c.flags.has(flagDisputed), c.origin == grantedInGroup
 	s.Part = t.showPart(c)
 	t.showLooseEnds(s, c)
 	switch {

@@ -66,7 +66,7 @@ const (
 	flagDisputed      // A part of its chain of amendments was reported as ended.
 	_
 	flagChanged   // It is AMENDED, to another amount or intent.
-	flagGrouped   // It was granted with others.
+	_             // See origin.go.
 	_             // storesBlamed
 	flagEndListed // The list of effects has its compensation.
 
@@ -103,6 +103,7 @@ type status struct {
 	state   state
 	want    want
 	ends    ends
+	origin  origin
 	entered bool // Its latest fact is from wire.MoneyLevel or later. See entries.go.
 	evidence
 	flags       flags

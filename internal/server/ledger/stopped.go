@@ -82,7 +82,7 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
 	}
 	left := stop{claimsLeft: len(s.claims), died: why != causeReleased || x.overtaken(s) || x.stopOf(s).refusedAsUndone == attempt}
 	var requires []*v1.Intent
-	if !left.died && len(x.missing(x.requiredBy(attempt))) > 0 {
+	if !left.died && !s.pausedBy(attempt) && len(x.missing(x.requiredBy(attempt))) > 0 {
 		left.died = true
 		if s.unresolved == 0 { // Otherwise its caller has not heard all, and only a retry takes it off the list.
 			requires = x.requiredBy(attempt)
@@ -99,6 +99,11 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
 		requires = nil
 	}
 	x.noteStop(s, left, requires)
+}
+
+// pausedBy reports whether an attempt has asked a person for an approval. Its release is then no failure.
+func (s *step) pausedBy(attempt offset) bool {
+	return slices.ContainsFunc(s.turns.state().GetPaused(), func(p *wire.PausedState) bool { return offset(p.At) > attempt })
 }
 
 // listClaims lists up to so many of the newest claims that are left of a stopped step. It returns how many.
@@ -195,7 +200,7 @@ func (x *call) listUndoneBy(s *step, why cause) {
 		changed := x.claimAt(ch.claim)
 		maker := x.mustFindStep(changed.stepName)
 		// An operator who imports an effect and its replacement says nothing of a step that has yet to run.
-		neverRan := changed.flags.has(flagImported) && (maker.name == DefaultImportStep || why == causeImported && x.onlyImported(maker))
+		neverRan := changed.imported() && (maker.name == DefaultImportStep || why == causeImported && x.onlyImported(maker))
 		if neverRan || maker.done() || maker.live() || maker.order() > ch.at || slices.Contains(undone, maker.name) {
 			continue
 		}
@@ -213,7 +218,7 @@ func (x *call) listUndoneBy(s *step, why cause) {
 // onlyImported reports whether each attempt of an unfinished step was an import. It looks at the latest few.
 func (t rulebook) onlyImported(s *step) bool {
 	latest := s.claims[max(len(s.claims)-listedAtDeath, 0):]
-	madeHere := func(e stepClaim) bool { return !t.claimOf(&e).flags.has(flagImported) }
+	madeHere := func(e stepClaim) bool { return !t.claimOf(&e).imported() }
 	return len(s.attemptIDs) <= len(s.claims) && !slices.ContainsFunc(latest, madeHere)
 }
 

@@ -53,7 +53,7 @@ func (t *taskState) readSightings() (all bool) {
 		next := t.read(index.next, &f)
 		if f.kind == factMoved && f.status.reachedProvider() {
 			c := t.claimAsOf(f.at)
-			seen := sighting{c.at, xxhash.Sum64(t.payload(c.receipt)), c.amount, c.flags.has(flagImported)}
+			seen := sighting{c.at, xxhash.Sum64(t.payload(c.receipt)), c.amount, c.imported()}
 			place := t.placeHash(c.heldSlot(), c.provider)
 			if list := index.byPlace[place]; len(list) == 0 || list[len(list)-1] != seen {
 				index.byPlace[place] = append(list, seen)
@@ -118,4 +118,4 @@ func (t *taskState) findTwin(r *v1.ImportRequest, wanted slot) (twin *claim, sam
 }
 
 // isOnRecord reports whether an import of the claim's effect has nothing left to do.
-func (c *claim) isOnRecord() bool { return c.commitSeq != 0 || c.flags.has(flagImported) }
+func (c *claim) isOnRecord() bool { return c.commitSeq != 0 || c.imported() }

@@ -60,7 +60,7 @@ func (t rulebook) whyUnclear(base *claim, how relation, s slot) string {
 	switch {
 	case base.flags.has(flagAmountUnknown) && (how == relAmends || mayRepeat):
 		return "its amount is unknown, until a person settles it as EXISTS with one"
-	case base.flags.has(flagRequestUnknown) && mayRepeat:
+	case base.origin == importedWithoutRequest && mayRepeat:
 		return "it was imported without its request, so it may be what is asked for; keep it, or cancel it first"
 	case base.flags.has(flagDisputed) && how == relAmends:
 		return "a part of it has ended, so its amount is in doubt until a person settles it"
@@ -78,7 +78,7 @@ func (t rulebook) wasClaimedFor(c *claim, r *v1.ClaimRequest, granted *fact) boo
 	if c.purpose() != unstated {
 		amount = c.stated.asked
 	}
-	if c.flags.has(flagImported) {
+	if c.imported() {
 		if c.flags.has(flagAmountUnknown) || r.Amount == 0 && !r.AmountIsZero || r.Amount == amount && amount != 0 {
 			return true
 		}

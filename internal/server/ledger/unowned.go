@@ -84,7 +84,7 @@ func (t rulebook) owesImportedAmendment(effect *claim, v *claimVerdict) bool {
 // repeatableImports returns the imported amendments of an effect that an attempt has yet to repeat. There are none once a
 // step has finished on the effect, or another step has amended it.
 func (t rulebook) repeatableImports(s *step, effect *claim) []*claim {
-	ofNoStep := func(part *claim) bool { return part.stepName == DefaultImportStep && part.flags.has(flagImported) }
+	ofNoStep := func(part *claim) bool { return part.stepName == DefaultImportStep && part.imported() }
 	isOpen := func(part *claim) bool {
 		amendedByStep := s.hasLink(linkRelies, part.at) && s.entry(t.graph.amendmentOf(part.at)) != nil
 		return ofNoStep(part) && (t.graph.at(part.at).unowned != "" || amendedByStep)
@@ -127,14 +127,14 @@ func (t rulebook) repeatedImport(r *v1.ClaimRequest, v *claimVerdict) *claim {
 // was claimed after the import, it cannot have been made for that one, and is unfounded.
 func (x *call) lendNeeds(c *claim, r *v1.ClaimRequest) {
 	n := x.graph.at(c.at)
-	bare := c.flags.has(flagImported) && len(n.needs)+len(n.wants) == 0 && !c.unfounded()
+	bare := c.imported() && len(n.needs)+len(n.wants) == 0 && !c.unfounded()
 	if !bare || c.state != committed || len(r.Needs) == 0 {
 		return
 	}
 	bases, unmet := x.findNeeds(r.Needs, c)
 	x.setBases(c, bases)
 	x.noteWants(c, r.Needs)
-	claimedSince := func(base *claim) bool { return base.at > c.at && !base.flags.has(flagImported) }
+	claimedSince := func(base *claim) bool { return base.at > c.at && !base.imported() }
 	switch {
 	case unmet != nil || slices.ContainsFunc(bases, claimedSince):
 		x.setEnds(c, c.ends|endBaseLost)
