@@ -33,7 +33,7 @@ type tourism struct {
 }
 
 type tokenRecord struct {
-	cancelAsked bool
+	cancelAsked, replacementAsked bool
 	// When a Resolve to cancel it was first sent, and when it was first seen committed, by tourism.heard. 0 if never.
 	cancelSentAt, committedAt int
 	commitLanded              bool

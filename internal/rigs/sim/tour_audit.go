@@ -157,7 +157,7 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 		case v1.LooseEnd_LOOSE_END_LOST, v1.LooseEnd_LOOSE_END_UNPAID:
 			right = !d.sale.stands() && !t.closure.GetCancel()
 		case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
-			right = d.sale.firm || len(d.sale.deals) > 1 // A stray amendment cannot be cancelled.
+			right = d.sale.firm || len(d.sale.deals) > 1 || t.closeStoppedReplacement(d) // A stray amendment cannot be cancelled.
 		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
@@ -170,6 +170,11 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 		}
 		t.count("tour: listed as " + end.String())
 	}
+}
+
+// closeStoppedReplacement reports whether a sale stands whose replacement was asked for, in a tour that was then closed keeping its effects.
+func (t *tour) closeStoppedReplacement(d *deal) bool {
+	return t.closure != nil && !t.closure.Cancel && t.token(d.token).replacementAsked && d.sale.stands()
 }
 
 // isFailedRefund reports whether a deal is a refund that came to nothing, of a sale that was then cancelled.

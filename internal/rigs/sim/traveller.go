@@ -163,7 +163,8 @@ func (g traveller) claimOf(w *wish) *v1.ClaimRequest {
 	if w.how == v1.Succession_SUCCESSION_REPLACE {
 		g.seq++
 		r.Follows.Seq = g.seq
-		g.tour.token(w.base).cancelAsked = true
+		record := g.tour.token(w.base)
+		record.cancelAsked, record.replacementAsked = true, true
 	}
 	return r
 }
