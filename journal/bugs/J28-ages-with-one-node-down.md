@@ -11,3 +11,4 @@ wait. They list ages by the earlier, so a claim may look younger than it is, but
 **A worker of 0.1.0.** If its clock was behind by about a key's lifetime, it repeated a call whose key was forgotten, and charged twice. It ignores `age_ms`.
 No answer is safe for such a worker, so its polls are refused, with advice. [Old releases](../old-releases.md) says how they are told from others.
 `TestAWorkerOfTheFirstReleaseGetsNoChores` failed before.
+The real Python SDK of 0.1.0, run against these nodes, raises the refusal from its poll.

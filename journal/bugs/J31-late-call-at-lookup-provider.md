@@ -16,5 +16,3 @@ the slot at some time or never. An operator who cannot vouch for a bound sets no
 | Void nothing at that provider after a stray, until its bound is restated | One frozen worker would then stop every task that has a doubt there, until an operator came. The alert lets the operator choose that. |
 | One more check before the tombstone | A task does not shrink while it is watched, so this finds only calls that are over a day late, in tasks that have a retention. |
 | List a late `Commit` at a tombstone | A tombstone has no claims, so it cannot tell that from the repeat of a `Commit` that landed. |
-
-[late_call_books_a_second_room.py](../../test/known/finds/admitted/late_call_books_a_second_room.py) shows the limit on real nodes.

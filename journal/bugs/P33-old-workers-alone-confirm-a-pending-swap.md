@@ -9,3 +9,5 @@ Where all of a provider's workers were of 0.1.0, their check of a pending swap s
 **Fix.** Its polls are refused, with advice, as for J28. The rule that weighed old workers against new ones is deleted. See [old releases](../old-releases.md).
 
 **Test.** `TestAWorkerOfTheFirstReleaseGetsNoChores`.
+
+A script on the JSON API is still believed when it says EXISTS without `pending`, since that is what the answer means.
