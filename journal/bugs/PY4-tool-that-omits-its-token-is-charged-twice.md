@@ -5,7 +5,7 @@ Status: fixed, with a limit.
 A reviewer (a model) read it in observe-only.md. A tool that never sent its token timed out after its charge. The check searched for the token, found nothing, and voided the claim. The retry charged again.
 
 **Fix.** A tool that fails with a timeout or a broken connection, and has not read its token, says so in its Fail. ABSENT then voids nothing, so a hit or a person settles the claim.
-Observe-only mode counts calls that return with their token unread as `no_token`, so a roll-out finds such tools first.
+Observe-only mode logs calls that return with their token unread as `no_token`, so a roll-out finds such tools first. Counting them among the verdicts broke a program that adds those up.
 
 **Rejected.** The same for every error. A tool that refuses a bad date before it reads its token would then need a person.
 

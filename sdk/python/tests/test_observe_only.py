@@ -195,8 +195,9 @@ def test_its_change_of_a_budget_lands_or_fails(ledger, task):
         assert [observer.get_task(name).budgets["travel"].limit for name in (task, theirs)] == [400, 200]
 
 
-def test_a_call_that_omits_its_token_is_counted(task, hotel):
+def test_a_call_that_omits_its_token_is_logged(task, hotel, caplog):
     with il.Ledger(observe_only=True) as observer, observer.begin(task, "hotel") as attempt:
         attempt.perform(ROOM, lambda _: "a room", provider=hotel.provider)
         attempt.perform(il.Intent("seat"), hotel.book, provider=hotel.provider)
-        eventually(lambda: observer.observed == {"granted": 2, "no_token": 1})
+        eventually(lambda: observer.observed == {"granted": 2})
+    assert caplog.text.count("no_token") == 1

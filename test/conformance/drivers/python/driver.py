@@ -367,7 +367,7 @@ async def do(c):
         case "observe":
             ledger = type(ledger)(observe_only=True)
         case "observed":
-            while sum(ledger.observed.values()) - ledger.observed.get("no_token", 0) < c["calls"]:
+            while sum(ledger.observed.values()) < c["calls"]:
                 await asyncio.sleep(0.005)
             return ledger.observed
         case "clock":

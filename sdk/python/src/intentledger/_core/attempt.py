@@ -90,7 +90,6 @@ class AttemptState:
         self.calls = CallRecord(step.allow_undone)
         self.observed = False
         """It is in observe-only mode."""
-        self.on_token_unread: Callable[[], None] = lambda: None
         self.pid = os.getpid()
 
         self.ended: Exception | None = None

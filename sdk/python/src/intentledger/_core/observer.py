@@ -155,10 +155,6 @@ class Observer:
             _log.warning(message, what, verdict, entry | {"token": call.token})
         self._counts[verdict] += 1
 
-    def token_unread(self, task: str, step: str) -> None:
-        self._counts["no_token"] += 1
-        _log.warning("intentledger: a call of %r did not read its token, so no check could find it", (task, step))
-
     def _warn(self, error: Exception) -> None:
         """At most once a second, so that an outage does not flood the log."""
         if time.monotonic() - self._warned >= 1:

@@ -1,6 +1,7 @@
 """Has the caller make the one call that its grants allow, and sees each claim to its end."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Sequence
 from functools import partial
@@ -31,6 +32,8 @@ from .marks import Marks
 from .resolve import resolve
 from .scope import Scope
 from .wait import Wait
+
+_log = logging.getLogger("intentledger")
 
 
 async def send(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answer: pb.ClaimResponse) -> Claim:
@@ -117,7 +120,8 @@ async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, s
         went_without_token = not declined and not grant._exposed and is_lost_reply(outcome)
         return await a.fail(scope, grant._token, declined=declined, token_unread=went_without_token)
     if a.observed and not grant._exposed:
-        a.on_token_unread()
+        where = {"task": a.step.task, "step": a.step.name}
+        _log.warning("intentledger: no_token: a call did not read its token, so no check could find it: %s", where)
     try:
         claim = await _commit(a, scope, grant._token, outcome, finish=finish)
     except (Unresolved, Conflict) as refusal:

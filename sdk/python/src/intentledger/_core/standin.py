@@ -36,7 +36,6 @@ async def begin_observed(observer: Observer, scope: Scope, step: Step) -> Attemp
     stand_in = cast(Cluster, _StandIn(observer, step))
     a = await steps.begin(stand_in, hold_for_ever, scope, replace(step, allow_undone=True))
     a.observed = a.drift.observed = True
-    a.on_token_unread = lambda: observer.token_unread(step.task, step.name)
     return a
 
 
