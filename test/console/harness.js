@@ -58,6 +58,9 @@ export async function search(page, text) {
   await page.keyboard.press("Enter");
 }
 
+/** @param {Page} page @param {string} section */
+export const rowsOf = async (page, section) => (await page.locator(`.${section} tbody tr`).allInnerTexts()).map((row) => row.replace(/\s+/g, " ").trim());
+
 /** @param {Page} page @param {string} title */
 export async function shoot(page, title) {
   if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${title}.png`, fullPage: true });

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytes, Caller, cluster, open, search, sees, shoot, taskHash } from "./harness.js";
+import { bytes, Caller, cluster, open, rowsOf, search, sees, shoot, taskHash } from "./harness.js";
 
 const api = new Caller();
 const phone = { viewport: { width: 375, height: 700 }, isMobile: true, hasTouch: true };
@@ -13,9 +13,6 @@ async function assertFitsAPhone(page) {
     (all, width) => all.filter((e) => e.getBoundingClientRect().right > width).map((e) => e.textContent), phone.viewport.width);
   assert.deepEqual(outside, []);
 }
-
-/** @param {import("./harness.js").Page} page @param {string} section */
-const rowsOf = async (page, section) => (await page.locator(`.${section} tbody tr`).allInnerTexts()).map((row) => row.replace(/\s+/g, " ").trim());
 
 /** @param {number} claims @param {string} provider */
 async function parkMany(claims, provider) {
@@ -62,10 +59,10 @@ test("a trip is found from a token and from part of its name, and its totals are
   /** @param {string[]} providers */
   const charged = (...providers) => providers.reduce((sum, provider) => sum + (books[provider] ?? NaN), 0).toLocaleString("en");
   assert.deepEqual(await rowsOf(page, "sums"), [
-    `insurance euro ${charged("bank")} 0 1,200 0`,
-    `lodging euro ${charged("ritz", "avenida")} 2,500 0 0`,
-    `payment euro ${charged("cards")} 0 0 0`,
-    `lodging yen ${charged("ryokan")} 0 0 0`,
+    "insurance none euro 1,200 0 0 0 1,200 0",
+    `lodging none euro ${charged("ritz", "avenida")} 0 0 2,500 0 0`,
+    `payment none euro ${charged("cards")} 0 0 0 0 0`,
+    `lodging none yen ${charged("ryokan")} 0 0 0 0 0`,
   ]);
   await sees(page, `${charged("ritz", "avenida", "cards", "bank")} of 200,000 spent, 1,200 pending`);
   await sees(page, "Has lost lodging from 2030-05-03 to 2030-05-06 at ritz");

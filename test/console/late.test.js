@@ -86,7 +86,7 @@ test("an event that only mentions a claim does not pass for its present state", 
   const retry = await api.begin("retried", "hotel", { takeover: true });
   for (const call of [{ amount: 300 }, longer]) await api.claim(retry, "desk", { ...call, ifDiffers: "IF_DIFFERS_REFUSE" });
   const page = await open(t, taskHash("retried"));
-  await page.getByRole("row", { name: "lodging none 400 0 0 0" }).waitFor();
+  await page.getByRole("row", { name: "lodging none none 400 0 0 0 0 0" }).waitFor();
   await sees(page, `${room} is AMENDED`);
   assert.equal(await page.getByText(`${room} is COMMITTED`).count(), 0);
 });

@@ -32,7 +32,7 @@ test("what stands counts an amended effect once, and an unfounded charge is sett
   await make(attempt, { amount: 450, follows: { token: room, how: "SUCCESSION_AMEND" } });
   const task = await open(t, taskHash("trip-1"));
   await sees(task, "What stands: 2 effects");
-  for (const name of ["lodging none 450 0 0 0", "payment none 300 0 0 0"]) await task.getByRole("row", { name }).waitFor();
+  for (const name of ["lodging none none 450 0 0 0 0 0", "payment none 300 0 0 0"]) await task.getByRole("row", { name }).waitFor();
   await sees(task, "Amends lodging from 3 to 6 at desk");
   await sees(task, `needs ${room}`);
   await sees(task, `amends ${room}`);
@@ -79,12 +79,12 @@ for (const [total, inDoubt, spent] of /** @type {const} */ ([[400, 100, 400], [2
     await api.call("Ledger/Release", { attempt });
     /** @param {Page} page */
     const sums = async (page) => (await page.locator(".sums tbody td").allInnerTexts()).join(" ");
-    assert.equal(await sums(await open(t, taskHash(task))), `lodging none 300 0 0 ${inDoubt}`);
+    assert.equal(await sums(await open(t, taskHash(task))), `lodging none none 300 0 0 0 0 ${inDoubt}`);
     await api.settle(task, token, "OUTCOME_BARRED", "not at the hotel");
     await api.call("Ledger/Report", { token, outcome: "REPORT_CONFIRMED" });
     await api.settle(task, token, "OUTCOME_KEPT", "we accept it");
     const page = await open(t, taskHash(task));
-    assert.equal(await sums(page), `lodging none ${spent} 0 0 0`);
+    assert.equal(await sums(page), `lodging none none ${spent} 0 0 0 0 0`);
     await sees(page, "What stands: 1 effect");
   });
 }

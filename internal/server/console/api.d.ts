@@ -3,12 +3,30 @@
 
 type Identity = { name: string; role: "reader" | "agent" | "operator"; namespace: string; keyless: boolean; choosesNamespace: boolean };
 
+type Intent = { kind: string; subject?: string; span?: { from?: string; to?: string } };
+type Part = { purpose?: string; stated?: boolean; amount?: string; currency?: string; key?: string; paid?: string; held?: string; failed?: boolean };
+type MoneyEntry = {
+  atMs: string;
+  token: string;
+  purpose?: string;
+  key?: string;
+  source: string;
+  provider: string;
+  kind: string;
+  budget?: string;
+  currency?: string;
+  paid?: string;
+  held?: string;
+  refunded?: string;
+};
+type Deadline = { requires: Intent[]; atMs: string; otherwise?: string };
 type Claim = {
   token: string;
   task: string;
   step: string;
   epoch: string;
-  intent: { kind: string; subject?: string; span?: { from?: string; to?: string } };
+  intent: Intent;
+  part?: Part;
   state: string;
   provider: string;
   request?: string;
@@ -67,7 +85,7 @@ type Closure = {
   shrunkAtMs?: string;
 };
 type TaskSummary = { known?: boolean; createdAtMs?: string; liveAttempts?: string; claims?: string; effects?: string; closure?: Closure };
-type Budget = { name: string; limit?: string; reserved?: string; spent?: string };
+type Budget = { name: string; currency?: string; limit?: string; reserved?: string; spent?: string };
 type Provider = { name: string; lateCallBoundMs?: number; needsToken?: boolean; version?: string };
 type ProviderStatus = { namespace: string; name: string; queued?: string; batchesOut?: string; limit?: string };
 type NodeStatus = {
@@ -97,7 +115,8 @@ type Responses = {
   "Review/ListTasks": { tasks?: TaskName[]; nextCursor?: string; unreached?: number[]; searchedPercent?: number };
   "Admin/Status": ClusterStatus;
   "Ledger/GetStanding": Standing;
-  "Ledger/GetTask": { budgets?: Budget[]; open?: Claim[] };
+  "Ledger/GetTask": { budgets?: Budget[]; open?: Claim[]; deadline?: Deadline; overdue?: Intent[] };
+  "Ledger/ListEntries": { entries?: MoneyEntry[]; nextCursor?: string };
   "Ledger/Settle": { claims: [Claim] };
   "Review/DescribeTask": TaskSummary;
   "Review/FenceAttempt": object;

@@ -1,19 +1,18 @@
 // A task's books: what stands, what was cancelled, and the money in each.
 
-import { historyPages, standingPages } from "./pages.js";
+import { ApiError } from "./api.js";
+import { entryPages, historyPages, standingPages } from "./pages.js";
 import { stateOf } from "./words.js";
 
 /** A task with more claims is not read whole at every refresh. */
 const mostClaims = 1000;
 const mostHistoryPages = 10;
-/** The states of a claim that has acted, or may have, whether or not it was ever committed. */
-const unsettledStates = ["CLAIMED", "IN_DOUBT", "FOUND", "CANCELLING", "STRAY", "DUPLICATE"];
 
 /**
  * `claims` has each claim as it is now, `bases` all that a claim was ever made to need, and `fees` what its provider kept.
  * `receipts` has the last receipt that each claim was given, and `movedAt` the time at which it entered its state.
  * All are by token. Unless `whole`, only the first of the effects that stand were read, and nothing else.
- * @typedef {{whole: boolean, standing: StandingEffect[], claims: Map<string, Claim>, bases: Map<string, string[]>, fees: Map<string, bigint>,
+ * @typedef {{whole: boolean, standing: StandingEffect[], entries: MoneyEntry[] | undefined, claims: Map<string, Claim>, bases: Map<string, string[]>, fees: Map<string, bigint>,
  *   receipts: Map<string, string>, movedAt: Map<string, string>}} Books
  */
 
@@ -22,8 +21,9 @@ export async function readBooks(call, task, summary) {
   const small = Number(summary.claims ?? 0) <= mostClaims;
   const standing = await readStanding(call, task, small);
   const events = small ? await readHistory(call, task) : undefined;
+  const entries = events && (await readEntries(call, task).catch(unlessUpgrading));
   /** @type {Books} */
-  const books = { whole: events !== undefined, standing, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map(), receipts: new Map(), movedAt: new Map() };
+  const books = { whole: events !== undefined, standing, entries, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map(), receipts: new Map(), movedAt: new Map() };
   /** @type {Map<string, string>} */
   const states = new Map();
   for (const { kind, atMs, claim, payload, related, fee } of events ?? []) {
@@ -36,7 +36,7 @@ export async function readBooks(call, task, summary) {
     if (related && related !== claim.follows?.token) books.bases.set(claim.token, [...(books.bases.get(claim.token) ?? []), related]);
     if (fee) books.fees.set(claim.token, (books.fees.get(claim.token) ?? 0n) + BigInt(fee));
   }
-  // The history was read last, so it knows of an effect that has gone in between.
+  // The history was read later, so it knows of an effect that has gone in between.
   books.standing = standing.filter(({ claim }) => !["COMPENSATED", "AMENDED"].includes(stateOf(books.claims.get(claim.token) ?? claim)));
   for (const { claim } of books.standing) books.claims.set(claim.token, claim);
   return books;
@@ -60,6 +60,20 @@ async function readStanding(call, task, allPages) {
   return effects;
 }
 
+/** @param {Call} call @param {string} task */
+async function readEntries(call, task) {
+  /** @type {MoneyEntry[]} */
+  const entries = [];
+  for await (const page of entryPages(call, task)) entries.push(...(page.entries ?? []));
+  return entries;
+}
+
+/** A cluster has no entries to give until every node is upgraded. @param {unknown} error */
+function unlessUpgrading(error) {
+  if (error instanceof ApiError && error.code === "unimplemented") return undefined;
+  throw error;
+}
+
 /** Nothing, if it is too long. @param {Call} call @param {string} task */
 async function readHistory(call, task) {
   /** @type {TaskEvent[]} */
@@ -79,35 +93,4 @@ async function readHistory(call, task) {
 export function countedBase(claim, claims) {
   const base = claim.follows?.how === "SUCCESSION_AMEND" && !claim.commitSeq ? claims.get(claim.follows.token) : undefined;
   return base && stateOf(base) !== "COMPENSATED" ? base : undefined;
-}
-
-/** @typedef {{kind: string, budget: string, spent: bigint, fees: bigint, pending: bigint, unsettled: bigint, unknown: number}} Sums */
-
-/** By budget and kind. Two budgets may be in two currencies, and a payment may be for a booking, so these are never added up.
- * @param {Books} books @returns {Sums[]} */
-export function sumsOf({ claims, fees }) {
-  /** @type {Map<string, Sums>} */
-  const byName = new Map();
-  for (const claim of claims.values()) {
-    const column = columnOf(claim);
-    const fee = fees.get(claim.token) ?? 0n;
-    if (!column && fee === 0n) continue;
-    const { budget = "", intent: { kind } } = claim;
-    const key = JSON.stringify([budget, kind]);
-    const sums = byName.get(key) ?? { kind, budget, spent: 0n, fees: 0n, pending: 0n, unsettled: 0n, unknown: 0 };
-    byName.set(key, sums);
-    sums.fees += fee;
-    const change = BigInt(claim.amount ?? 0) - BigInt(countedBase(claim, claims)?.amount ?? 0);
-    if (column && claim.amountUnknown) sums.unknown++;
-    else if (column && (column !== "unsettled" || change > 0n)) sums[column] += change; // A refund in doubt has charged nothing.
-  }
-  return [...byName.values()].sort((a, b) => a.budget.localeCompare(b.budget) || a.kind.localeCompare(b.kind));
-}
-
-/** @param {Claim} claim @returns {"spent" | "pending" | "unsettled" | undefined} */
-function columnOf(claim) {
-  const state = stateOf(claim);
-  if (state === "COMMITTED") return claim.pending ? "pending" : "spent";
-  if (state === "DUPLICATE" && claim.writtenOff) return "spent";
-  return unsettledStates.includes(state) ? "unsettled" : undefined;
 }

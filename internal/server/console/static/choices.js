@@ -43,10 +43,16 @@ const choices = [
     risk: "If you are wrong, an effect stays that could have been cancelled.",
   },
   {
-    outcome: "KEPT", from: ["in question", "step died"], accepts: true,
+    outcome: "KEPT", from: ["in question", "step died", "overdue"], accepts: true,
     title: "It is right as it is",
     means: "The effect stays and counts, and nobody has to deal with it any more.",
     risk: "If you are wrong, something stays paid for that no longer exists.",
+  },
+  {
+    outcome: "KEPT", from: ["part failed"], accepts: true,
+    title: "Do without the call that failed",
+    means: "The sale stays as it is, and nobody is asked to make that capture, addition or refund again.",
+    risk: "If you are wrong, a customer is never refunded, or never charged.",
   },
   {
     outcome: "KEPT", from: ["DUPLICATE", "unwanted"], accepts: true,
@@ -115,6 +121,9 @@ const looseEndSituations = {
   LOOSE_END_LOST: [[], ["gone"]],
   LOOSE_END_UNPAID: [[], ["gone"]],
   LOOSE_END_UNFOUNDED: [["in question"], []],
+  LOOSE_END_OVERDUE: [["overdue"], []],
+  LOOSE_END_PART_FAILED: [["part failed"], []],
+  LOOSE_END_REFUND_UNCLEAR: [["in question"], []],
   LOOSE_END_DISPUTED: [["in question"], []],
   LOOSE_END_CANCEL_REFUSED: [["unwanted"], []],
   LOOSE_END_AMOUNT_UNKNOWN: [["amount unknown"], []],
@@ -139,7 +148,7 @@ export function choicesFor(claim) {
 }
 
 /** Of two choices with one outcome, the ledger takes the finding for the one whose situation comes first here. */
-const precedence = ["amount unknown", "pending", "unwanted"];
+const precedence = ["amount unknown", "pending", "unwanted", "part failed"];
 
 /** @param {Choice} choice */
 function rank(choice) {

@@ -24,6 +24,18 @@ export async function* historyPages(call, query) {
   }
 }
 
+/** @param {Call} call @param {string} task */
+export async function* entryPages(call, task) {
+  /** @type {string | undefined} */
+  let cursor = "0";
+  while (cursor) {
+    /** @type {Responses["Ledger/ListEntries"]} */
+    const page = await call("Ledger/ListEntries", { task, cursor });
+    yield page;
+    cursor = page.nextCursor;
+  }
+}
+
 /** @param {Call} call @param {object} query */
 export async function* waitingPages(call, query) {
   /** @type {string | undefined} */

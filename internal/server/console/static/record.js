@@ -2,6 +2,7 @@
 
 import { keyOf } from "./claims.js";
 import { historyPages } from "./pages.js";
+import { ownAmount } from "./words.js";
 
 /**
  * By namespace and claim, the findings that this tab has sent and not seen confirmed. Any of them may have landed
@@ -45,6 +46,6 @@ export async function manualEvents(call, task, after) {
 /** Whether an event gives a claim this outcome, and this amount if there is one.
  * @param {TaskEvent} e @param {Pick<Finding, "token" | "outcome" | "amount">} finding */
 export function states(e, { token, outcome, amount }) {
-  const recorded = outcome === "OUTCOME_EXISTS" ? e.claim?.amount : e.fee;
+  const recorded = outcome === "OUTCOME_EXISTS" ? ownAmount(e.claim) : e.fee;
   return e.claim?.token === token && e.outcome === outcome && (amount === undefined || BigInt(amount) === BigInt(recorded ?? 0));
 }

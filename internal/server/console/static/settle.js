@@ -6,7 +6,7 @@ import { actions, field, form, h, line, link, muted, name, nodes, notice, openDi
 import { failedChange, noteBox } from "./note.js";
 import { receiptFields, storedAmount } from "./receipt.js";
 import { sendFinding } from "./record.js";
-import { count, effect, payload, stateBadge, stateMeaning, taskName, timelineOf, token } from "./words.js";
+import { count, effect, ownAmount, partWords, payload, stateBadge, stateMeaning, taskName, timelineOf, token } from "./words.js";
 
 /** @typedef {import("./choices.js").Choice} Choice */
 
@@ -53,7 +53,7 @@ function openSettleDialog(claim, context, corrects) {
       amount.value = "";
       amount.required = choice.needsAmount ?? false;
       receipt = receiptFields(choice.from.includes("IN_DOUBT") && !claim.receipt);
-      const amountLabel = `${choice.amount}, in minor units${amount.required ? "" : " (optional)"}`;
+      const amountLabel = `${choice.amount}${claim.part?.stated && choice.outcome === "EXISTS" ? " of this call alone" : ""}, in minor units${amount.required ? "" : " (optional)"}`;
       extras.replaceChildren(...nodes(choice.amount && [receipt.fields, field(amountLabel, amount)]));
     };
     return choiceBox(choice, onchange);
@@ -83,7 +83,7 @@ function openSettleDialog(claim, context, corrects) {
   }
 
   const dialog = openDialog(title,
-    correcting ? line(token(claim), " ", effect(claim), ". Receipt on record: ", corrects ? payload(corrects) : muted("none")) : facts(claim, context),
+    correcting ? line(token(claim), " ", effect(claim), claim.part?.stated && [". This call: ", partWords(claim.part)], ". Receipt on record: ", corrects ? payload(corrects) : muted("none")) : facts(claim, context),
     form(() => void submit(),
       h("fieldset", {}, h("legend", {}, "What became of it at ", name(claim.provider), "?"), (correcting ? [correction] : choicesFor(claim)).map(option)),
       extras,
@@ -121,17 +121,17 @@ function reportEarlierSend(claim, earlier) {
 function report(claim, choice, recorded, namespace) {
   const state = [stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim, namespace), "See its timeline.")];
   if (recorded) return notice("good", token(claim), " is now ", state);
-  const stands = (claim.receipt || claim.amount) && onRecord(claim);
+  const stands = (claim.receipt || ownAmount(claim) > 0n) && onRecord(claim);
   return notice("bad", h("strong", {}, `Not settled as ${choice.outcome}. `),
     "Someone else settled or moved the claim first, so your note, receipt and amount were not recorded. ", token(claim), " is ", state, stands);
 }
 
 /** @param {Claim} claim @param {Finding} finding @param {boolean} recorded */
 function reportCorrection(claim, { receipt, amount }, recorded) {
-  const otherAmount = amount !== undefined && (claim.amountUnknown === true || BigInt(amount) !== BigInt(claim.amount ?? 0));
+  const otherAmount = amount !== undefined && (claim.amountUnknown === true || BigInt(amount) !== ownAmount(claim));
   if (!recorded && (otherAmount || receipt && receipt !== claim.receipt)) return notice("bad", notCorrected, token(claim), " is ", stateBadge(claim), ".", onRecord(claim));
   return notice(recorded ? "good" : "info", token(claim), recorded ? " is corrected." : " had that receipt and amount already, so your note was not recorded.", onRecord(claim));
 }
 
 /** @param {Claim} claim */
-const onRecord = (claim) => [" On record: amount ", count(claim.amount), claim.receipt && [", receipt ", payload(claim.receipt)], "."];
+const onRecord = (claim) => [" On record: amount ", count(ownAmount(claim)), claim.receipt && [", receipt ", payload(claim.receipt)], "."];

@@ -1,29 +1,34 @@
-// The top of a task's page: its totals, what stands, and what was cancelled.
+// The top of a task's page: its totals, what stands, what was cancelled, and its entries.
 
-import { countedBase, sumsOf } from "./books.js";
-import { h, href, line, link, muted, name, notice, table, tiles } from "./dom.js";
-import { count, counted, intent, moment, payload, stateBadge, stateOf, timelineOf, token } from "./words.js";
+import { countedBase } from "./books.js";
+import { badge, h, href, line, link, muted, name, notice, table, tiles } from "./dom.js";
+import { sumsOf } from "./sums.js";
+import { count, counted, currency, intent, moment, partWords, payload, purposeWord, saleWords, stateBadge, stateOf, timelineOf, token } from "./words.js";
 
 /** @typedef {import("./books.js").Books} Books */
+/** @typedef {import("./sums.js").Sums} Sums */
 
 const shownEffects = 25;
 
-/** @param {Books} books @param {Budget[]} budgets */
-export function statement(books, budgets) {
+/** @param {Books} books @param {Budget[]} budgets @param {string} task */
+export function statement(books, budgets, task) {
   const claims = [...books.claims.values()];
   const needs = new Map(books.standing.map((effect) => [effect.claim.token, effect.needs ?? []]));
   const standing = claims.filter((claim) => needs.has(claim.token) || stateOf(claim) === "DUPLICATE");
   const effects = standing.filter((claim) => !countedBase(claim, books.claims)).length;
   const cancelled = claims.filter((claim) => stateOf(claim) === "COMPENSATED");
-  const sums = books.whole ? sumsOf(books) : [];
+  const { entries } = books;
+  const sums = entries ? sumsOf(books) : [];
   return [
-    budgets.length > 0 && tiles(budgets.map((budget) => budgetTile(budget, books))),
+    budgets.length > 0 && tiles(budgets.map((budget) => budgetTile(budget, sums, entries !== undefined))),
     !books.whole && notice("info", "This task is too large to add up here, so only its first effects are shown. ", h("code", {}, "intentledger task standing"), " lists all, with totals."),
-    sums.length > 0 && section("sums", "Totals, in minor units", ["Kind", "Budget", "Spent", "Of which fees", "Pending", "Not settled"], sums.map(sumsRow)),
-    section("standing", `What stands: ${books.whole ? "" : "at least "}${counted(effects, "effect")}`, ["Effect", "Provider", "Amount", "Receipt", "Depends on"],
-      standing.map((claim) => [what(claim), name(claim.provider), amount(claim), receipts(claim, books), relations(claim, needs.get(claim.token) ?? [], books)])),
-    cancelled.length > 0 && section("cancelled", `Cancelled or ended: ${counted(cancelled.length, "effect")}`, ["Effect", "Provider", "Amount", "Fee kept", "Receipt", "Gone since"],
-      cancelled.map((claim) => [what(claim), name(claim.provider), amount(claim), count(books.fees.get(claim.token)), receipts(claim, books), gone(claim, books)])),
+    books.whole && !entries && notice("info", "Totals and entries come once every node is upgraded."),
+    sums.length > 0 && section("sums", "Totals, in minor units", ["Kind", "Currency", "Budget", "Paid", "Held", "Refunded", "Of paid, fees", "Of paid, pending", "In doubt"], sums.map(sumsRow)),
+    section("standing", `What stands: ${books.whole ? "" : "at least "}${counted(effects, "effect")}`, ["Effect", "Provider", "Amount", "Calls and receipts", "Depends on"],
+      standing.map((claim) => [what(claim), name(claim.provider), saleWords(claim), receipts(claim, books), relations(claim, needs.get(claim.token) ?? [], books)])),
+    cancelled.length > 0 && section("cancelled", `Cancelled or ended: ${counted(cancelled.length, "effect")}`, ["Effect", "Provider", "Amount", "Fee kept", "Calls and receipts", "Gone since"],
+      cancelled.map((claim) => [what(claim), name(claim.provider), saleWords(claim), count(books.fees.get(claim.token)), receipts(claim, books), gone(claim, books)])),
+    entries && entries.length > 0 && section("entries", "Entries", ["UTC", "Call", "Kind", "Provider", "Paid", "Held", "Told by"], entries.map((entry) => entryRow(entry, task))),
   ];
 }
 
@@ -34,29 +39,39 @@ function section(className, title, headings, rows) {
     rest.length > 0 && h("details", {}, h("summary", {}, `${count(rest.length)} more`), table(headings, rest)));
 }
 
-/** The ledger charges a pending effect to its budget. A person is not told that it is spent.
- * @param {Budget} budget @param {Books} books @returns {[string, Child, boolean]} */
-function budgetTile({ name: title, spent = "0", reserved = "0", limit = "0" }, { whole, standing }) {
-  const pendingClaims = standing.map((effect) => effect.claim).filter((claim) => whole && claim.pending && claim.budget === title);
-  const pending = pendingClaims.reduce((sum, claim) => sum + BigInt(claim.amount ?? 0), 0n);
-  const rest = [whole ? "spent" : "spent or pending", pending > 0n && `, ${count(pending)} pending`, `, ${count(reserved)} reserved`];
+/** The ledger charges what is pending or held to its budget. A person is not told that it is spent.
+ * @param {Budget} budget @param {Sums[]} sums @param {boolean} whole @returns {[string, Child, boolean]} */
+function budgetTile(budget, sums, whole) {
+  const { name: title, spent = "0", reserved = "0", limit = "0" } = budget;
+  /** @param {"pending" | "held"} column */
+  const total = (column) => sums.reduce((sum, row) => sum + (row.budget === title && row[column] > 0n ? row[column] : 0n), 0n);
+  const [pending, held] = [total("pending"), total("held")];
+  const rest = [whole ? "spent" : "spent, held or pending", pending > 0n && `, ${count(pending)} pending`, held > 0n && `, ${count(held)} held`, `, ${count(reserved)} reserved`];
   const overspent = BigInt(spent) + BigInt(reserved) > BigInt(limit); // An actual amount is recorded even past the limit.
-  return [`Budget ${title}`, [`${count(BigInt(spent) - pending)} of ${count(limit)} `, muted(rest)], overspent];
+  return [`Budget ${title}`, [`${count(BigInt(spent) - pending - held)} of ${count(limit)}`, currency(budget), " ", muted(rest)], overspent];
 }
 
-/** @param {import("./books.js").Sums} sums */
-function sumsRow({ kind, budget, spent, fees, pending, unsettled, unknown }) {
-  const total = [h("strong", {}, count(spent + fees)), unknown > 0 && ` and ${counted(unknown, "unknown amount")}`];
-  return [name(kind), budget ? name(budget) : muted("none"), total, count(fees), count(pending), count(unsettled)];
+/** @param {Sums} sums */
+function sumsRow({ kind, currency: unit, budget, paid, held, refunded, fees, pending, doubtful, unknown }) {
+  const total = [h("strong", {}, count(paid)), unknown > 0 && ` and ${counted(unknown, "unknown amount")}`];
+  return [name(kind), ...[unit, budget].map((text) => (text ? name(text) : muted("none"))), total, ...[held, refunded, fees, pending, doubtful].map(count)];
+}
+
+/** @type {Record<string, string>} */
+const sources = { SOURCE_ANSWER: "the call's answer", SOURCE_CHECK: "a worker", SOURCE_REPORT: "a report", SOURCE_PERSON: "a person", SOURCE_OPENING: "an earlier release" };
+
+/** @param {MoneyEntry} entry @param {string} task */
+function entryRow(entry, task) {
+  /** @param {string | undefined} change */
+  const signed = (change) => change && h("span", { className: "unbroken" }, BigInt(change) > 0n && "+", count(change), currency(entry));
+  const call = link(href("task", { name: task, claim: entry.token }), purposeWord(entry.purpose), entry.key && [" (", name(entry.key), ")"]);
+  return [moment(entry.atMs).full.replace(" UTC", ""), call, name(entry.kind), name(entry.provider), signed(entry.paid), signed(entry.held), sources[entry.source]];
 }
 
 /** @param {Claim} claim */
 const what = (claim) => [line(intent(claim)), line(link(timelineOf(claim), token(claim)), " ", stateBadge(claim))];
 
-/** @param {Claim} claim */
-const amount = (claim) => (claim.amountUnknown ? "unknown" : count(claim.amount));
-
-/** An amended effect has one for each of its calls, the first call's first. @param {Claim} claim @param {Books} books @returns {Child} */
+/** A sale has a line for each of its calls, in order. @param {Claim} claim @param {Books} books @returns {Child} */
 function receipts(claim, books) {
   /** @param {Claim} part @returns {Claim[]} */
   function partsUpTo(part) {
@@ -66,7 +81,8 @@ function receipts(claim, books) {
   const parts = partsUpTo(claim);
   return parts.map((part) => {
     const receipt = part.receipt ?? books.receipts.get(part.token);
-    return line(receipt && payload(receipt), parts.length > 1 && muted(` total ${amount(part)}`));
+    const call = part.part?.stated ? partWords(part.part) : parts.length > 1 && ["total ", saleWords(part)];
+    return line(call && muted(call, " "), part.part?.failed && [badge("bad", "failed"), " "], receipt && payload(receipt));
   });
 }
 
@@ -93,6 +109,6 @@ function relations(claim, needs, { claims, bases }) {
   return [
     needs.filter((base) => !lost.includes(base)).map((base) => relation("Needs ", base)),
     lost.map((base) => h("div", { className: "risk" }, relation("Has lost ", base))),
-    claim.follows && relation(successions[claim.follows.how] ?? "Follows ", claim.follows.token),
+    claim.follows && !(claim.part?.stated && claim.follows.how === "SUCCESSION_AMEND") && relation(successions[claim.follows.how] ?? "Follows ", claim.follows.token),
   ];
 }

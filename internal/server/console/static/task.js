@@ -3,12 +3,12 @@
 import { readBooks } from "./books.js";
 import { keyOf } from "./claims.js";
 import { closeButton } from "./close.js";
-import { empty, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
+import { commas, empty, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
 import { fenceButton } from "./fence.js";
 import { settleButton } from "./settle.js";
 import { statement } from "./standing.js";
 import { timeline } from "./timeline.js";
-import { count, counted, effect, moment, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
+import { count, counted, effect, intent, moment, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
 
 const pageSize = 100;
 // Looking for one step's events reads this many of the API's largest pages before it shows what it has.
@@ -28,7 +28,7 @@ export async function taskPage(context) {
   }
   const step = params.get("step") ?? "";
   const focus = params.get("claim") ?? "";
-  const [{ open = [], budgets = [] }, books, page] = await Promise.all([
+  const [{ open = [], budgets = [], deadline, overdue = [] }, books, page] = await Promise.all([
     call("Ledger/GetTask", { task }),
     readBooks(call, task, summary),
     history(call, task, step, params),
@@ -47,7 +47,8 @@ export async function taskPage(context) {
   return [
     h("div", { className: "filters" }, overview(summary, similar), !summary.closure && closeButton(task, context)),
     summary.closure && closure(summary.closure),
-    statement(books, budgets),
+    deadline && !summary.closure && due(deadline, overdue),
+    statement(books, budgets, task),
     open.length > 0 && openClaims(open, focus, summary.closure !== undefined, context),
     h("h2", {}, "Timeline", step && [" of the step ", name(step), " ", link(href("task", { ...here, step: "" }), "Show all steps")]),
     elsewhere && notice("info", token(elsewhere), " is not on this page. ", link(href("task", { ...here, step: elsewhere.step }), "Show the events of its step.")),
@@ -94,6 +95,14 @@ async function history(call, task, step, params) {
 /** @param {TaskSummary} summary @param {Child} similar */
 function overview(summary, similar) {
   return h("p", { className: "totals muted" }, `Created ${moment(summary.createdAtMs).full} · ${counted(summary.liveAttempts, "live attempt")} · ${counted(summary.claims, "claim")} · `, similar);
+}
+
+/** @param {Deadline} deadline @param {Intent[]} overdue */
+function due({ requires, atMs, otherwise }, overdue) {
+  /** @param {Intent[]} intents */
+  const list = (intents) => commas(intents.map((required) => intent({ intent: required })));
+  if (overdue.length > 0) return notice("bad", h("strong", {}, "Overdue. "), `Its deadline was ${moment(atMs).full}, and it lacks `, list(overdue), ".");
+  return notice("info", "It must have ", list(requires), ` by ${moment(atMs).full}, or its effects are ${otherwise === "OVERDUE_CANCEL" ? "cancelled" : "listed"}.`);
 }
 
 /** @param {Closure} c */

@@ -4,7 +4,7 @@
 import { claimsAfter } from "./books.js";
 import { badge, h, href, line, link, muted, name, visible } from "./dom.js";
 import { correctButton } from "./settle.js";
-import { count, duration, effect, moment, payload, stateBadge, stateOf, stateWords, token } from "./words.js";
+import { duration, effect, moment, payload, saleWords, stateBadge, stateOf, stateWords, token } from "./words.js";
 
 // Beyond this, attempts share lanes, and each event says whose it is.
 const maxLanes = 4;
@@ -155,7 +155,7 @@ function stateThen(claim, now) {
 function money({ kind, claim }) {
   if (kind !== "EVENT_KIND_MOVED" || !claim) return null;
   const exists = ["FOUND", "COMMITTED", "STRAY", "DUPLICATE"].includes(stateOf(claim));
-  return exists && claim.amount && line(muted("amount on record "), count(claim.amount));
+  return exists && claim.amount && line(muted(claim.part?.stated ? "the sale has " : "amount on record "), saleWords(claim));
 }
 
 /** @param {TaskEvent} e @param {Map<string, Claim>} present The claims as they are now, by token, where that is known. */

@@ -33,7 +33,7 @@ const states = {
   FOUND: ["warn", "The provider acted. A retry of its step, or closing its task, keeps or cancels the effect. So can you."],
   COMMITTED: ["good", "The effect stands."],
   CANCELLING: ["warn", "The effect is being cancelled."],
-  COMPENSATED: ["plain", "The effect was undone or has ended, and the slot is free."],
+  COMPENSATED: ["plain", "The effect was undone, released or has ended, and the slot is free."],
   AMENDED: ["plain", "A later call has changed the effect in place, and holds its slot."],
   VOID: ["plain", "The effect never happened, and the slot is free."],
   STRAY: ["bad", "The effect turned up after its claim was voided, and is being cancelled."],
@@ -79,14 +79,37 @@ function spanWords({ from = "0", to = "0" }) {
   return [" from ", shown(from), " to ", shown(to)];
 }
 
-/** @param {Claim} claim */
+/** @param {{intent: Intent}} claim */
 export const intent = ({ intent: { kind, subject, span } }) => [name(kind), subject && [" for ", name(subject)], span && spanWords(span)];
 
 /** @param {Claim} claim */
 export function effect(claim) {
-  const cost = claim.amountUnknown ? ", amount unknown" : claim.amount && `, amount ${count(claim.amount)}`;
-  return [intent(claim), " at ", name(claim.provider), cost];
+  const cost = claim.amountUnknown ? ", amount unknown" : claim.amount && [`, amount ${count(claim.amount)}`, currency(claim.part)];
+  // Once a call is final, its claim stands for the whole sale, and what is wrong with that may be an earlier call.
+  const stated = claim.part?.stated && !claim.amountUnknown && [", ", claim.commitSeq && !claim.pending ? saleWords(claim) : partWords(claim.part)];
+  return [intent(claim), " at ", name(claim.provider), stated || cost];
 }
+
+/** @param {{currency?: string} | undefined} money */
+export const currency = (money) => money?.currency && [" ", name(money.currency)];
+
+/** @type {Record<string, string>} */
+const purposeNouns = { PURPOSE_BOOK: "booking", PURPOSE_ADD: "change", PURPOSE_CANCEL: "cancellation" };
+
+/** An entry from before cluster level 5 has no purpose. */
+export const purposeWord = (purpose = "PURPOSE_OPENING") => purposeNouns[purpose] ?? purpose.replace("PURPOSE_", "").toLowerCase();
+
+/** One call of a sale, such as "refund of 80 usd (return-1)". @param {Part} part */
+export const partWords = (part) => [`${purposeWord(part.purpose)} of ${count(part.amount)}`, currency(part), part.key && [" (", name(part.key), ")"]];
+
+/** What a claim's sale has paid and holds. @param {Claim} claim @returns {Child} */
+export function saleWords({ amount, amountUnknown, part }) {
+  if (amountUnknown) return "unknown";
+  return [part?.held ? `${count(part.paid)} paid, ${count(part.held)} held` : count(amount), currency(part)];
+}
+
+/** The amount that a finding about the claim states: with a purpose the call's own, without its sign. @param {Claim | undefined} claim */
+export const ownAmount = (claim) => BigInt((claim?.part?.stated ? claim.part.amount?.replace("-", "") : claim?.amount) ?? 0);
 
 /** @param {Claim} claim @param {string} [ns] The claim's namespace, if the address may have changed since it was read. */
 export const timelineOf = (claim, ns = chosenNamespace()) => href("task", { ns, name: claim.task, claim: claim.token });
