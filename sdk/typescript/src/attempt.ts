@@ -212,8 +212,11 @@ export class Attempt {
       await this.#journal.flush(flight);
       return must(await life.send("pauseTurn", { key: `pause ${text("key", key)}`, seen: flight.seen }, flight));
     });
-    await this.release();
-    throw new LedgerError("paused", `${life.ref.task}/${life.ref.step} waits for an approval`, { approval: turn });
+    const paused = new LedgerError("paused", `${life.ref.task}/${life.ref.step} waits for an approval`, { approval: turn });
+    // In a guard, this reaches the caller as the error of the guard's call.
+    const released = life.release(paused).catch(ignore);
+    if (!this.#line.isInCall) await released;
+    throw paused;
   }
 
   /**

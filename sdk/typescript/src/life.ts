@@ -69,6 +69,7 @@ export class Life {
   #fresh = { since: new Moment(), ms: 0 };
   /** Requests are out that would fence this epoch by succeeding. */
   #finishing = 0;
+  #released: Promise<void> | undefined;
   #releasing = false;
   #onFencedEarly: () => void = ignore;
 
@@ -255,13 +256,16 @@ export class Life {
     for (const cleanup of this.#cleanups) cleanup();
   }
 
-  /** Interrupts waits, lets provider calls end and be recorded, and then gives the step up. */
-  async release(): Promise<void> {
-    if (this.#releasing) return;
+  /** Interrupts waits, lets provider calls end and be recorded, and then gives the step up. The waits throw the reason. */
+  release(reason = ENDED): Promise<void> {
+    return (this.#released ??= this.#release(reason));
+  }
+
+  async #release(reason: LedgerError): Promise<void> {
     this.#releasing = true;
     try {
       if (isCode(this.signal.reason, "fenced", "closed", "ended")) return;
-      for (const flight of this.#flights) if (!flight.calling) flight.abort(ENDED);
+      for (const flight of this.#flights) if (!flight.calling) flight.abort(reason);
       await lingering(this.givenUp, async (late) => {
         await this.quiet(late);
         this.end();

@@ -50,6 +50,11 @@ export class Line {
     private readonly owed: () => readonly Claim[],
   ) {}
 
+  /** Whether the caller is the guard or the tool of a call that is under way. */
+  get isInCall(): boolean {
+    return this.#places.has(current.getStore() as Place);
+  }
+
   async hold<T>(plans: readonly Plan[], work: (place: Place) => Promise<T>): Promise<T> {
     const place = { arrival: this.#arrivals++, plans, outer: current.getStore(), answered: false, waiting: false };
     this.#places.add(place);

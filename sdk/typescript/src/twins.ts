@@ -23,7 +23,7 @@ export class Twins {
 
 function askAlike<Args>(a: Tool<Args, unknown>, b: Tool<Args, unknown>, args: Args): boolean {
   try {
-    return nameOf(valueFor(a.provider, args)) === nameOf(valueFor(b.provider, args)) && isSameSlot(valueFor(a.intent, args), valueFor(b.intent, args));
+    return a.purpose === b.purpose && nameOf(valueFor(a.provider, args)) === nameOf(valueFor(b.provider, args)) && isSameSlot(valueFor(a.intent, args), valueFor(b.intent, args));
   } catch {
     return false; // The other tool takes other arguments.
   }

@@ -4,7 +4,7 @@ import { simulateStreamingMiddleware, wrapLanguageModel } from "ai";
 import { MockLanguageModelV4 } from "ai/test";
 
 type Prompt = MockLanguageModelV4["doGenerateCalls"][number]["prompt"];
-export type Call = [tool: string, input: object];
+export type Call = [tool: string, input: object, id?: string];
 /** One message of the model: its last words, its tool calls, or a function that chooses by what it has heard. */
 export type Move = string | Call[] | { finishReason: "length" | "other" | "tool-calls" | undefined } | ((heard: string) => string | Call[] | Promise<string | Call[]>);
 
@@ -30,7 +30,7 @@ export function scripted(...moves: Move[]) {
       const said = await (typeof move === "function" ? move(heardIn(prompt)) : move);
       if (typeof said === "string") return { content: [{ type: "text", text: said }], finishReason: { unified: "stop", raw: "" }, usage, warnings: [] };
       if (!Array.isArray(said)) return { content: [{ type: "text", text: "I will now" }], finishReason: { unified: said.finishReason as "other", raw: "" }, usage, warnings: [] };
-      const content = said.map(([toolName, input]) => ({ type: "tool-call" as const, toolCallId: randomUUID(), toolName, input: JSON.stringify(input) }));
+      const content = said.map(([toolName, input, toolCallId = randomUUID()]) => ({ type: "tool-call" as const, toolCallId, toolName, input: JSON.stringify(input) }));
       return { content, finishReason: { unified: "tool-calls", raw: "" }, usage, warnings: [] };
     },
   });

@@ -114,6 +114,24 @@ test("a step that is released short of what it requires has its room listed at o
   assert.deepEqual((await ledger.getTask(task)).open.map(({ looseEnds, stoppedStep }) => [looseEnds, stoppedStep]), [[["step_died"], "book"]]);
 });
 
+test("a guard can pause its step", async () => {
+  const { task, bank, pay } = await open();
+  const charge = (approval?: string) =>
+    ledger.run({ task, step: "pay", approval, patienceMs: 0 }, (attempt) => attempt.perform(pay({ purpose: "charge", amount: 300, before: () => approval !== undefined || attempt.pause() })).then(() => "paid"));
+  const paused = await charge().then(() => assert.fail("it did not pause"), (error: unknown) => error as LedgerError);
+  assert.deepEqual([paused.code, await charge(paused.approval), bank.balance("usd").paid], ["paused", "paid", 300]);
+});
+
+test("two chats that word one return differently refund it once", async () => {
+  const { task, bank, pay, step } = await open();
+  await step("pay", pay({ purpose: "charge", amount: 300 }));
+  for (const chat of ["web", "phone"]) {
+    const refund = ledger.protect({ name: chat, intent: payment, provider: bank, purpose: "refund", key: "return-1", amount: 80, call: (_: string, grant) => bank.move(grant) });
+    await ledger.run({ task, step: chat }, () => refund(`the customer asked by ${chat}`));
+  }
+  assert.equal(bank.balance("usd").paid, 220);
+});
+
 test("an approval holds only for the room that it was asked about", async () => {
   const { task, bank, book, pay, step } = await open();
   const charge = (approval?: string) =>

@@ -34,6 +34,12 @@ for (const { it } of suites) {
     assert.equal(bank.calls, 0);
   });
 
+  it("a model's calls may have ids of any length", async ({ bank, run }) => {
+    const thought = "x".repeat(2_000);
+    const paused = await run([[["book", harbour[1], `${thought}1`], ["charge", pay[1], `${thought}2`]]], { toolApproval });
+    assert.deepEqual([(await run(["paid"], { toolApproval, messages: answering(paused, yes) })).result, bank.calls], ["paid", 1]);
+  });
+
   it("a run that release 0.6.0 paused asks again, and remembers what had failed", async ({ bank, step, run }) => {
     const messages = answering(await run([[pay]], { toolApproval }, { step: "elsewhere" }), yes);
     const marks = [...JSON.stringify(messages).matchAll(/"approvalId":"([^"]*)"/g)].map((match) => match[1]);

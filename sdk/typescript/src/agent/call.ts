@@ -1,4 +1,5 @@
 import { AsyncLocalStorage } from "node:async_hooks";
+import { createHash } from "node:crypto";
 import type { Claim } from "../claim.js";
 import type { Life, TurnRef } from "../life.js";
 import type { Plan, Slot } from "../plan.js";
@@ -11,9 +12,18 @@ export interface Ask {
   keep?: string;
 }
 
+/** A turn has room for 256 entries. The rest of a larger batch is judged when it claims. */
+const MAX_ENTRIES = 16;
+const MAX_ID_LENGTH = 64;
+
+/** Names a tool call to the ledger. Some models' ids carry kilobytes of their own state. */
+export function wireId(id: string): string {
+  return /^[!-~]+$/.test(id) && id.length <= MAX_ID_LENGTH ? id : createHash("sha256").update(id).digest("hex");
+}
+
 /** Gives the entries that a turn has for one tool call. One whose ask is unknown has an empty entry. */
 export function wireAsk({ plans, cancel, keep }: Ask = {}): { claim?: Slot & { strict: true }; unpriced?: boolean; cancel?: string; keep?: string }[] {
-  return plans?.map(({ slot, price }) => ({ claim: { ...slot, strict: true }, unpriced: price !== undefined })) ?? [{ cancel, keep }];
+  return plans?.slice(0, MAX_ENTRIES).map(({ slot, price }) => ({ claim: { ...slot, strict: true }, unpriced: price !== undefined })) ?? [{ cancel, keep }];
 }
 
 /** What an adapter hears of the protected calls that one of a model's tool calls makes. */

@@ -4,7 +4,7 @@ import { type Claim, isSameName, wireIntent } from "../claim.js";
 import { isCode, isForTheModel, LedgerError, must } from "../errors.js";
 import { IfDiffers, TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
 import { follow, Stop } from "../signals.js";
-import type { Ask } from "./call.js";
+import { type Ask, wireId } from "./call.js";
 import { type Pause, recallPause, storePause } from "./pause.js";
 import type { Member, Turn } from "./turn.js";
 
@@ -81,7 +81,7 @@ export class Conversation {
   async rejected(call: string): Promise<void> {
     const { life } = this.attempt.parts;
     const turn = this.resumed?.approval;
-    if (turn) must(await life.send("endTurnCall", { call: { turn, call }, end: TurnCallEnd.REJECTED }, life.signal));
+    if (turn) must(await life.send("endTurnCall", { call: { turn, call: wireId(call) }, end: TurnCallEnd.REJECTED }, life.signal));
   }
 
   /**

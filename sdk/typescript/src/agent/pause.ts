@@ -6,7 +6,7 @@ import { encode, json } from "../codec.js";
 import { must } from "../errors.js";
 import { CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
 import { type CallOutcome, type FollowUpCall, isFailure } from "../outcomes.js";
-import { wireAsk } from "./call.js";
+import { wireAsk, wireId } from "./call.js";
 import type { Member } from "./turn.js";
 
 /** Tells this adapter's paused turns from others. Release 0.6.0 stored the same memos as decisions, under keys that begin so. */
@@ -41,7 +41,7 @@ export async function storePause(attempt: Attempt, memo: Memo, waiting: readonly
   const outcomes = memo.outcomes.map((outcome) => toJson(CallOutcomeSchema, create(CallOutcomeSchema, outcome)));
   const request = {
     key: KEYS + createHash("sha256").update(JSON.stringify(memo.marks)).digest("hex"),
-    calls: waiting.flatMap(({ id, ask }) => (ask ? wireAsk(ask).map((entry) => ({ ...entry, id })) : [])),
+    calls: waiting.flatMap(({ id, ask }) => (ask ? wireAsk(ask).map((entry) => ({ ...entry, id: wireId(id) })) : [])),
     memo: encode(json, "pause", { ...memo, outcomes }),
   };
   await life.fly(undefined, async (flight) => {

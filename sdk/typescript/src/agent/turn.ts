@@ -7,7 +7,7 @@ import { TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
 import type { Flight, TurnRef } from "../life.js";
 import { errorOf } from "../refusal.js";
 import { abortable, ignore, now, type Signal, within } from "../signals.js";
-import { type Ask, wireAsk } from "./call.js";
+import { type Ask, wireAsk, wireId } from "./call.js";
 import type { Conversation } from "./conversation.js";
 
 /** A tool that has not started by then is taken to be queued behind the others. */
@@ -126,7 +126,7 @@ export class Turn {
     await this.#gather(flight);
     const life = this.#life;
     const listed = this.members.filter(({ state, missed }) => state !== "ended" || missed);
-    const ids = listed.map(({ id }, i) => (listed.findIndex((other) => other.id === id) === i ? id : `${id}/${i}`));
+    const ids = listed.map(({ id }, i) => wireId(listed.findIndex((other) => other.id === id) === i ? id : `${id}/${i}`));
     const calls = listed.flatMap((member, i) => {
       const { ask, state, isProtected, openEnded = !isProtected } = member;
       return wireAsk(ask).map((entry) => ({ ...entry, id: ids[i], end: this.#endOf(member), openEnded, queued: state === "waiting" }));
