@@ -98,3 +98,15 @@ Of 61 ways of saving a list, none was misread. Amounts with separators, units or
 ## Dead nodes
 
 A page that keeps still under a dialog cannot also show that nodes have died. The line at the foot has its own timer and moves no button. Two killed nodes showed after 1.3 s.
+
+## Totals from entries
+
+Up to 0.6.0 the page worked its totals out from the history, with rules of its own for amendments, write-offs and fees. With holds that would have shown 500 as spent for a capture of 300.
+Paid, held and refunded are now sums of the ledger's entries. Only "in doubt", which has no entry yet, still comes from the claims.
+
+The change found a fault in the entries at once: a late amendment that was written off had none, and the old totals had counted it.
+
+The first screenshot showed a mistake that no test had. A sale whose refund of 100 had failed was listed as "refund of 20", since its claim is its last call. A final claim now shows its sale's totals.
+
+A tester (a model) played on-call, support and finance on 0.6.0, and found ten faults: TS1 to TS5 in [bugs](bugs). Two jobs still cannot be done. Support cannot find a trip from a
+hotel's confirmation number, and finance cannot add up one provider over many tasks. Both need an index across tasks.

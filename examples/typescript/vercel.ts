@@ -59,6 +59,8 @@ async function agent({ providersURL, trip, messages, choice, crash }: Job): Prom
       execute: ledger.protect({
         intent: ({ checkIn, checkOut }: Stay) => ({ kind: "lodging", span: nights(checkIn, checkOut) }),
         provider: "hotels",
+        purpose: "book",
+        currency: "usd",
         amount: ({ hotel }) => PRICES[hotel],
         call: ({ hotel }, grant) => send("hotels", hotel, grant),
       }),
@@ -68,16 +70,18 @@ async function agent({ providersURL, trip, messages, choice, crash }: Job): Prom
       execute: ledger.protect({
         intent: { kind: "payment" },
         provider: "card",
+        purpose: "charge",
+        currency: "usd",
         needs: [{ kind: "lodging" }],
         amount: ({ amount }: { amount: number }) => amount,
-        call: ({ amount }, grant) => send("card", String(amount), grant),
+        call: (_, grant) => send("card", String(grant.amount), grant),
       }),
     }),
   };
 
   const run = await generateText(
     ledger,
-    { task: trip, step: "book and pay", leaseMs: 2_000 },
+    { task: trip, step: "book and pay", requires: [{ kind: "payment" }], leaseMs: 2_000 },
     { model: scriptedModel(choice), messages, tools, toolApproval: { chargeCard: "user-approval" }, stopWhen: isStepCount(10) },
   );
   return { messages: [...messages, ...(run.response?.responseMessages ?? [])], result: run.paused ? undefined : String(run.result) };
