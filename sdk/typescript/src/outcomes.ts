@@ -1,20 +1,13 @@
 import { type Claim, type Intent, isSameSlot, namesSlot, overlap, wireIntent } from "./claim.js";
 import { isCode, LedgerError } from "./errors.js";
 import { CallEnd } from "./gen/intentledger/v1/ledger_pb.js";
-import type { FollowUp } from "./money.js";
+import type { FollowUpCall, Plan } from "./plan.js";
 
 export interface CallOutcome {
   end: CallEnd;
   intent?: Intent & { span?: { from: bigint; to: bigint } };
   token?: string;
   inTheWay?: string[];
-}
-
-export interface FollowUpCall {
-  /** Without its span, so that it can be stored as JSON. */
-  intent: Omit<Intent, "span">;
-  purpose: FollowUp;
-  key: string;
 }
 
 /** The failures that were handed to a model as text. No code of the caller's has dealt with those. */
@@ -55,15 +48,18 @@ export class Outcomes {
     else if (this.all.length > 0) this.all.push({ end, token, intent: wireIntent(intent) });
   }
 
-  leftUnmade(call: FollowUpCall, error: unknown): void {
-    this.lastFailure = error;
-    this.unmade.push(call);
+  /** Notes a call that was not made, if it is a follow-up, and says whether it is. One that was wrongly put may be mended by any other. */
+  leftUnmade({ followUp }: Plan, error?: unknown): boolean {
+    if (!followUp || isCode(error, "differs", "conflict", "invalid", "not_found")) return false;
+    this.lastFailure = error ?? this.lastFailure;
+    this.unmade.push(followUp);
+    return true;
   }
 
   /** Only the same follow-up makes an unmade one good, or the end of its sale: a cancel, or a new sale in its slot. */
-  madeGood({ intent, purpose, key, state, follows }: Claim, granted: boolean): void {
+  madeGood({ intent, state, follows }: Claim, granted: boolean, followUp?: FollowUpCall): void {
     const endsSale = state === "compensated" || (granted && follows?.how !== "amend");
-    this.unmade = this.unmade.filter((call) => !(overlap(call.intent, intent) && (endsSale || (call.purpose === purpose && call.key === key))));
+    this.unmade = this.unmade.filter((call) => !(overlap(call.intent, intent) && (endsSale || (call.purpose === followUp?.purpose && call.key === followUp.key))));
   }
 
   /** `token` is the effect that the call tried to change. With no intent, the call was a cancel. */

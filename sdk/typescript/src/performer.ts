@@ -10,9 +10,8 @@ import { list, oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Line, Place } from "./line.js";
-import { isFollowUp } from "./money.js";
 import type { Outcomes } from "./outcomes.js";
-import { type Asked, type Plan, planOf, type Slot } from "./plan.js";
+import { type Asked, type FollowUpCall, type Plan, planOf, type Slot } from "./plan.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, type Signal, within } from "./signals.js";
@@ -57,18 +56,13 @@ export class Performer {
       const lastWord = effect.finish && !swaps ? (receipt: unknown) => this.#lastWord(effect, receipt as R) : undefined;
       const held = answer.granted ? await this.#caller.call(flight, answer, kind, (grant) => effect.call(grant), lastWord) : answer.claim;
       if (swaps) await this.#awaitSwap(flight, held.follows?.token ?? "", (halfway = afterSwapping(held)));
-      return this.#performed(answer, held);
+      return this.#performed(answer, held, plan.followUp);
     } catch (cause) {
       halfway ??= this.#madeRoom(flight);
       const error = halfway ? halfway.explain(cause) : cause;
       if (halfway && !hasAdvice(error)) toolCallOf(this.life)?.mention(halfway.advice);
-      const { purpose, key = "", intent: { kind, subject } } = effect;
-      if (isFollowUp(purpose) && isCode(error, "not_performed")) {
-        this.outcomes.leftUnmade({ intent: { kind, subject }, purpose, key }, error);
-        toolCallOf(this.life)?.failed(error);
-      } else {
-        this.failed(plan.intent, answer?.claim.follows?.token ?? plan.changes, error);
-      }
+      if (this.outcomes.leftUnmade(plan, error)) toolCallOf(this.life)?.failed(error);
+      else this.failed(plan.intent, answer?.claim.follows?.token ?? plan.changes, error);
       throw error;
     }
   }
@@ -117,11 +111,11 @@ export class Performer {
     }
   }
 
-  #performed<R>({ granted, differs, amendedTo, advice }: Answer, held: Claim): Performed<R> {
+  #performed<R>({ granted, differs, amendedTo, advice }: Answer, held: Claim, followUp?: FollowUpCall): Performed<R> {
     const standing = amendedTo ?? held;
     this.resolver.accountFor(standing.token);
     this.outcomes.succeeded(differs ? CallEnd.KEPT : CallEnd.OBTAINED, standing);
-    this.outcomes.madeGood(held, granted);
+    this.outcomes.madeGood(held, granted, followUp);
     toolCallOf(this.life)?.obtained(standing, differs ? advice : undefined);
     return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs, ...(amendedTo && { amendedTo: amendedTo as Claim<unknown, R> }) };
   }

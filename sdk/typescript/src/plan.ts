@@ -7,7 +7,7 @@ import { invalid } from "./errors.js";
 import { IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { integer, MAX_NAME, oneOf, text } from "./inputs.js";
 import type { Life } from "./life.js";
-import { isFollowUp, wireTerms } from "./money.js";
+import { type FollowUp, isFollowUp, wireTerms } from "./money.js";
 import { type Basis, basisOf, isIntent, type Shown, tokenOf, wireNeeds } from "./needs.js";
 import { nameOf } from "./provider.js";
 
@@ -15,12 +15,21 @@ export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | 
   follows?: { token: string; how: Succession };
 };
 
+/** Tells a follow-up from the others of its sale. */
+export interface FollowUpCall {
+  /** Without its span, so that it can be stored as JSON. */
+  intent: Omit<Intent, "span">;
+  purpose: FollowUp;
+  key: string;
+}
+
 export interface Plan {
   intent: Intent;
   slot: Slot;
   /** The token of the effect that the call is to change. It is empty for a follow-up that goes by its slot, and undefined if it changes none. */
   changes: string | undefined;
   neededIntents: Intent[];
+  followUp: FollowUpCall | undefined;
   /** Set if the amount or the request comes from the needs. The slot then lacks both. */
   price?: (shown: Shown) => Slot;
 }
@@ -28,7 +37,7 @@ export interface Plan {
 export type Asked = Omit<Effect<unknown>, "call" | "finish">;
 
 export function planOf({ bridge: { codec }, ref }: Life, effect: Asked): Plan {
-  const { intent, provider, budget, needs, onLoss } = effect;
+  const { intent, provider, budget, needs, onLoss, purpose, key = "" } = effect;
   const policy = oneOf("ifDiffers", effect.ifDiffers ?? "refuse", POLICIES);
   const slot = {
     intent: wireIntent(intent),
@@ -41,8 +50,9 @@ export function planOf({ bridge: { codec }, ref }: Life, effect: Asked): Plan {
     ifDiffers: IfDiffers[policy.toUpperCase() as Uppercase<typeof policy>],
     follows: followsOf(effect),
   };
-  const changes = isFollowUp(effect.purpose) ? slot.terms?.of : slot.follows?.token;
-  const plan = { intent, changes, neededIntents: (needs ?? []).filter(isIntent) };
+  const followUp = isFollowUp(purpose) ? { intent: { kind: intent.kind, subject: intent.subject }, purpose, key } : undefined;
+  const changes = followUp ? slot.terms?.of : slot.follows?.token;
+  const plan = { intent, changes, followUp, neededIntents: (needs ?? []).filter(isIntent) };
   const priced = (read: () => Shown) => ({ ...slot, ...priceOf(codec, effect, basisOf(read)) });
   // Whether the price depends on the needs shows only when its function reads them. So that is first tried with none.
   const tried = { readNeeds: false };

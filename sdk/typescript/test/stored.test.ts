@@ -1,7 +1,9 @@
 // What the adapter leaves to the ledger's stored turns, and what it adds to the ledger's words.
 import assert from "node:assert/strict";
 import { tool } from "ai";
+import { z } from "zod";
 import { answering, fail, harbour, ledger, pay, station, staySchema, suites, yes } from "./agency.js";
+import type { Call } from "./model.js";
 
 const toolApproval = { charge: "user-approval" };
 
@@ -32,6 +34,23 @@ for (const { it } of suites) {
     const messages = JSON.parse(JSON.stringify(answering(paused, yes)).replace('"cents":300', '"cents":900')) as unknown;
     await assert.rejects(run(["done"], { toolApproval, messages }), { code: "unmet" });
     assert.equal(bank.calls, 0);
+  });
+
+  it("a charge that the framework runs before its queued booking is withheld, and does not hang", async ({ hotel, bank, tools, run }) => {
+    const ran = run([[pay, harbour], [harbour, pay], "paid"], { tools: tools({}, { needs: [{ kind: "lodging" }] }), toolCallConcurrency: 1 });
+    assert.deepEqual([(await ran).result, hotel.calls, bank.calls], ["paid", 1, 1]);
+    assert.match(ran.model.heard(), /^charge: Not done/);
+  });
+
+  it("a refund that was withheld or paused is made good only by itself", async ({ bank, step, run }) => {
+    await run([[pay], "paid"], {}, { step: "pay" });
+    const execute = ledger.protect({ intent: { kind: "payment" }, provider: bank, purpose: "refund", key: ({ id }: { id: string }) => id, amount: 10, call: (_, grant) => bank.book(grant) });
+    const options = { tools: { refund: tool({ inputSchema: z.object({ id: z.string() }), execute }) } };
+    const refund = (id: string): Call => ["refund", { id }];
+    await assert.rejects(run([[["refund", {}], refund("towels")], [refund("breakfast")], "both are refunded"], options), { code: "unmet", message: /towels/ });
+    const asking = { ...options, toolApproval: { refund: "user-approval" } };
+    assert.equal((await run(["refunded"], { ...asking, messages: answering(await run([[refund("towels")]], asking), yes) })).result, "refunded");
+    assert.equal((await ledger.standing(step.task)).totals.payment, 280);
   });
 
   it("a model's calls may have ids of any length", async ({ bank, run }) => {

@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { type Effect, type Grant, Ledger } from "intentledger";
+import { type Effect, type Grant, Ledger, LedgerError } from "intentledger";
 import { StripeProvider, type StripeReceipt } from "intentledger/stripe";
 import Stripe from "stripe";
 import { checkout, eventually } from "./cluster.js";
@@ -33,7 +33,7 @@ async function open(t: TestContext, keyLifetimeMs?: number) {
   const task = randomUUID();
   const steer = async (path: string, body = {}) => (await (await fetch(`${url.origin}/_test/${path}`, { method: "POST", body: JSON.stringify(body) })).json()) as Books;
   const pay = (step: string, terms: Partial<Effect<StripeReceipt>>) =>
-    ledger.run({ task, step }, async (attempt) => (await attempt.perform({ intent: { kind: "payment" }, provider: stripe, call: stripe.send, ...terms })).claim.token);
+    ledger.run({ task, step, patienceMs: 30_000 }, async (attempt) => (await attempt.perform({ intent: { kind: "payment" }, provider: stripe, call: stripe.send, ...terms })).claim.token);
   const cancel = (token: string) => ledger.run({ task, step: "cancel" }, (attempt) => attempt.cancel(token).then(() => undefined));
 
   /** Delivers every event so far, last first and then again in order. */
@@ -45,17 +45,18 @@ async function open(t: TestContext, keyLifetimeMs?: number) {
     }
   }
 
-  /** Stripe's books and the ledger's entries must both have these. */
-  async function assertBooks(paid: number, held: number) {
+  /** What is paid and held. */
+  async function books() {
     const { payments, refunds } = await steer("books");
     const sum = <T>(items: T[], of: (item: T) => number) => items.reduce((total, item) => total + of(item), 0);
     const atStripe = [sum(payments, (p) => p.amount_received) - sum(refunds, (r) => (r.status === "failed" ? 0 : r.amount)), sum(payments, (p) => p.amount_capturable)];
     const entries = await ledger.entries(task);
-    assert.deepEqual({ atStripe, inLedger: [sum(entries, (e) => e.paid), sum(entries, (e) => e.held)] }, { atStripe: [paid, held], inLedger: [paid, held] });
+    return { atStripe, inLedger: [sum(entries, (e) => e.paid), sum(entries, (e) => e.held)] };
   }
 
-  const listed = async () => (await ledger.getTask(task)).open.flatMap(({ looseEnds }) => looseEnds);
-  return { address, client, stripe, task, steer, pay, cancel, deliver, assertBooks, listed };
+  const assertBooks = async (paid: number, held: number) => assert.deepEqual(await books(), { atStripe: [paid, held], inLedger: [paid, held] });
+  const listed = async () => (await ledger.getTask(task)).open.flatMap(({ looseEnds, state }): readonly string[] => (looseEnds.length > 0 ? looseEnds : [state]));
+  return { address, client, stripe, task, steer, pay, cancel, deliver, books, assertBooks, listed };
 }
 
 // The library resends once after a broken connection, so those faults come in pairs.
@@ -78,6 +79,40 @@ for (const faults of [[], ["lost", "lost"], ["unsent", "unsent"], ["lost", "429"
     await deliver();
     await assertBooks(0, 0);
     assert.deepEqual(await listed(), []);
+  });
+}
+
+/** A small generator of numbers below n, so that a failure's seed repeats it. */
+function seeded(seed: number): (n: number) => number {
+  return (n) => Math.floor(((seed = (Math.imul(seed, 1_664_525) + 1_013_904_223) >>> 0) / 2 ** 32) * n);
+}
+
+const FIRST_SEED = Number(process.env.FIRST_SEED ?? 0);
+for (let seed = FIRST_SEED; seed < FIRST_SEED + Number(process.env.SEEDS ?? 6); seed++) {
+  test(`after random calls, faults and acts by hand, the entries match Stripe's books (seed ${seed})`, async (t) => {
+    const { client, steer, pay, cancel, deliver, books, listed } = await open(t);
+    const random = seeded(seed * 7_919);
+    const pick = <T>(...choices: T[]) => choices[random(choices.length)] as T;
+    const token = await pay("open", { purpose: pick("hold", "charge"), amount: 500, ...card });
+    const byHand = (act: () => Promise<unknown>) => steer("settings", { faults: [] }).then(act).catch(() => "Stripe refuses");
+    const acts = [
+      (step: string) => pay(step, { purpose: "capture", amount: pick(300, 500), releasesRest: true }),
+      (step: string) => pay(step, { purpose: "refund", key: pick("a", "b", "c"), amount: pick(40, 80) }),
+      (step: string) => pay(step, { purpose: "add", key: pick("a", "b"), amount: pick(100, -60) }),
+      (step: string) => pick(() => pay(step, { purpose: "release" }), () => cancel(token), deliver)(),
+      () => byHand(() => client.refunds.create({ payment_intent: "pi_1", amount: 25 })),
+      () => byHand(pick(() => client.paymentIntents.capture("pi_1", { amount_to_capture: 200 }), () => steer("lapse/pi_1"))),
+      async () => (await steer("books")).refunds.length > 0 && steer("refund_status/re_1", { status: "failed" }),
+      deliver,
+    ];
+    for (let i = 0; i < 10; i++) {
+      await steer("settings", { faults: pick([], [], ["lost", "lost"], ["unsent", "unsent"], ["429"]) });
+      await pick(...acts)(`step-${i}`).catch((error: unknown) => assert.ok(error instanceof LedgerError && error.code !== "internal", String(error)));
+    }
+    await deliver();
+    const { atStripe, inLedger } = await books();
+    if ((await listed()).length === 0) assert.deepEqual(inLedger, atStripe);
+    else if (String(inLedger) !== String(atStripe)) t.diagnostic(`listed as ${(await listed()).join()}, with ${String(inLedger)} for ${String(atStripe)}`);
   });
 }
 

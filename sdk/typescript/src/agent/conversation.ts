@@ -56,7 +56,7 @@ export class Conversation {
   neverMade({ tool, ask }: Member): void {
     const { outcomes } = this.attempt.parts;
     this.called = true;
-    for (const { intent, changes } of ask?.plans ?? []) outcomes.missed(intent, changes);
+    for (const plan of ask?.plans ?? []) if (!outcomes.leftUnmade(plan)) outcomes.missed(plan.intent, plan.changes);
     if (ask?.cancel) outcomes.missed(undefined, ask.cancel);
     else if (!ask) outcomes.malformed.add(tool);
   }
@@ -115,7 +115,7 @@ export class Conversation {
     for (const token of pause.told) this.told.add(token);
     await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
     await this.#restoreDrift();
-    this.called ||= pause.told.length + pause.outcomes.length > 0;
+    this.called ||= pause.told.length + pause.outcomes.length + outcomes.unmade.length > 0;
     const begun = await life.fly(undefined, (signal) => life.beginAgain(signal, pause.approval));
     life.seen = this.#resumedView = begun.view;
     return begun;

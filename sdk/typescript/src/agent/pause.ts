@@ -5,7 +5,8 @@ import type { Attempt } from "../attempt.js";
 import { encode, json } from "../codec.js";
 import { must } from "../errors.js";
 import { CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
-import { type CallOutcome, type FollowUpCall, isFailure } from "../outcomes.js";
+import { type CallOutcome, isFailure } from "../outcomes.js";
+import type { FollowUpCall } from "../plan.js";
 import { wireAsk, wireId } from "./call.js";
 import type { Member } from "./turn.js";
 
