@@ -245,7 +245,7 @@ export class Ledger {
   }
 
   #lifeOf(step: Step): Life {
-    const settings = settingsOfStep(this.#observer ? { ...step, allowUndone: true } : step);
+    const settings = settingsOfStep(this.#bridge.codec, this.#observer ? { ...step, allowUndone: true } : step);
     return this.#observer ? new Life(new StandIn(this.#bridge, this.#observer), settings, true) : new Life(this.#bridge, settings);
   }
 

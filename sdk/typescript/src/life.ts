@@ -106,8 +106,8 @@ export class Life {
   }
 
   async begin(): Promise<BeginResponse> {
-    const { task, step, leaseMs, takeover, rank, reopen, requires, approval } = this.step;
-    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval };
+    const { task, step, leaseMs, takeover, rank, reopen, requires, approval, input } = this.step;
+    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval, input };
     let lost = 0;
     for (const wait = this.wait(this.signal); ; ) {
       const sentAt = new Moment();

@@ -1,4 +1,5 @@
 import { type Intent, namesSlot, wireIntent } from "./claim.js";
+import { type Codec, encodeRequest } from "./codec.js";
 import { invalid, type LedgerError } from "./errors.js";
 import { flag, integer, list, MAX_NAME, millis, text } from "./inputs.js";
 
@@ -9,6 +10,8 @@ import { flag, integer, list, MAX_NAME, millis, text } from "./inputs.js";
 export interface Step {
   task: string;
   step: string;
+  /** What the job was asked to do, such as its message. A step keeps its first, and another is `conflict`, so two jobs cannot share a name unseen. */
+  input?: unknown;
   /** How long the attempt keeps the step if this process goes silent. Default 5,000. */
   leaseMs?: number;
   /** Fences a live attempt, instead of waiting for it to end. */
@@ -44,10 +47,11 @@ export interface Step {
 
 export type StepSettings = ReturnType<typeof settingsOfStep>;
 
-export function settingsOfStep(step: Step) {
+export function settingsOfStep(codec: Codec, step: Step) {
   return {
     task: text("task", step.task),
     step: text("step", step.step),
+    input: step.input === undefined ? undefined : encodeRequest(codec, step.input, "input"),
     leaseMs: millis("leaseMs", step.leaseMs ?? 5_000, 1),
     takeover: step.takeover === true,
     rank: integer("rank", step.rank ?? 0, 0n),

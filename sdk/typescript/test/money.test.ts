@@ -132,6 +132,13 @@ test("two chats that word one return differently refund it once", async () => {
   assert.equal(bank.balance("usd").paid, 220);
 });
 
+test("a second job under one name is not handed the first one's result", async () => {
+  const { task } = await open();
+  const job = (shop: string) => ledger.run({ task, step: "pay", input: { shop } }, () => shop);
+  assert.deepEqual([await job("north"), await job("north")], ["north", "north"]);
+  await assert.rejects(job("south"), { code: "conflict" });
+});
+
 test("an approval holds only for the room that it was asked about", async () => {
   const { task, bank, book, pay, step } = await open();
   const charge = (approval?: string) =>

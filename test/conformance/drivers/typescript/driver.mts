@@ -47,10 +47,10 @@ async function ask(question: object): Promise<Command> {
 }
 
 function stepOf(c: Command): Step {
-  const { task, step, takeover, rank, approval } = c;
+  const { task, step, takeover, rank, input, approval } = c;
   const requires = c.requires ? [{ kind: c.requires, subject: c.requires_subject, span: spanOf(c.requires_in, c.requires_out) }] : [];
   const reopen = c.reopen ? undone : undefined;
-  return { task, step, takeover, rank, approval, requires, reopen, leaveUnfounded: c.leave_unfounded, allowUndone: c.allow_undone, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
+  return { task, step, takeover, rank, input, approval, requires, reopen, leaveUnfounded: c.leave_unfounded, allowUndone: c.allow_undone, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
 }
 
 function spanOf(checkIn?: string, checkOut?: string) {
