@@ -99,9 +99,9 @@ for (let seed = FIRST_SEED; seed < FIRST_SEED + Number(process.env.SEEDS ?? 6); 
       (step: string) => pay(step, { purpose: "capture", amount: pick(300, 500), releasesRest: true }),
       (step: string) => pay(step, { purpose: "refund", key: pick("a", "b", "c"), amount: pick(40, 80) }),
       (step: string) => pay(step, { purpose: "add", key: pick("a", "b"), amount: pick(100, -60) }),
-      (step: string) => pick(() => pay(step, { purpose: "release" }), () => cancel(token), deliver)(),
+      (step: string) => pick<() => Promise<unknown>>(() => pay(step, { purpose: "release" }), () => cancel(token), deliver)(),
       () => byHand(() => client.refunds.create({ payment_intent: "pi_1", amount: 25 })),
-      () => byHand(pick(() => client.paymentIntents.capture("pi_1", { amount_to_capture: 200 }), () => steer("lapse/pi_1"))),
+      () => byHand(pick<() => Promise<unknown>>(() => client.paymentIntents.capture("pi_1", { amount_to_capture: 200 }), () => steer("lapse/pi_1"))),
       async () => (await steer("books")).refunds.length > 0 && steer("refund_status/re_1", { status: "failed" }),
       deliver,
     ];
