@@ -114,7 +114,9 @@ export class Performer {
   #performed<R>({ granted, differs, amendedTo, advice }: Answer, held: Claim, followUp?: FollowUpCall): Performed<R> {
     const standing = amendedTo ?? held;
     this.resolver.accountFor(standing.token);
-    this.outcomes.succeeded(differs ? CallEnd.KEPT : CallEnd.OBTAINED, standing);
+    // A retry's first choices may have failed to change the very effect that its last choice had made before the crash.
+    const backToOwn = !granted && held.step === this.life.ref.step && !toolCallOf(this.life);
+    this.outcomes.succeeded(differs || backToOwn ? CallEnd.KEPT : CallEnd.OBTAINED, standing);
     this.outcomes.madeGood(held, granted, followUp);
     toolCallOf(this.life)?.obtained(standing, differs ? advice : undefined);
     return { receipt: held.receipt as R, claim: held as Claim<unknown, R>, existed: !granted, differs, ...(amendedTo && { amendedTo: amendedTo as Claim<unknown, R> }) };

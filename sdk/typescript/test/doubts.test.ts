@@ -25,6 +25,19 @@ test("a second choice makes a failure good, and so does what a refusal has shown
   assert.equal(await ledger.run({ ...step, step: "again" }, settle), "room-1");
 });
 
+test("a retry whose first choice fails again finishes on the swap that it had made, and not on another step's room", async () => {
+  const { step, stay } = await trip();
+  await ledger.run(step, (attempt) => attempt.perform({ ...stay, request: "harbour" }).then(() => "booked"));
+  const move = (second: string, then: () => string) =>
+    ledger.run({ ...step, step: "move" }, (attempt) => {
+      const swap = { ...stay, ifDiffers: "swap" } as const;
+      return attempt.perform({ ...swap, request: "full", call: soldOut }).catch(() => attempt.perform({ ...swap, request: second })).then(then);
+    });
+  await assert.rejects(move("harbour", () => "moved"), { code: "unmet" });
+  await assert.rejects(move("station", () => assert.fail("a crash")), /a crash/);
+  assert.equal(await move("station", () => "moved"), "moved");
+});
+
 test("a step of thousands of calls finishes once its one failure is made good", async () => {
   const { step, stay } = await trip();
   await ledger.run(step, async (attempt) => {

@@ -49,7 +49,7 @@ for (const { it } of suites) {
     const refund = (id: string): Call => ["refund", { id }];
     await assert.rejects(run([[["refund", {}], refund("towels")], [refund("breakfast")], "both are refunded"], options), { code: "unmet", message: /towels/ });
     const asking = { ...options, toolApproval: { refund: "user-approval" } };
-    assert.equal((await run(["refunded"], { ...asking, messages: answering(await run([[refund("towels")]], asking), yes) })).result, "refunded");
+    assert.equal((await run(["refunded"], { ...asking, messages: answering(await run([[refund("towels")]], asking, { step: "later" }), yes) }, { step: "later" })).result, "refunded");
     assert.equal((await ledger.standing(step.task)).totals.payment, 280);
   });
 
