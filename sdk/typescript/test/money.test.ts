@@ -1,7 +1,7 @@
 // Money as its callers state it.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { type Attempt, type Basis, Declined, type Effect, type LedgerError } from "intentledger";
+import { type Attempt, type Basis, Declined, type Effect, Ledger, type LedgerError } from "intentledger";
 import { LocalLedger } from "intentledger/testing";
 import { binary, eventually } from "./cluster.js";
 
@@ -112,6 +112,18 @@ test("a step that is released short of what it requires has its room listed at o
   const { task, book } = await open();
   await assert.rejects(ledger.run({ task, step: "book", requires: [payment] }, (attempt) => attempt.perform(book(300)).then(() => assert.fail("declined"))), /declined/);
   assert.deepEqual((await ledger.getTask(task)).open.map(({ looseEnds, stoppedStep }) => [looseEnds, stoppedStep]), [[["step_died"], "book"]]);
+});
+
+test("an observer lets follow-ups go out, records them, and counts a second refund of one return", async () => {
+  const { task, bank, pay, moves } = await open();
+  await using observer = new Ledger({ addrs: local.address, observeOnly: true, warn: () => undefined });
+  const refund = { purpose: "refund", key: "return-1", amount: 80 } as const;
+  const calls = [{ purpose: "hold", amount: 500 }, { purpose: "capture", amount: 300 }, { purpose: "release" }, refund, refund] as const;
+  for (const [step, terms] of calls.entries()) await observer.run({ task, step: String(step) }, (attempt) => attempt.perform(pay(terms)).then(() => undefined));
+  await observer.run({ task: `${task}-unknown`, step: "refund" }, (attempt) => attempt.perform({ ...pay(refund), call: ({ readToken }) => readToken().then((id) => ({ id })) as Promise<{ id: string }> }));
+  await eventually(() => observer.observed.unjudged === 1 && observer.observed.repeat === 1);
+  assert.deepEqual([observer.observed.granted, bank.balance("usd")], [4, { paid: 140, held: 0 }]);
+  assert.deepEqual(await moves(), ["hold 0 500", "capture 300 -300", "release 0 -200", "refund -80 0"]);
 });
 
 test("a guard can pause its step", async () => {

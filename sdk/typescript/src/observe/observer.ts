@@ -1,8 +1,9 @@
 // docs/observe-only.md describes what every SDK does in observe-only mode.
 import { create } from "@bufbuild/protobuf";
 import type { Bridge } from "../bridge.js";
-import { isCode, LedgerError, messageOf } from "../errors.js";
-import type { Claim, ClaimRequest, Intent } from "../gen/intentledger/v1/ledger_pb.js";
+import { isCode, LedgerError, messageOf, must } from "../errors.js";
+import { type Claim, type ClaimRequest, type Intent, Report } from "../gen/intentledger/v1/ledger_pb.js";
+import { PartSchema } from "../gen/intentledger/v1/money_pb.js";
 import { ImportRequestSchema } from "../gen/intentledger/v1/review_pb.js";
 import { readPages } from "../reads.js";
 import { abortable, GRACE_MS, ignore, now, onAbort, type Signal, sleep, within } from "../signals.js";
@@ -57,8 +58,26 @@ export class Observer {
     const amount = amountUnknown ? 0n : made.amount;
     const { needs, cancelOnLoss, amount: claimedAmount, tool, terms } = asked;
     const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, terms, observed: true });
+    this.#judge(made, () => this.bridge.import(effect));
+  }
+
+  /** Records a capture, a release, an addition or a refund as made outside the ledger. It cannot if its end is unclear, or its sale unknown. */
+  recordFollowUp(made: Claim): void {
+    const { task, token, receipt, amended, amountUnknown, part = create(PartSchema) } = made;
+    const { purpose, key, amount, releasesRest } = part;
+    const earlier = amended.findLast((other) => other.part?.purpose === purpose && !other.part.failed && (key === "" || other.part.key === key))?.part;
+    this.#judge(made, async () => {
+      if (earlier) return amount === 0n || amount === earlier.amount ? "repeat" : "differs";
+      if (amountUnknown || amended.length === 0) throw new Error(`a follow-up in ${task} has an unclear end, or no sale on record`);
+      const terms = { purpose, key: key || token, releasesRest };
+      must(await this.bridge.send("report", { task, token: part.sale, outcome: Report.CONFIRMED, receipt, amount: amount || undefined, terms }, { idle: true }));
+      return "granted";
+    });
+  }
+
+  #judge({ task, step, intent, provider }: Claim, verdictOf: () => Promise<string>): void {
     const job = async () => {
-      const verdict = await this.bridge.import(effect);
+      const verdict = await verdictOf();
       this.#count(verdict);
       const entry = JSON.stringify({ task, step, kind: intent?.kind, provider });
       if (verdict !== "granted") this.report(`intentledger: a call went out UNPROTECTED, and protection would have stepped in: ${verdict} ${entry}`);

@@ -71,17 +71,30 @@ export class StandIn implements Channel {
 
   async #grant(asked: v1.ClaimRequest): Promise<object> {
     const { attempt: { task = "", step, epoch } = {}, intent, provider, request, budget, amount, terms } = asked;
-    if (asked.follows || isFollowUp(terms && Purpose[terms.purpose].toLowerCase())) throw changeRefused();
+    if (asked.follows) throw changeRefused();
     const needs = (await Promise.all(asked.needs.map((need) => this.#meeting(task, need)))).flat();
     if (asked.dry) return { granted: true, needs };
-    const holders = MAY_CANCEL.includes(asked.ifDiffers) ? await this.observer.standing(task, intent) : [];
+    const sale = followsUp(asked) ? await this.#saleOf(task, asked) : undefined;
+    const holders = !followsUp(asked) && MAY_CANCEL.includes(asked.ifDiffers) ? await this.observer.standing(task, intent) : [];
     if (!holders.every((holder) => isRepeat(asked, holder))) throw changeRefused();
     const token = Array.from({ length: TOKEN_LENGTH }, () => TOKEN_ALPHABET.charAt(randomInt(TOKEN_ALPHABET.length))).join("");
     const amountUnknown = amount === 0n && !asked.amountIsZero && needs.some((need) => need.amount > 0n);
-    const part = terms && { purpose: terms.purpose, stated: terms.purpose !== Purpose.UNSPECIFIED, currency: terms.currency.toLowerCase(), amount, [terms.purpose === Purpose.HOLD ? "held" : "paid"]: amount };
+    const part = terms && { purpose: terms.purpose, stated: terms.purpose !== Purpose.UNSPECIFIED, currency: terms.currency.toLowerCase(), amount, key: terms.key, releasesRest: terms.releasesRest };
     const claim = create(v1.ClaimSchema, { task, step, epoch, intent, provider, request, budget, amount, amountUnknown, part, token, state: v1.ClaimState.CLAIMED });
+    if (sale && claim.part) {
+      claim.amended = [...sale.amended, create(v1.AmendedSchema, { token: sale.token, receipt: sale.receipt, amount: sale.amount, request: sale.request, part: sale.part })];
+      claim.part.currency ||= sale.part?.currency ?? "";
+      claim.part.sale = claim.amended[0]?.token ?? "";
+    }
     this.#calls.set(token, { asked, claim });
     return { granted: true, claim, needs };
+  }
+
+  /** Undefined if it is not on record, as for a hold from before the roll-out. The call goes out all the same. */
+  async #saleOf(task: string, { intent, terms }: v1.ClaimRequest): Promise<v1.Claim | undefined> {
+    const standing = await this.observer.standing(task, intent).catch(() => []);
+    const sales = standing.filter((claim) => !terms?.of || [claim, ...claim.amended].some(({ token }) => token === terms.of));
+    return sales.length === 1 ? sales[0] : undefined;
   }
 
   /** A need that is not on record is shown as a claim with no token. Left out, it would make a total too low. */
@@ -92,13 +105,17 @@ export class StandIn implements Channel {
   }
 
   #update({ token, amount }: { token: string; amount?: bigint }): v1.Claim {
-    return Object.assign(this.#callOf(token).claim, amount !== undefined && { amount, amountUnknown: false });
+    const { claim } = this.#callOf(token);
+    if (amount !== undefined && claim.part) claim.part.amount = claim.part.amount < 0n ? -amount : amount;
+    return Object.assign(claim, amount !== undefined && { amount, amountUnknown: false });
   }
 
   #record(ending: { token: string; amount?: bigint; receipt?: Uint8Array; pending?: boolean }): v1.Claim {
     const { receipt = new Uint8Array(), pending = false } = ending;
     const claim = Object.assign(this.#update(ending), { receipt, pending, state: v1.ClaimState.COMMITTED });
-    this.observer.record(this.#callOf(claim.token).asked, claim);
+    const { asked } = this.#callOf(claim.token);
+    if (followsUp(asked)) this.observer.recordFollowUp(claim);
+    else this.observer.record(asked, claim);
     return claim;
   }
 
@@ -114,6 +131,10 @@ export class StandIn implements Channel {
   }
 }
 
+function followsUp({ terms }: v1.ClaimRequest): boolean {
+  return isFollowUp(terms && Purpose[terms.purpose].toLowerCase());
+}
+
 /** Compares a call with an effect that the ledger says overlaps it. */
 function isRepeat(call: v1.ClaimRequest, holder: v1.Claim): boolean {
   const [a, b] = [call.intent?.span, holder.intent?.span];
@@ -121,5 +142,5 @@ function isRepeat(call: v1.ClaimRequest, holder: v1.Claim): boolean {
 }
 
 function changeRefused(): LedgerError {
-  return invalid("observe-only mode cannot cancel, replace, swap, amend or follow up an effect: make this change with a protected client");
+  return invalid("observe-only mode cannot cancel, replace, swap or amend an effect: make this change with a protected client");
 }
