@@ -32,7 +32,7 @@ test("what stands counts an amended effect once, and an unfounded charge is sett
   await make(attempt, { amount: 450, follows: { token: room, how: "SUCCESSION_AMEND" } });
   const task = await open(t, taskHash("trip-1"));
   await sees(task, "What stands: 2 effects");
-  for (const name of ["lodging none none 450 0 0 0 0 0", "payment none 300 0 0 0"]) await task.getByRole("row", { name }).waitFor();
+  for (const name of ["lodging none none 450 0 0 0 0 0", "payment none none 300 0 0 0 0 0"]) await task.getByRole("row", { name }).waitFor();
   await sees(task, "Amends lodging from 3 to 6 at desk");
   await sees(task, `needs ${room}`);
   await sees(task, `amends ${room}`);
