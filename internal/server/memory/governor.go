@@ -82,11 +82,11 @@ func (g *Governor) NoteCache(bytes int64) { g.cached.Store(bytes) }
 
 // owedToCache is the part of the heap that the cache has yet to take. It is empty while new attempts
 // are let in, and would then take the room that their claims need.
-func (g *Governor) owedToCache() uint64 {
+func (g *Governor) owedToCache() int64 {
 	if cacheOutsideHeap {
 		return 0
 	}
-	return uint64(max(g.budget.StoreCache-g.cached.Load(), 0))
+	return max(g.budget.StoreCache-g.cached.Load(), 0)
 }
 
 func (g *Governor) follow(ctx context.Context) {
@@ -98,7 +98,7 @@ func (g *Governor) follow(ctx context.Context) {
 		g.runway.keepAhead(int64(h.held), int64(h.goal))
 		switch since := h.at.Sub(collected.at); {
 		case h.cycles != collected.cycles:
-			g.judge(h.live + h.stacks + g.owedToCache())
+			g.judge(h.live + h.stacks)
 			if paced {
 				wanted := float64(h.allocated-collected.allocated) * float64(collectEvery) / float64(since)
 				debug.SetGCPercent(gcPercent(float64(h.live), wanted, float64(g.budget.RoomyHeap)))
@@ -111,7 +111,7 @@ func (g *Governor) follow(ctx context.Context) {
 }
 
 func (g *Governor) judge(inUse uint64) {
-	shortAt := min(g.budget.Heap*shortAbove/100, g.budget.Heap-leastRoom)
+	shortAt := min(g.budget.Heap*shortAbove/100, g.budget.Heap-leastRoom) - g.owedToCache()
 	room := g.budget.Heap*fullAt/100 - int64(inUse)
 	g.growth.Store(max(room/int64(fillWithin/time.Second), leastGrowthPerS))
 	switch {

@@ -96,3 +96,23 @@ func TestMemoryIsShortWhileTooMuchIsLive(t *testing.T) {
 	runtime.KeepAlive(live)
 	await(false, func() {}) // Nothing is allocated now, so the governor must collect by itself.
 }
+
+func TestAnEmptyCacheInTheHeapStopsNewWorkSoonerAndSlowsNoOther(t *testing.T) {
+	budget := Divide(LeastLimit, 2)
+	judged := func(cached int64) (shortAt, growth int64) {
+		g := &Governor{budget: budget, log: slog.New(slog.DiscardHandler)}
+		for g.NoteCache(cached); !g.Short(); shortAt += mib {
+			g.judge(uint64(shortAt))
+		}
+		g.judge(uint64(budget.Heap * shortAbove / 100))
+		return shortAt, int64(g.GrowthPerS())
+	}
+	want := budget.StoreCache
+	if cacheOutsideHeap {
+		want = 0
+	}
+	emptyAt, emptyGrowth := judged(0)
+	if fullAt, fullGrowth := judged(budget.StoreCache); fullAt-emptyAt != want || emptyGrowth != fullGrowth {
+		t.Errorf("empty, it is short at %d MiB and grows by %d; full, at %d MiB and by %d", emptyAt/mib, emptyGrowth, fullAt/mib, fullGrowth)
+	}
+}
