@@ -64,11 +64,13 @@ business that adds a fee, so it is only listed.
 | --- | --: | --- |
 | 1,500 | 2 | A refund failed while a swap that was priced on it was under way. |
 | About 31,000 fresh | 9 | That listing was lost when the swap was replaced in turn. A failed cancellation cleared the listing of a failed refund. A refund by hand of a DUPLICATE was only refused. |
+| 100,000 more | 0 | |
 
 All had one shape: a sale's refunds change after a later sale has been priced on them. One function now lists the sale in force whenever that happens. Putting the
 price right unasked would need a call to the provider, which is a step's to make.
 
-About a third of those trips end listed. Most have a provider that went back on its word, or a job that asks for a refund of a trip that has been called off.
+Of the last 100,000, 64,388 ended unlisted and were compared with the books. The others are held only to their sums, and to making no call twice.
+In a run of 1,500, most listings were of a provider that went back on its word, or of a job that could never finish, such as a refund with no charge to refund.
 
 ## Flags
 

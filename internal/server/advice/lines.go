@@ -47,10 +47,7 @@ func appendClaim(line []byte, c *v1.Claim, state string) []byte {
 	if c.Token != "" {
 		line = append(append(line, ", token "...), c.Token...)
 	}
-	if c.Amount != 0 {
-		line = strconv.AppendInt(append(line, ", amount "...), c.Amount, 10)
-	}
-	return line
+	return appendAmounts(line, c)
 }
 
 func appendFlags(line []byte, c *v1.Claim, state string) []byte {
