@@ -56,6 +56,9 @@ so a second try would be handed the first answer, and the ledger would believe t
 with a refund and an addition that is reversed, so it is listed. And a fall from above the price may be a capture or a refund. Refusing the next charge would stop every
 business that adds a fee, so it is only listed.
 
+A second step's equal refund was at first always refused. In 1,500 generated trips that turned away 11 ordinary second refunds, whose request was only
+`{"refund": 7}`. Such a request names no return, so two of them are no evidence of one. The refusal now needs a request that says more than its amounts.
+
 ## What the seeded trips found
 
 `books_test.go` runs workers against providers that keep their own books, with crashes, zombies, redeliveries, and late and repeated reports. The transcripts all passed before it ran.

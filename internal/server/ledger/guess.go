@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"encoding/json"
+	"maps"
+	"math"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -126,12 +129,33 @@ func (t rulebook) equalRefund(r *v1.ClaimRequest, v *claimVerdict) *claim {
 	namesTotal := r.Amount != 0 || r.AmountIsZero || decidesItself(r)
 	for _, part := range t.partsOf(base)[1:] {
 		gaveBack := t.baseOf(part).amount - part.amount
-		equal := namesTotal && gaveBack == base.amount-r.Amount || !namesTotal && len(r.Request) > 0
-		if samePayload, _ := t.sameRequest(part, r); samePayload && equal && gaveBack > 0 && part.stepName != v.step.name {
+		equal := !namesTotal || gaveBack == base.amount-r.Amount
+		if samePayload, _ := t.sameRequest(part, r); samePayload && equal && gaveBack > 0 && part.stepName != v.step.name && saysMoreThan(r.Request, gaveBack) {
 			return part
 		}
 	}
 	return nil
+}
+
+// saysMoreThan reports whether a request holds anything but an amount, in minor or major units. Only then can it name a return.
+func saysMoreThan(request []byte, amount int64) bool {
+	var decoded any
+	if json.Unmarshal(request, &decoded) != nil {
+		return len(request) > 0
+	}
+	var saysMore func(value any) bool
+	saysMore = func(value any) bool {
+		switch value := value.(type) {
+		case map[string]any:
+			return slices.ContainsFunc(slices.Collect(maps.Values(value)), saysMore)
+		case []any:
+			return slices.ContainsFunc(value, saysMore)
+		case float64:
+			return math.Abs(value) != float64(amount) && math.Round(100*math.Abs(value)) != float64(amount)
+		}
+		return value != nil
+	}
+	return saysMore(decoded)
 }
 
 // A caller who takes refunds off a charge itself must get the same price in a retry as at first. So its retry is not shown the refunds
