@@ -79,3 +79,11 @@ The price is that followers fold such a task instead of keeping its bytes, until
 | A failed refund might be listed as CANCEL_UNPROVEN, and so might any part of a sale that had ended. | Only an amendment may. A refund whose failure is reported after the cancellation must be. That comes up in about 1 seed in 750. |
 | A close might spare a charge for a sale in any slot that its base was ever amended to, or that had ever matched its needs. | Only for the slot of the amendment that changed the base, and for what matches now. |
 | No trip's payment might stay listed. | It may, as UNFOUNDED, if an earlier booking was cancelled at its provider. |
+| CANCEL_REFUSED needed a sale that cannot be undone. | Or one that stands, whose replacement was asked for before a close that keeps. See [unwanted-chores.md](unwanted-chores.md). |
+
+## What is left
+
+`carried.go` stays. It lets a retry repeat an amendment with no key across its own replacement. A lineage could answer that only from level 5, and only for claims
+granted since, so a retry in the middle of an upgrade would refund twice. A claim has 30 flags, beside its `want`, `ends`, `origin` and `evidence`.
+
+Of 1,500 generated trips, none broke a law of the books unlisted, and none whose only faults were crashes, prompt retries and lost replies was listed.
