@@ -73,10 +73,16 @@ func (s *Search) Supplanted() bool {
 	return false
 }
 
-// HasLatestTerm reports whether no reporter's log ends in a later term than the replica's.
+// A recovery skips far more terms than this, and elections never add so many.
+const termsOfARecovery = 1 << 15
+
+// HasLatestTerm reports whether no reporter's log ends in a later term than the replica's. A learner counts only if
+// its log is from after a recovery. Otherwise it is merely ahead, and since it cannot campaign, nobody would.
 func (s *Search) HasLatestTerm() bool {
-	for _, report := range s.reports {
-		if report.GetLast().GetTerm() > s.reports[s.self].GetLast().GetTerm() {
+	own := s.reports[s.self].GetLast().GetTerm()
+	for id, report := range s.reports {
+		term := report.GetLast().GetTerm()
+		if term > own && (Votes(report.Config, id) || term-own > termsOfARecovery) {
 			return false
 		}
 	}
