@@ -93,17 +93,28 @@ The first 20,000 trips had shown neither of the first two, which are the worst. 
 At seed 7041812 the ledger was wrong, and the model with it. A retry could finish without its effect that another step had amended with no change, and was `done` after that was cancelled. It now
 inherits the amendment, and `together.txt` has the transcript. At seed 4631 the model was wrong: a rebase may name the effect itself, which is left out.
 
-The first 40,000 seeds then had 21 disagreements. 16 were of two kinds that were the model's mistakes: an import's attempt ends like any other, and a group's members have not seen what the others are handed. These kinds are left:
+Later searches found one disagreement in about 1,400 trips, and these were left unsettled for two releases. Each has now been judged by the law: does the
+trip end as a crash-free run could, or is it listed? Where both answers kept the law, the one that the protocol states won. A seed names the trip of its day, since the traffic has changed since.
 
-| seed | the ledger | harm |
+| seed | the ledger was wrong: it | harm |
 | --- | --- | --- |
-| 28783 | keeps STEP_DIED on an amendment whose finished step is reopened | a needless listing |
-| 6250 | drops STEP_DIED from an ended effect while the step that swapped it runs again | none while that step is live |
-| 26249 | is not STALE over a part that ended during the attempt's own amendment of it | none seen: the Commit showed the effect as disputed, and it is listed |
-| 36702 | is CONFLICT where the model is UNRESOLVED | another refusal |
+| 5007209 | left unlisted a room whose charge had been cancelled | unpaid and unlisted |
+| 6110097 | lost track of a room that a charge needed by token, once it was moved and then rebooked | the same |
+| 6123072 | granted a group a second room, beside an inherited amendment that a member differed from | a second booking |
+| 6003331, 6216010 | refused the cancel of a payment by an earlier part's token, since only the last part keeps its needs | a needless refusal |
+| 5008769, 6112713 | chose between two vacated rooms, or two successors, by the order of an index | none, but no reader could predict it. The oldest is now chosen. |
 
-At level 4, the 20,000 seeds from 1000000 had 15 disagreements. I read the shortest of six kinds. In none did the ledger pass a budget or grant a slot twice: the model keeps a replacement's share for too long
-(1016357, 1013922), and lists a commit that a report has confirmed (1010736). The others are of STEP_DIED, of what a repeated `Begin` shows (1005337), and of a group's charge that has no bases (1009302).
+| seed | the model was wrong: it | why the ledger is right |
+| --- | --- | --- |
+| 5000042, 5000132, 5004223 | kept a replacement's share of the budget from that very replacement | The money would count twice. |
+| 5012957 | unlisted an amendment when its finished step was reopened | It is listed for another step, whose request is still dropped. |
+| 5014010 | did not list the room of a step that had lost the race to cancel it | That step can book no other. |
+| 5014893, 6026411, 6102643 | took a replaced or a stray charge for the payment of a room | Nothing pays for that room. |
+| 5004560 | listed a step of which there were only imports | No such step has run. |
+| 6250 | kept a listing while the step that swapped the effect ran again | It returns when that attempt ends. |
+| 6100640 | counted a turn as refused with UNDONE, though it was UNRESOLVED | Its caller will ask again. |
+| 6024367, 6013281 | listed an amendment that was never made, and a commit that its provider had confirmed | Neither contradicts anything. |
+| 6020652, 6026144, 6208734 | named other claims in the same answer | The protocol says which. |
 
 ## The property test at level 2
 

@@ -25,6 +25,9 @@ func (m *record) running(a *v1.Attempt) *attempt {
 
 func (m *record) begin(r *v1.BeginRequest) answer {
 	s := m.stepNamed(r.Step)
+	if s.input != "" && r.Input != nil && s.input != string(r.Input) {
+		return m.refuse("CONFLICT", "another input")
+	}
 	reopens := r.Reopen != 0 && r.Reopen == s.epoch()
 	hasID := func(a *attempt) bool { return a.id == r.AttemptId }
 	if s.finishedAt != 0 {
@@ -55,7 +58,10 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 		m.listUndoneBy(s)
 	}
 	if s.finishedAt == 0 {
-		m.unlistRetried(s) // Before a reopening forgets what it has cancelled.
+		m.unlistRetried(s) // What is listed of a finished step's effects is there on another's account.
+	}
+	if s.input == "" && (reopens || s.attempts == nil) {
+		s.input = string(r.Input)
 	}
 	if reopens {
 		m.reopen(s)
@@ -65,14 +71,11 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 
 func (m *record) newAttempt(s *step, id string) *attempt {
 	s.live = &attempt{
-		step: s, id: id, epoch: s.epoch() + 1, beganAt: m.clock, granted: map[string]*claim{}, repeats: map[string]*claim{},
+		step: s, id: id, imports: id == "", epoch: s.epoch() + 1, beganAt: m.clock, granted: map[string]*claim{}, repeats: map[string]*claim{},
 		accounted: map[*claim]bool{}, repeated: map[*claim]bool{}, atOdds: map[*claim]bool{}, seq: map[*claim]uint64{},
 		keptUnasked: map[*claim]bool{}, keptBy: map[string]bool{},
 	}
 	s.attempts = append(s.attempts, s.live)
-	if id != "" {
-		m.unlistRetried(s)
-	}
 	return s.live
 }
 

@@ -18,13 +18,14 @@ func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
 		p := &plea{ClaimRequest: member, group: []*v1.ClaimRequest{member}}
 		s := trial.steps[member.Attempt.Step]
 		counts := maps.Clone(s.counts)
+		goesFirst := s.live != nil && trial.repeatedBy(&plea{ClaimRequest: member, by: s.live}) != nil
 		for _, other := range filter(r.Claims, func(o *v1.ClaimRequest) bool { return o != member }) {
 			isNew := m.filling(other.Intent) == nil
 			if isNew {
 				p.beside += other.Amount
 				p.needsItsGroup = p.needsItsGroup || slices.ContainsFunc(member.Needs, func(n *v1.Need) bool { return n.Intent != nil && overlap(n.Intent, other.Intent) })
 			}
-			if isNew || !trial.handsOver(other, r.Claims) {
+			if isNew || goesFirst || !trial.handsOver(other, r.Claims) {
 				p.group = append(p.group, other)
 			}
 		}
@@ -105,9 +106,9 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 		if reply.text == "UNRESOLVED" {
 			return m.refuse("UNRESOLVED", "a call of a turn")
 		}
-		a.refusedAsUndone = a.refusedAsUndone || trial.running(r.Attempt).refusedAsUndone
 		passes = passes && !reply.refused() && !strings.HasSuffix(reply.text, "differs true")
 	}
+	a.refusedAsUndone = a.refusedAsUndone || trial.running(r.Attempt).refusedAsUndone
 	for _, n := range trial.lostToAmendment {
 		m.listAsDied([]*claim{m.claims[n]}, a.step)
 	}

@@ -8,6 +8,7 @@ var rareBranches = []string{
 	"CLOSED: a late request",
 	"CONFLICT: Mark",
 	"CONFLICT: another close",
+	"CONFLICT: another input",
 	"CONFLICT: Resolve of an amended part",
 	"CONFLICT: a cancel of an effect with a successor",
 	"CONFLICT: a late Resolve",

@@ -8,5 +8,5 @@
 //	go test ./test/model -seeds 20000       # a longer search
 //	go test ./test/model -first 7 -seeds 1  # one trip
 //
-// A longer search still meets a rare case that the model does not predict. journal/model.md has one.
+// Settle a disagreement by the law, and not by copying the ledger. journal/model.md has those so far.
 package model

@@ -28,6 +28,7 @@ func (m *record) looseEnds(c *claim) []v1.LooseEnd {
 	has[amountUnknown] = c.amountUnknown && c.in(committed)
 	has[cancelRefused] = has[cancelRefused] && c.holds()
 	has[refundUnclear] = has[refundUnclear] && c.in(committed)
+	has[contradicted] = has[contradicted] && (c.ended || !c.in(void)) // An amendment that never happened takes nothing on.
 	has[disputed] = c.disputed
 	has[lost], has[unpaid] = m.isLost(c) && c.needs == nil, m.isLost(c) && c.needs != nil
 	return filter(slices.Sorted(maps.Keys(has)), func(end v1.LooseEnd) bool { return has[end] })

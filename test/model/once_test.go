@@ -338,7 +338,7 @@ func (m *record) isAmendedByOther(c *claim) bool {
 func (m *record) heirsOfEarlier(a *attempt, onlyOwed bool) []*claim {
 	return m.where(func(heir *claim) bool {
 		return heir.in(committed) && heir.by.step != a.step && slices.ContainsFunc(m.claims, func(c *claim) bool {
-			inherited := c.by.step == a.step && c.by != a && !c.leftBehind
+			inherited := c.by.step == a.step && c.by != a && !c.leftBehind && c.keptBefore != a
 			return inherited && m.isAmendedByOther(c) && m.carrier(c) == heir && (!onlyOwed || !a.accounted[c])
 		})
 	})

@@ -52,10 +52,11 @@ func (m *record) commit(r *v1.CommitRequest) answer {
 		return m.refuse("UNRESOLVED", "a pending swap")
 	}
 	c.landed = true
-	if c.unread {
+	if c.unread && !c.confirmed { // Or its provider has shown that the call did carry its token.
 		c.loose[contradicted] = true
 	}
 	m.makeEffect(c)
+	m.forgetReplaced()
 	if r.Finish && !m.finish(&v1.FinishRequest{Attempt: r.Attempt, Seen: r.Seen}).refused() {
 		return say("finished")
 	}
@@ -99,6 +100,9 @@ func (m *record) makeEffect(c *claim) {
 		c.disputed = b.disputed
 		if c.disputed && wasFound {
 			m.noteChange(c, nil, false)
+		}
+		if live := b.by.step.live; live != nil && live.accounted[b] {
+			b.keptBefore = live
 		}
 		b.goneAt = m.clock
 		b.state, b.disputed, b.canceller = amended, false, nil
@@ -149,7 +153,7 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 	}
 	named := c
 	if r.Resolution == v1.Resolution_RESOLUTION_CANCEL {
-		c = m.partToCancel(c, a.step)
+		c = m.partToCancel(c)
 	}
 	if r.Seq < max(a.seq[named], a.seq[c]) {
 		return m.refuse("CONFLICT", "a late Resolve")
@@ -190,10 +194,10 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 	return say("ok")
 }
 
-// partToCancel follows a charge through its captures and refunds, and any effect that the step has already cancelled.
-func (m *record) partToCancel(c *claim, s *step) *claim {
+// partToCancel follows a charge through its captures and refunds, and any effect that no longer stands.
+func (m *record) partToCancel(c *claim) *claim {
 	last := m.latest(c)
-	if !stands(last) && last.canceller != nil && last.canceller.step == s {
+	if !stands(last) {
 		return last
 	}
 	for part := last; part != c; part = part.base {

@@ -6,10 +6,12 @@ import "slices"
 
 // listUndoneBy follows the end of any attempt.
 func (m *record) listUndoneBy(s *step) {
+	byImport := s.attempts[len(s.attempts)-1].imports
 	for _, ch := range m.changes {
 		maker := ch.effect.by.step
 		stopped := maker != s && maker.finishedAt == 0 && maker.live == nil && maker.rank < ch.at
-		if ch.isByStep(s) && ch.rank == s.rank && stopped && m.closed == nil {
+		neverRan := byImport && !slices.ContainsFunc(maker.attempts, func(a *attempt) bool { return !a.imports })
+		if ch.isByStep(s) && ch.rank == s.rank && stopped && !neverRan && m.closed == nil {
 			own := m.where(func(c *claim) bool { return c.by.step == maker && !c.leftBehind && m.unaccompanied(c) })
 			m.listAsDied(append(own, m.takenFrom(maker)...), maker)
 		}
@@ -29,7 +31,8 @@ func (m *record) takenFrom(s *step) (taken []*claim) {
 			follows := slices.ContainsFunc(m.followers(c), func(f *claim) bool { return m.latest(f) == o })
 			return m.unaccompanied(o) && (follows || o.claimedAt > ch.at && sameSubject(o.intent(), c.intent()))
 		}
-		if c.by.step == s && !c.leftBehind && slices.Contains(m.undoing(s), c) && slices.ContainsFunc(m.claims, isInItsPlace) {
+		lostRace := slices.Contains(s.rivalries, c) && ch.at > s.rank && !ch.isEnd() && !ch.isByStep(s) // Its retry cannot book that kind either.
+		if c.by.step == s && !c.leftBehind && (slices.Contains(m.undoing(s), c) || lostRace) && slices.ContainsFunc(m.claims, isInItsPlace) {
 			taken = append(taken, m.latest(c))
 		}
 	}
@@ -39,7 +42,7 @@ func (m *record) takenFrom(s *step) (taken []*claim) {
 // unaccompanied reports whether an effect stands, and neither needs another nor is needed.
 func (m *record) unaccompanied(c *claim) bool {
 	needsIt := func(o *claim) bool {
-		open := o.holds() && !o.in(duplicate) || o.wanted
+		open := o.holds() && !o.in(stray, duplicate) || o.wanted
 		troubled := m.unfounded(o) || o.wanted
 		return open && (slices.Contains(m.basesOf(o), c) || troubled && slices.Contains(m.added(m.needsOf(o), o), c))
 	}

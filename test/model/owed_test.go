@@ -50,7 +50,9 @@ func (a *attempt) firstOwed(c *claim) *claim {
 func (m *record) isReplacingNeed(p *plea) bool {
 	return m.where(func(c *claim) bool {
 		named := slices.ContainsFunc(p.Needs, func(n *v1.Need) bool { return n.Intent != nil && overlap(n.Intent, c.intent()) })
-		claimed := m.where(func(o *claim) bool { return o.base == c && o.by == p.by }) != nil
+		claimed := m.where(func(o *claim) bool {
+			return o.base == c && o.by == p.by || o.in(committed) && overlap(o.intent(), c.intent()) || o.wasCommitted() && m.next(c) == o
+		}) != nil
 		return c.makesRoom && c.canceller == p.by && c != p.base && named && !claimed
 	}) != nil
 }

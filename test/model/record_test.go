@@ -49,6 +49,7 @@ type record struct {
 type step struct {
 	name         string
 	rank         int // The clock at its first Begin, or its last reopening.
+	input        string
 	attempts     []*attempt
 	live         *attempt
 	finishedAt   int
@@ -61,6 +62,7 @@ type attempt struct {
 	step        *step
 	id          string
 	epoch       uint64
+	imports     bool // It is an import's.
 	beganAt     int
 	granted     map[string]*claim // By claim id.
 	repeats     map[string]*claim // The parts that it was handed as repeats, by claim id.
@@ -116,6 +118,7 @@ type claim struct {
 	needs []*v1.Need
 	bases []*claim
 
+	keptBefore  *attempt // It had accounted for the effect when that was amended, and so inherits no amendment.
 	canceller   *attempt
 	makesRoom   bool     // It was cancelled for a replacement that is still to come.
 	withdrawnBy *attempt // The latest of its canceller's attempts to ask for it to go, if it has needs.

@@ -131,6 +131,7 @@ func (g *traffic) hear(a *agent, r *v1.Result) *v1.Result {
 func (g *traffic) beginStep() {
 	name := fmt.Sprint("s", g.rng.IntN(min(len(g.model.steps)+1, 6)))
 	r := &v1.BeginRequest{Task: key.Name, Step: name, AttemptId: fmt.Sprint(g.next()), Takeover: g.chance(85), WaitMs: 1}
+	r.Input = oneOf(g, nil, nil, nil, []byte("north"), []byte("north"), []byte("north"), []byte("north"), []byte("south"))
 	if earlier := filter(g.agents, func(a *agent) bool { return a.attempt.Step == name }); earlier != nil && g.chance(25) {
 		r.Resumes = oneOf(g, earlier...).seen
 	}

@@ -67,7 +67,9 @@ func (m *record) stale(v view, cause string, claims []*claim) answer {
 	maps.Copy(shown, v.shown)
 	for _, c := range claims {
 		told[c.n] = m.clock
-		for _, o := range m.where(func(o *claim) bool { return o.in(committed) && !c.in(committed) && sameSubject(o.intent(), c.intent()) }) {
+		for _, o := range m.where(func(o *claim) bool {
+			return o.in(committed) && !c.in(committed) && sameSubject(o.intent(), c.intent()) && !v.handed[o.n]
+		}) {
 			shown[o.n] = true
 		}
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -35,10 +36,10 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 }
 
 // partToCancel returns the claim that a cancel of c is for. Any token of a payment cancels it through its captures and
-// refunds. So does one that the step has had amended in order to cancel it, since its request comes again.
-func (t rulebook) partToCancel(s *step, c *claim) *claim {
+// refunds. Any token names an effect that is going or gone, as when a cancel that adopted an amendment comes again.
+func (t rulebook) partToCancel(c *claim) *claim {
 	last := t.heir(c)
-	if last != c && !last.stands() && t.cancellerOf(last) == s.name {
+	if !last.stands() {
 		return last
 	}
 	for part := last; part.at != c.at; part = t.baseOf(part) {
@@ -103,13 +104,13 @@ func (t rulebook) nextInPlaceOf(c *claim) *claim {
 	}
 	owner := t.stepNameOf(change.attempt)
 	var leaving *claim // The step may have booked several. One that stays counts before one that is being cancelled.
-	for _, other := range t.holders(new(c.heldSlot().atAnyTime())) {
+	for _, other := range oldestOf(t.holders(new(c.heldSlot().atAnyTime())), noLimit) {
 		switch {
 		case other.at <= change.at || other.stepName != owner || other.state.late():
 		case other.state != cancelling:
 			return other
 		default:
-			leaving = other
+			leaving = cmp.Or(leaving, other)
 		}
 	}
 	return leaving

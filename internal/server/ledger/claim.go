@@ -128,8 +128,8 @@ func (t rulebook) ruleOnClaim(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	if !t.keepsOwnBase(r, v) {
 		v.follows = r.Follows
 	}
-	if vacated := t.ownVacancy(s, &v.slot); vacated != nil && r.Follows == nil && !v.grouped {
-		v.follows = &v1.Follows{Token: vacated.tokenText(), How: v1.Succession_SUCCESSION_REPLACE}
+	if vacated := t.ownVacancies(s, &v.slot); len(vacated) > 0 && r.Follows == nil && !v.grouped {
+		v.follows = &v1.Follows{Token: vacated[0].tokenText(), How: v1.Succession_SUCCESSION_REPLACE}
 	}
 	ruling := t.ruleOnSlot(r, v)
 	if ruling == claimExists {

@@ -47,7 +47,7 @@ func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, re
 // inheritedMetBy sorts the effects that a retry's group would be handed, by whether that accounts for them.
 func (t rulebook) inheritedMetBy(r *v1.ClaimAllRequest) (met dryRun) {
 	s := t.findStep(r.Claims[0].Attempt.Step)
-	if s == nil || s.owed == 0 {
+	if s == nil || t.owesNothing(s) && (t.graph == nil || len(t.graph.unownedOfKind) == 0) {
 		return met
 	}
 	for _, member := range r.Claims {

@@ -159,8 +159,8 @@ func (x *call) loseIfGone(c *claim) {
 func (x *call) tellDependent(l loss) {
 	dependents := x.graph.at(l.base).dependents
 	c := x.claimAt(dependents[len(dependents)-1])
+	x.followLostBases(c) // First, or the slot of an amendment would pass for a need by intent.
 	x.wantAmendedBases(c)
-	x.followLostBases(c)
 	f := x.move(c, c.state, causeBaseLost)
 	// This one fact deals with all of its lost bases, so a step that ended a later one must not be let off.
 	for _, other := range x.graph.losses {

@@ -87,7 +87,8 @@ func (t rulebook) onlySettles(c *claim) bool {
 		return false
 	}
 	base := t.claimAt(at)
-	return t.isPayment(c) && c.heldSlot() == base.heldSlot() && c.amount <= base.amount
+	// Only the last part still has the needs that show a payment.
+	return t.isPayment(t.heir(c)) && c.heldSlot() == base.heldSlot() && c.amount <= base.amount
 }
 
 // laterClaimTo is nil unless a later step made a part of an effect, or finished on it. Finishing on a third

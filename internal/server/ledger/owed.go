@@ -143,9 +143,10 @@ func (t rulebook) needBeingReplaced(r *v1.ClaimRequest, v *claimVerdict) *claim 
 		if need.Intent == nil {
 			continue
 		}
-		c := t.ownVacancy(v.step, new(slotOf(need.Intent)))
-		if c != nil && c.cancelledBy == v.step.began && t.graph.at(c.at).successor < v.step.began && !v.dry.cancels(c) {
-			return c
+		for _, c := range t.ownVacancies(v.step, new(slotOf(need.Intent))) {
+			if c.cancelledBy == v.step.began && t.graph.at(c.at).successor < v.step.began && !v.dry.cancels(c) && !t.refilled(c) {
+				return c
+			}
 		}
 	}
 	return nil

@@ -52,7 +52,7 @@ func (t rulebook) resolveWaits(r *v1.ResolveRequest) bool {
 		return false
 	}
 	if cancels(r) {
-		c = t.partToCancel(s, c)
+		c = t.partToCancel(c)
 	}
 	if r.Seq != s.seq(c) {
 		return false
@@ -86,7 +86,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 	}
 	named := c
 	if cancels(r) {
-		c = x.partToCancel(s, c)
+		c = x.partToCancel(c)
 	}
 	if seen := max(s.seq(named), s.seq(c)); r.Seq < seen {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "seq %d is below %d, which this attempt has sent for claim %s",

@@ -142,7 +142,7 @@ func (u *turn) judge(c *turnCall) {
 		return
 	}
 	if c.Cancel != "" {
-		effect = u.partToCancel(u.step, effect)
+		effect = u.partToCancel(effect)
 	}
 	v.base, v.others = effect, []*claim{effect}
 	if c.Cancel != "" {

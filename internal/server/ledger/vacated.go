@@ -77,8 +77,8 @@ func (t rulebook) vacatedFor(s *slot, claimant *step) *claim {
 	return nil
 }
 
-// ownVacancy returns an effect that the step has cancelled for a replacement in this slot, or nil.
-func (t rulebook) ownVacancy(s *step, wanted *slot) *claim {
+// ownVacancies returns the effects that the step has cancelled for replacements in this slot, oldest first.
+func (t rulebook) ownVacancies(s *step, wanted *slot) (vacated []*claim) {
 	if t.graph == nil || len(t.graph.vacatedBy[s.name]) == 0 {
 		return nil
 	}
@@ -87,11 +87,14 @@ func (t rulebook) ownVacancy(s *step, wanted *slot) *claim {
 			c := t.claimAt(at)
 			leaving := c.state == cancelling || c.state == compensated
 			if leaving && c.overlaps(wanted) && t.cancellerOf(c) == s.name && t.successorOf(c) == nil {
-				return c
+				vacated = append(vacated, c)
+			}
+			if len(vacated) == MaxRefusalClaims {
+				return oldestOf(vacated, noLimit)
 			}
 		}
 	}
-	return nil
+	return oldestOf(vacated, noLimit)
 }
 
 // hasMadeRoom reports whether a step has cancelled an effect for a replacement that is still to come. Another step may have
