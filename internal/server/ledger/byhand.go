@@ -21,6 +21,9 @@ func (t presenter) versionOf(c *claim) uint64 {
 	if c.state == inDoubt {
 		return uint64(c.at) + uint64(1+count(c.flags.has(flagPending))) // Inside its grant, so no fact has this offset.
 	}
+	if !c.entered { // Its version is as it was before the upgrade. Any later fact is hashed, so none can reuse it.
+		return uint64(c.last)
+	}
 	var text codec
 	for _, n := range []uint64{uint64(c.last), uint64(c.state), uint64(c.flags), uint64(c.ends), uint64(c.amount), uint64(c.movedMs)} {
 		text.Word64(&n)
