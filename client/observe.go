@@ -31,15 +31,13 @@ const (
 	verdictGranted    = "granted"
 	verdictTaskClosed = "task_closed"
 	verdictUnjudged   = "unjudged"
-	// noToken is counted beside a call's verdict.
-	noToken = "no_token"
 )
 
 var errBacklogFull = errors.New("too many calls are waiting to be recorded")
 
 // Observed counts the calls of a client that is in observe-only mode, by what protection would have done:
 // "granted", "repeat", a refusal such as "differs" or "over_budget", or "unjudged" if the ledger could not tell.
-// A call is counted a moment after it has ended. One that never read its token also counts as "no_token".
+// A call is counted a moment after it has ended.
 func (c *Client) Observed() map[string]int {
 	if c.observer == nil {
 		return nil
@@ -130,8 +128,7 @@ func (o *observer) count(verdict string) {
 
 // sentNoToken is for a call that no check could find under protection.
 func (o *observer) sentNoToken(task, provider string) {
-	o.count(noToken)
-	o.ledger.log.Warn("intentledger: a call never read its token, so no check could find it", "task", task, "provider", provider)
+	o.ledger.log.Warn("intentledger: no_token: a call never read its token, so no check could find it", "task", task, "provider", provider)
 }
 
 func (o *observer) warn(err error) {

@@ -113,8 +113,22 @@ func TestAnObservedCallWhoseReceiptIsTooLargeIsOnRecord(t *testing.T) {
 	must(t, err)
 	equal(t, "the caller's receipt", len(done.Receipt), 2<<20)
 	eventually(t, "its verdict", func() bool { return observer.Observed()["granted"] == 1 })
-	equal(t, "calls that never read their token", observer.Observed()["no_token"], 1)
 	standing, err := protected.Standing(t.Context(), "trip")
 	must(t, err)
 	equal(t, "the total", standing.Totals["lodging"], 300)
+}
+
+func TestAnObservedCallThatNeverReadsItsTokenIsLogged(t *testing.T) {
+	addrs := clustertest.Start(t, 1).Addrs()
+	must(t, connectTo(t, client.Options{Addrs: addrs}).SetProvider(t.Context(), client.Provider{Name: "hotels"}))
+	var log bytes.Buffer
+	observer := connectTo(t, client.Options{Addrs: addrs, ObserveOnly: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
+	a, err := observer.Begin(t.Context(), client.Step{Task: "trip", Name: "hotel"})
+	must(t, err)
+	call := func(context.Context, *client.Grant) ([]byte, error) { return []byte("a room"), nil }
+	_, err = a.Perform(t.Context(), client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Call: call})
+	must(t, err)
+	eventually(t, "its verdict", func() bool { return observer.Observed()["granted"] == 1 })
+	equal(t, "the kinds of verdict", len(observer.Observed()), 1)
+	equal(t, "the warnings", strings.Count(log.String(), "no_token"), 1)
 }
