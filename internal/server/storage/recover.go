@@ -301,7 +301,7 @@ func (r *recovery) judgeEnd() error {
 	}
 	x, witness := r.suspects[n-1], r.writer.witness
 	isInActive := x.segment == r.active()
-	wasSynced := !isInActive || x.frame.offset() == 0 || witness.synced.Load() == x.frame.sum()
+	wasSynced := !isInActive || x.frame.offset() == 0 || witness.hasSynced(x.frame.sum())
 	wasTorn := witness.writing.Load() == x.frame.sum() || witness.names(x.frame.prev())
 	if wasSynced || n == 1 && x.frame.offset() != x.segment.size {
 		r.note(x.segment, "the block at offset %d is bad", x.segment.size)

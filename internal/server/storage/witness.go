@@ -22,6 +22,9 @@ func (w *Witness) names(sum uint64) bool {
 	return sum != 0 && (w.synced.Load() == sum || w.writing.Load() == sum)
 }
 
+// hasSynced is false of 0, which is both the sum of a torn frame and what a witness has after a reboot.
+func (w *Witness) hasSynced(sum uint64) bool { return sum != 0 && w.synced.Load() == sum }
+
 func (w *Witness) contradicts(sum uint64) bool { return w.synced.Load() != 0 && !w.names(sum) }
 
 func (w *Witness) expect(sum uint64) { w.writing.Store(sum) }
