@@ -52,6 +52,7 @@ const (
 	checkAmend        = "amend"
 	checkReport       = "report"
 	checkGroup        = "group"
+	checkTurn         = "turn"
 	checkStanding     = "standing"
 	checkAge          = "age"
 	checkBound        = "bound"
@@ -78,6 +79,9 @@ func Run(seed uint64, o Options) Result {
 			a.cutLinkForGood()
 		}
 		a.startClients()
+		if hasOutings(seed) {
+			a.employ("outing desk", (*actor).planOutings)
+		}
 		a.spawn("nemesis", (*actor).makeTrouble)
 		if seed%5 == 4 {
 			a.spawn("copier", (*actor).copyAllDisks)
