@@ -10,4 +10,7 @@ A reviewer (a model) found it in the manual. Without `requires`, a model that sa
 Releasing the step in silence was rejected: its caller would still believe the words, and a second delivery could book what the first had called impossible.
 A model that makes one call and skips another is caught only by `requires`.
 
+**Cost.** A program of 0.6.0 whose model rightly has nothing to do is refused until it gives `requires=[]`. Generated trips met that with a payment step that had nothing to pay.
+No narrower rule was found, since that run looks just like one whose model forgot to pay.
+
 Test: `test_a_model_that_only_talks_finishes_a_step_only_if_it_may`.
