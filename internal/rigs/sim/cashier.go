@@ -67,8 +67,14 @@ func (g cashier) run() {
 	}
 	g.renewing = append(g.renewing, g.agent)
 	for _, p := range g.payments {
-		for !g.gone && !g.pay(p) {
-			g.sleep(g.around(50 * ms))
+		for claimID := g.unique("c"); !g.gone; g.sleep(g.around(50 * ms)) {
+			result := g.claim(p, claimID)
+			if g.pay(p, result) {
+				break
+			}
+			if result.GetClaim().GetGranted() { // Until then the id stays, as in the SDKs: a late copy of a refused claim may be granted.
+				claimID = g.unique("c")
+			}
 		}
 	}
 	for !g.gone {
@@ -96,12 +102,15 @@ func (g cashier) adopt(refused *v1.Result) {
 	}
 }
 
-// pay reports whether the call has been made, by any attempt.
-func (g cashier) pay(p *payment) bool {
-	result := g.send(&v1.ClaimRequest{
-		Attempt: g.attempt, ClaimId: g.unique("c"), Intent: &v1.Intent{Kind: "payment"}, Provider: tillName, Budget: budgetName, Amount: p.amount,
+func (g cashier) claim(p *payment, id string) *v1.Result {
+	return g.send(&v1.ClaimRequest{
+		Attempt: g.attempt, ClaimId: id, Intent: &v1.Intent{Kind: "payment"}, Provider: tillName, Budget: budgetName, Amount: p.amount,
 		Terms: &v1.Terms{Purpose: p.purpose, Currency: "usd", Key: p.key}, IfDiffers: v1.IfDiffers_IF_DIFFERS_REFUSE, WaitMs: g.waitMs(),
 	})
+}
+
+// pay acts on the answer to a claim. It reports whether the call has been made, by any attempt.
+func (g cashier) pay(p *payment, result *v1.Result) bool {
 	answer := result.GetClaim()
 	if !answer.GetGranted() {
 		g.adopt(result)
