@@ -117,7 +117,8 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 		return m.refuse("FENCED", "a late Release")
 	}
 	m.fence(a)
-	overtaken := a.refusedAsUndone || slices.ContainsFunc(m.changes, func(ch *change) bool {
+	wasRefused := func(o *attempt) bool { return o.refusedAsUndone && o.beganAt >= a.step.rank }
+	overtaken := slices.ContainsFunc(a.step.attempts, wasRefused) || slices.ContainsFunc(m.changes, func(ch *change) bool {
 		return ch.by != nil && !ch.isByStep(ch.effect.by.step) && ch.rank > a.step.rank
 	})
 	m.listUndoneBy(a.step)

@@ -19,7 +19,7 @@ const listedAtDeath = 64
 
 // A stop is what is left to do about a step that has stopped. See wire.Stop. What it requires are its node's wants.
 type stop struct {
-	refusedAsUndone               offset // The latest attempt that was.
+	refusedAsUndone               offset // The first attempt that was, since the step began or was reopened.
 	died                          bool
 	claimsLeft, cancellationsLeft int
 }
@@ -57,7 +57,7 @@ func (x *call) noteStop(s *step, next stop, requires []*v1.Intent) {
 
 // noteRefusedAsUndone is for a live attempt whose caller will give it up, and not try again.
 func (x *call) noteRefusedAsUndone(s *step) {
-	if x.env.Level >= wire.MoneyLevel && x.stopOf(s).refusedAsUndone != s.began {
+	if x.env.Level >= wire.MoneyLevel && x.stopOf(s).refusedAsUndone == 0 {
 		x.note(s.began, s.order(), &wire.Note{RefusedAsUndone: true})
 	}
 }
@@ -80,7 +80,7 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
 	if why != causeExpired && why != causeFenced && why != causeReleased {
 		return
 	}
-	left := stop{claimsLeft: len(s.claims), died: why != causeReleased || x.overtaken(s) || x.stopOf(s).refusedAsUndone == attempt}
+	left := stop{claimsLeft: len(s.claims), died: why != causeReleased || x.overtaken(s) || x.stopOf(s).refusedAsUndone != 0}
 	var requires []*v1.Intent
 	if !left.died && !s.pausedBy(attempt) && len(x.missing(x.requiredBy(attempt))) > 0 {
 		left.died = true
