@@ -135,7 +135,7 @@ export class GrantState {
     return this.#state === "sealed";
   }
 
-  /** For a call that returned. A fencing provider's grant starts as read, and the ledger lists a commit only if it knows better. An observer counts it. */
+  /** For a call that returned. A fencing provider's grant starts as read, and the ledger lists a commit only if it knows better. An observer logs it. */
   async reportIfUnread(): Promise<void> {
     const matters = this.#kind === "fencing" || (this.life.observed && !this.#fenceRead);
     if (matters && this.#state !== "read") await (this.#markingUnread ??= this.#mark(false).catch(ignore));

@@ -139,7 +139,10 @@ test("a search that cannot find a call which omitted its token frees nothing", a
   await assert.rejects(pay(), { code: "unresolved" });
   assert.equal(charges, 1);
 
-  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  const warnings: string[] = [];
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: (warning) => warnings.push(warning) });
   await observer.run({ ...step, task: `${step.task}-observed` }, (attempt) => attempt.perform({ intent: { kind: "payment" }, provider: shop.name, call: () => "paid" }));
-  assert.equal(observer.observed.no_token, 1);
+  assert.match(warnings.join(), /without its token/);
+  await eventually(() => observer.observed.granted === 1);
+  assert.deepEqual(observer.observed, { granted: 1 });
 });

@@ -85,9 +85,8 @@ export class Observer {
     this.later(task, job, () => this.#count("unjudged"));
   }
 
-  /** Counts a call that returned with its token unread, beside its verdict. No search could find such a call. */
+  /** Logs a call that returned with its token unread. No search could find such a call. */
   withoutToken({ task, step, provider }: Claim): void {
-    this.#count("no_token");
     this.report(`intentledger: a call went out without its token, so a retry could repeat it: ${JSON.stringify({ task, step, provider })}`);
   }
 
