@@ -1,6 +1,6 @@
 # N106: a close that keeps cuts a replacement in half
 
-Status: fixed.
+Status: fixed. The fix brought [OR12](OR12-dropped-cancellation-had-been-made.md).
 
 A checker (a model) found it under load in 0.6.0. A room was being cancelled for a replacement when its task was closed. The cancellation went on, and no step could book the new room.
 
