@@ -87,7 +87,7 @@ export class Observer {
 
   /** Logs a call that returned with its token unread. No search could find such a call. */
   withoutToken({ task, step, provider }: Claim): void {
-    this.report(`intentledger: a call went out without its token, so a retry could repeat it: ${JSON.stringify({ task, step, provider })}`);
+    this.report(`intentledger: no_token: a call went out without its token, so a retry could repeat it: ${JSON.stringify({ task, step, provider })}`);
   }
 
   /** Sends a task's first settings in the background, and returns the version that first settings have. */
