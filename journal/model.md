@@ -140,3 +140,18 @@ in which a pending receipt that is seen again confirms the effect, was caught on
 
 They are replacements of exact text, like the simulator's. Named switches in the source were considered, since they survive a
 rewrite. But they would put 90 wrong branches in the shipping code, some on its hottest paths, and a replacement that no longer fits fails a test at once.
+
+## The last long run
+
+`go test ./test/model -first 7000000 -seeds 100000` on the tree that became c3f47caf had 9 disagreements, in 8 ways. They are not settled: each may be the model's mistake or the ledger's.
+
+| seed | request | the model | the ledger |
+| --- | --- | --- | --- |
+| 7021513, and one more | Resolve | CONFLICT | UNRESOLVED |
+| 7016330 | CheckTurn | passes | passes, with other details |
+| 7031063 | a loose end | differs over LOST | |
+| 7035946 | ClaimAll | DIFFERS | answers the group |
+| 7053222 | a loose end | differs over UNPAID | |
+| 7064766 | Finish | ok | DRIFT |
+| 7080422 | Claim | handed back | KEPT |
+| 7087278 | Claim | UNDONE | CONFLICT |
