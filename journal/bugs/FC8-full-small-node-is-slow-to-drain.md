@@ -1,6 +1,6 @@
 # FC8: Running attempts wait long on a full node of 256 MiB
 
-Status: fixed, as far as the build without cgo was slower than the other.
+Status: open. The cause of the slowest runs is fixed, but the test can still fail on a busy host.
 
 An independent review (a model) found it in d979f05. A quarter of the claims still waited after 15 s, and a turn could take 150 s to come. It was narrowed in [encoded-calls.md](../encoded-calls.md).
 In `go run ./bench/stalls full` every attempt finishes, within the memory, but that case allows 15 s.
