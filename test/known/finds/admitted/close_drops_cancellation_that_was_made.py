@@ -1,6 +1,7 @@
 """A worker cancels a room for a replacement, and dies before it answers. The task is then closed, keeping its effects.
 
-Right: the cancellation is offered again, and the room ends as cancelled. Wrong: the room, which is gone, stays COMMITTED.
+Right: the cancellation is offered again, and the room ends as cancelled.
+Wrong: the room, which is gone, stays COMMITTED.
 --control: the task is not closed."""
 
 from lib.rig import CONTROL, Lab, check, eventually, main, room, why, within
