@@ -33,8 +33,22 @@ One more acknowledged message would only move that gap. Voiding on a late declin
 
 ## A close that keeps, during a replacement
 
-Refusing the close until the replacement ends would let a dead step block an operator. So the close drops the cancellation. The ledger does not log who has a chore, so it cannot know that no worker
-had it, and lists the room. The first build still lost the room on real nodes, since the offer was withdrawn only at the next tick. It now goes with the commit of the close. If the cancellation had ended before the close, the room is LOST, as before.
+A cancellation may be dropped only if no worker has had it, since a worker may have made it and died. The ledger does not log who has a chore.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse the close until the replacement ends | A dead step would block an operator. |
+| Drop it in the close, and list the room | Built first. A room that was gone stayed COMMITTED ([OR12](bugs/OR12-dropped-cancellation-had-been-made.md)). |
+| Drop it in the close, if it was never offered | The offer goes out with the commit that begins the cancellation, so that is almost never so. |
+| Log each hand-out | It would outlast a change of leader, but costs a write before each such chore. |
+| **Withdraw the offer, and then drop it** | Chosen. It needs no new message between partitions, and no new kind of fact. |
+
+The withdrawal goes with the commit of the close, since waiting for a tick lost the room on real nodes. Each answer of a queue names the chores that it has handed out since the last.
+So the leader is certain if the cancellation began under it, and one session of one queue answered everything from the offer to the withdrawal without naming it.
+An announcement of which a copy was lost counts as unanswered, since that copy may have reached another queue.
+
+The leader then proposes a settlement marked `never_handed_out`. That is an ordinary command, so the rules read nothing new from the leader's memory. The room stands, and is not listed.
+In any doubt, or if the leader changes before that entry, the cancellation goes on and the room is LOST, as in 0.6.0.
 
 ## A cancellation during a hold
 

@@ -19,13 +19,6 @@ func (m *record) closeTask(r *v1.CloseTaskRequest) answer {
 				m.fence(s.live)
 			}
 		}
-		for _, c := range m.where(func(c *claim) bool { return !r.Cancel && c.in(cancelling) && c.makesRoom }) {
-			m.saw("a close stopped a replacement")
-			c.state, c.makesRoom, c.canceller, c.cancelDropped, c.loose[cancelRefused] = c.stateBefore, false, nil, true, true
-			if !c.disputed {
-				m.forgetChange(c)
-			}
-		}
 	}
 	return say("ok")
 }

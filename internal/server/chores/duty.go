@@ -88,6 +88,12 @@ type duty struct {
 	mayBeOut bool
 	// mayBeCancelled says that a worker with a cancel function may have been handed the chore, by this or an earlier leader.
 	mayBeCancelled bool
+	// mayBeTaken is false only while any hand-out of the chore is sure to be told in its link's next ack. See unwanted.go.
+	mayBeTaken bool
+	// takenBack says that the chore is unwanted, and is not offered unless it turns out that a worker may have had it.
+	takenBack bool
+	// droppable says that it is taken back, and that no worker has had it.
+	droppable bool
 
 	searchOnly bool
 	// grantedAt is the latest that the claim can have been granted, going by how long it has waited.

@@ -51,6 +51,8 @@ type link struct {
 	ready            [lanes]list.List // of *duty, as are the next two
 	offered, amended list.List
 	withdrawn        []string
+	// These are unwanted, and are withdrawn by the next announcement and by the one that is out.
+	toTakeBack, takingBack []*duty
 	// The owner knows a chore by its token, so duties that share one take turns. This has those in offered and amended.
 	onOffer map[string]*duty
 	results []*wire.ChoreResult
@@ -121,9 +123,13 @@ func (l *link) report(f *v1.Finding) {
 
 // startAfresh puts all that was offered back at the head of its lane.
 func (l *link) startAfresh() {
+	for _, d := range slices.Concat(l.toTakeBack, l.takingBack) {
+		d.mayBeTaken = true
+	}
 	for _, from := range []*list.List{&l.amended, &l.offered} {
 		for from.Len() > 0 {
 			d := from.Back().Value.(*duty)
+			d.mayBeTaken = true
 			l.move(d, ready, d.lane)
 			l.ready[d.lane].MoveToFront(d.inLink)
 		}
@@ -169,9 +175,10 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 		Results:   l.results,
 		Load:      l.calls.report(now),
 	}
-	if l.offered.Len()+l.amended.Len() > 0 {
+	if l.offered.Len()+l.amended.Len()+len(l.toTakeBack) > 0 {
 		a.AfterSeq, a.Withdrawn = l.seq, l.withdrawn
 	}
+	l.takingBack, l.toTakeBack = l.toTakeBack, nil
 	l.seq, l.sending, l.results, l.withdrawn, l.mustAnnounce = a.Seq, true, nil, nil, false
 
 	for l.amended.Len() > 0 {
@@ -227,6 +234,7 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 		panic("chores: an answer to an announcement that is not out")
 	}
 	l.sending = false
+	defer t.endTakingBack(now, l)
 	if ack == nil {
 		// The owner may have had it. Results are safe to repeat; offers are replaced.
 		l.startAfresh()
@@ -243,12 +251,15 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 		l.room[i] = int(room)
 	}
 	for _, id := range ack.Taken {
-		if d := l.onOffer[parseID(id).token]; d != nil {
-			d.takenAs = strings.Clone(id)
+		token := parseID(id).token
+		if d := l.onOffer[token]; d != nil {
+			d.takenAs, d.mayBeTaken = strings.Clone(id), true
 		}
+		l.takenTooSoon(token, id)
 	}
 	for _, token := range ack.Deferred {
 		if d := l.onOffer[token]; d != nil {
+			d.mayBeTaken = true // It is no longer followed.
 			t.sleep(d, now+firstRetry)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // Some findings need no worker. A Tracker logs now and then how long a claim has been in doubt, so
 // that the next leader need not start the bound again, nor trust a wall clock for the claim's age.
-// It also ends a cancellation that no worker could carry out.
+// It also ends a cancellation that no worker could carry out, or that it has taken back.
 const (
 	firstNoteAfter = 2 * time.Second
 	// These bound what a great many doubts add to the log: in one tick, and over time. A note that
@@ -44,6 +44,10 @@ func (t *Tracker) Notes(now time.Duration) (commands []*wire.Command) {
 	})
 	t.cancellations.ring(now, notesPerCall, func(d *duty) {
 		t.cancellations.set(&d.note, now+firstNoteAfter, d)
+		if d.droppable {
+			commands = append(commands, d.settlement(v1.Outcome_OUTCOME_KEPT, &wire.Settlement{NeverHandedOut: true}))
+			return
+		}
 		cancels := t.src.Cancels(d.link.provider)
 		d.mayBeCancelled = d.mayBeCancelled || cancels == wire.Cancels_CANCELS_YES
 		if cancels == wire.Cancels_CANCELS_NO {

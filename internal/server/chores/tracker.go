@@ -74,11 +74,15 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	}
 	l.calls.ended(now, c.Token, c.State)
 
-	job := jobFor(c)
+	job, mayBeTaken := jobFor(c), !t.flushed
 	if d := t.duties[claimKey{task, c.Token}]; d != nil {
 		if d.job == job && d.searchOnly == c.SearchOnly { // An offer that stands would not show it.
+			if c.Unwanted {
+				t.takeBack(now, d)
+			}
 			return
 		}
+		mayBeTaken = mayBeTaken || d.job == job
 		stands := c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_FOUND
 		if d.stage >= offered && (d.job == job || d.job == jobCancel && stands) { // A worker who took that offer would do harm.
 			t.hurry(l)
@@ -89,6 +93,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		return
 	}
 	d := &duty{task: task, token: c.Token, job: job, link: l, searchOnly: c.SearchOnly, mayBeOut: !t.flushed, mayBeCancelled: !t.flushed}
+	d.mayBeTaken = mayBeTaken
 	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond
 	d.grantedAt = d.since - elapsed(c.ClaimedAtMs, c.MovedAtMs)
 	t.duties[claimKey{task, c.Token}] = d
@@ -189,6 +194,7 @@ func (t *Tracker) Found(now time.Duration, task ledger.Key, f *v1.Finding) {
 		return
 	}
 	d.link.report(f)
+	d.mayBeTaken = true
 	if d.takenAs == f.ChoreId {
 		d.takenAs = ""
 	}

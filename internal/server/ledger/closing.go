@@ -101,9 +101,6 @@ func (x *call) close(r *v1.CloseTaskRequest) *v1.Result {
 	case cl == nil:
 		x.record(closed, nil, nil)
 		x.fenceSome()
-		if !r.Cancel {
-			x.stopReplacements()
-		}
 		x.unwind()
 	case cl.cancel != r.Cancel:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, %s", x.key.Name, closingWords(cl.cancel))

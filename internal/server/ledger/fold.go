@@ -141,7 +141,7 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 	case factTurn:
 		s.foldTurn(f)
 	case factClosed:
-		t.tellOfCalledOff(o)
+		t.tellOfUnwanted(o)
 	case factLinked:
 		t.foldLinked(f, s)
 	case factNoted:

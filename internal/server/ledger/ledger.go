@@ -174,6 +174,7 @@ type ClaimView struct {
 	Pending, Unfounded, Disputed bool
 	Listed                       bool // It is open, or has a loose end.
 	CameLate                     bool // Its effect has just turned up, although it was VOID.
+	Unwanted                     bool // It is CANCELLING for a replacement that a close has ruled out.
 	ClaimedAtMs, MovedAtMs       int64
 	WaitedMs                     uint64 // In doubt, as far as that is logged.
 }

@@ -206,7 +206,7 @@ func (s *script) plainRequest(w words) any {
 		}
 		return &wire.Settlement{
 			Finding: f, PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), WaitedMs: w.uint("waited"), NoCancel: w.has("no-cancel"),
-			MayBeCancelled: w.has("may-be-cancelled"),
+			MayBeCancelled: w.has("may-be-cancelled"), NeverHandedOut: w.has("never-handed-out"),
 		}
 	case "set":
 		r := &v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.uint("version"), Budgets: map[string]int64{}}
@@ -409,7 +409,7 @@ func (s *script) describeEvents(events []event, attempts bool) (text string) {
 	for _, e := range events {
 		text += when(e.step != "" && attempts, " %s/%d", e.step, e.epoch)
 		text += when(e.step == "", " %s>%s%s", s.ids[e.claim.Token], stateName(e.claim.State), when(e.claim.Watched, ",watched"))
-		text += when(e.claim.SearchOnly, ",search-only") + when(e.claim.WaitedMs != 0, ",waited=%d", e.claim.WaitedMs)
+		text += when(e.claim.Unwanted, ",unwanted") + when(e.claim.SearchOnly, ",search-only") + when(e.claim.WaitedMs != 0, ",waited=%d", e.claim.WaitedMs)
 		text += when(e.claim.Pending, ",pending") + when(e.claim.Unfounded, ",unfounded") + when(e.claim.Disputed, ",disputed")
 	}
 	return when(text != "", " |%s", text)

@@ -20,6 +20,8 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 		if refusal, refused := x.correct(c, finding); refused {
 			return refusal
 		}
+	} else if s.NeverHandedOut {
+		x.stopReplacement(c)
 	} else if !x.comesTooLate(c, finding) {
 		x.moveByFinding(c, s)
 		x.noteClocks(c, s)

@@ -2,21 +2,25 @@ package ledger
 
 // A close ends every attempt, so some of the chores that they asked for are no longer wanted. See journal/unwanted-chores.md.
 
-// stopReplacements is for a close that keeps the effects. It drops the cancellations that were to make room for replacements, which
-// no step can make now. A worker may have the chore already, so each effect is listed, and that worker's CANCELLED still counts.
-func (x *call) stopReplacements() {
-	for _, c := range take(x.activeClaims(anyCancelling, oldestFirst), fencedPerCommand) {
-		if !x.graph.at(c.at).vacated {
-			continue
-		}
-		to := committed
-		if c.commitSeq == 0 {
-			to = found
-		}
-		f := x.move(c, to, causeClosed)
-		f.status.flags, f.status.cancelledBy = c.flags|flagCancelDropped|flagCancelRefused, 0
-		x.record(&f, nil, c)
+// replacesInVain reports whether a claim is being cancelled to make room for a replacement, in a task that was closed
+// keeping its effects. No step can make the replacement now. The cancellation goes on unless the leader takes it back in time.
+func (t *taskState) replacesInVain(c *claim) bool {
+	return c.state == cancelling && t.closure != nil && !t.closure.cancel && t.graph.at(c.at).vacated
+}
+
+// stopReplacement drops such a cancellation, on the leader's word that no worker has had it.
+func (x *call) stopReplacement(c *claim) {
+	if !x.replacesInVain(c) {
+		return
 	}
+	to := committed
+	if c.commitSeq == 0 {
+		to = found
+	}
+	f := x.move(c, to, causeClosed)
+	f.status.flags, f.status.cancelledBy = c.flags|flagCancelDropped, 0
+	x.record(&f, nil, c)
+	x.unwind()
 }
 
 // calledOff reports whether a claim is in doubt in a task whose effects are being cancelled. A check that repeated
@@ -25,13 +29,19 @@ func (t *taskState) calledOff(c *claim) bool {
 	return c.state == inDoubt && t.closure != nil && t.closure.cancel
 }
 
-// tellOfCalledOff follows a close, so that the checks which are on offer are made again as searches.
-func (t folder) tellOfCalledOff(o Observer) {
-	if o == nil || !t.closure.cancel {
+// tellOfUnwanted follows a close. The checks that are on offer are then made again as searches, and cancellations are taken back.
+func (t folder) tellOfUnwanted(o Observer) {
+	if o == nil {
 		return
 	}
-	for c := range t.activeClaims(anyInDoubt, oldestFirst) {
-		o.ClaimMoved(t.Task, t.brief(c))
+	states := anyCancelling
+	if t.closure.cancel {
+		states = anyInDoubt
+	}
+	for c := range t.activeClaims(states, oldestFirst) {
+		if t.calledOff(c) || t.replacesInVain(c) {
+			o.ClaimMoved(t.Task, t.brief(c))
+		}
 	}
 }
 

@@ -268,6 +268,9 @@ func (l *leadership) deliver(j *judgement, v *verdict) {
 	l.allowForAnswer(e, v.outcome.Result.GetBegin())
 	if settlement := q.Command.GetSettlement(); settlement != nil {
 		l.tracker.Found(now, e.Task.Key(), settlement.Finding)
+		if settlement.NeverHandedOut {
+			l.tracker.DropJudged(now, e.Task.Key(), settlement.Finding.Token)
+		}
 		l.stuck.found(&e.Task, settlement.Finding)
 	}
 	if until := parkedUntil(q, &v.outcome, now); q.Owner != nil && (now < until || v.outcome.Lingers) {

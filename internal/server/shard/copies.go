@@ -48,5 +48,8 @@ func (c *Call) holdsDespiteCopy(reply *wire.Reply) bool {
 	if err := reply.Result.GetError(); err != nil {
 		return !definite(err)
 	}
+	if reply.Ack != nil {
+		return false // Another queue may have had the offers, and handed them out.
+	}
 	return !reply.Unchanged && (c.lostUntil == 0 || c.judgedIn > c.lostUntil)
 }

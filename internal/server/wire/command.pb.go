@@ -902,10 +902,11 @@ type Settlement struct {
 	PastBound   bool                   `protobuf:"varint,2,opt,name=past_bound,json=pastBound,proto3" json:"past_bound,omitempty"`       // The check was handed out after the late-call bound had passed.
 	LastRecheck bool                   `protobuf:"varint,3,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"` // ABSENT ends the watch on a voided claim.
 	// From the leader itself:
-	WaitedMs       uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                     // The claim has been in doubt for this long, on monotonic clocks.
-	NoCancel       bool   `protobuf:"varint,5,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"`                     // A KEPT that holds only while the provider's workers have no cancel function.
-	MayBeCancelled bool   `protobuf:"varint,6,opt,name=may_be_cancelled,json=mayBeCancelled,proto3" json:"may_be_cancelled,omitempty"` // With no_cancel: a worker that has one may have been handed the cancellation.
-	AnswerBytes    uint32 `protobuf:"varint,40,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`           // A claim that is larger is answered without its payloads. 0: no limit.
+	WaitedMs       uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                      // The claim has been in doubt for this long, on monotonic clocks.
+	NoCancel       bool   `protobuf:"varint,5,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"`                      // A KEPT that holds only while the provider's workers have no cancel function.
+	MayBeCancelled bool   `protobuf:"varint,6,opt,name=may_be_cancelled,json=mayBeCancelled,proto3" json:"may_be_cancelled,omitempty"`  // With no_cancel: a worker that has one may have been handed the cancellation.
+	NeverHandedOut bool   `protobuf:"varint,50,opt,name=never_handed_out,json=neverHandedOut,proto3" json:"never_handed_out,omitempty"` // The claim's cancellation has been taken back, and no worker has had it.
+	AnswerBytes    uint32 `protobuf:"varint,40,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`            // A claim that is larger is answered without its payloads. 0: no limit.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -978,6 +979,13 @@ func (x *Settlement) GetNoCancel() bool {
 func (x *Settlement) GetMayBeCancelled() bool {
 	if x != nil {
 		return x.MayBeCancelled
+	}
+	return false
+}
+
+func (x *Settlement) GetNeverHandedOut() bool {
+	if x != nil {
+		return x.NeverHandedOut
 	}
 	return false
 }
@@ -1566,7 +1574,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tnew_as_of\x18\x04 \x01(\x04R\anewAsOf\"P\n" +
 	"\x06Expiry\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x89\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb3\x02\n" +
 	"\n" +
 	"Settlement\x122\n" +
 	"\afinding\x18\x01 \x01(\v2\x18.intentledger.v1.FindingR\afinding\x12\x1d\n" +
@@ -1575,7 +1583,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\x12\x1b\n" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x1b\n" +
 	"\tno_cancel\x18\x05 \x01(\bR\bnoCancel\x12(\n" +
-	"\x10may_be_cancelled\x18\x06 \x01(\bR\x0emayBeCancelled\x12!\n" +
+	"\x10may_be_cancelled\x18\x06 \x01(\bR\x0emayBeCancelled\x12(\n" +
+	"\x10never_handed_out\x182 \x01(\bR\x0eneverHandedOut\x12!\n" +
 	"\fanswer_bytes\x18( \x01(\rR\vanswerBytes\")\n" +
 	"\rReadDirectory\x12\x18\n" +
 	"\ahurries\x18\x01 \x01(\bR\ahurries\"\t\n" +

@@ -518,6 +518,7 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.WaitedMs = m.WaitedMs
 	r.NoCancel = m.NoCancel
 	r.MayBeCancelled = m.MayBeCancelled
+	r.NeverHandedOut = m.NeverHandedOut
 	r.AnswerBytes = m.AnswerBytes
 	if rhs := m.Finding; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Finding }); ok {
@@ -1760,6 +1761,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if this.AnswerBytes != that.AnswerBytes {
+		return false
+	}
+	if this.NeverHandedOut != that.NeverHandedOut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3375,6 +3379,18 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeverHandedOut {
+		i--
+		if m.NeverHandedOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AnswerBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnswerBytes))
 		i--
@@ -4624,6 +4640,9 @@ func (m *Settlement) SizeVT() (n int) {
 	}
 	if m.AnswerBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnswerBytes))
+	}
+	if m.NeverHandedOut {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7455,6 +7474,26 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverHandedOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverHandedOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11234,6 +11273,26 @@ func (m *Settlement) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverHandedOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverHandedOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
