@@ -117,7 +117,7 @@ func (r *tourRecord) chain(token string) []claim {
 func (r *tourRecord) askedByEarlierPart(chain []claim) bool {
 	for i, base := range chain[1:] {
 		part := chain[i]
-		settles := len(r.bases[chain[len(chain)-1].Token]) > 0 && part.Amount <= base.Amount
+		settles := len(slices.Concat(r.bases[chain[len(chain)-1].Token]...)) > 0 && part.Amount <= base.Amount
 		if adopted := i == 0 && !r.commitLanded[part.Token]; !settles && !adopted {
 			return false
 		}

@@ -17,14 +17,14 @@ type choice struct {
 }
 
 type stepState struct {
-	epoch, rank       int
-	order             int // Higher for a later step.
-	live, done        bool
-	attemptID         string
-	result            string
-	reopenedAt        int // The first epoch since it was last reopened.
-	refusedAsUndoneIn int // The last epoch that was, over a later step's effect.
-	choices           [len(decisionKeys)]choice
+	epoch, rank     int
+	order           int // Higher for a later step.
+	live, done      bool
+	attemptID       string
+	result          string
+	reopenedAt      int  // The first epoch since it was last reopened.
+	refusedAsUndone bool // Since it was last reopened, over a later step's effect.
+	choices         [len(decisionKeys)]choice
 }
 
 // A reopened step has forgotten the attempt ids from before.

@@ -61,6 +61,7 @@ func (t *task) goOnCounting(step string) {
 // reopenUnfinished keeps the step's claims, ranks and attempt ids, and the successions that it has lost.
 func (t *task) reopenUnfinished(step string) {
 	clear(t.step(step).choices[:])
+	t.step(step).refusedAsUndone = false
 	t.makeLatest(step)
 }
 
@@ -97,7 +98,7 @@ func (t *task) mayCancel(step string, c *slot) string {
 	case !finishedOn && !maker.done:
 		return "BUSY"
 	}
-	s.refusedAsUndoneIn = s.epoch
+	s.refusedAsUndone = true
 	return "UNDONE"
 }
 

@@ -34,6 +34,8 @@ type tourism struct {
 
 type tokenRecord struct {
 	cancelAsked, replacementAsked bool
+	// pricedOn are the needs of an amendment that brought a charge to their price.
+	pricedOn []string
 	// When a Resolve to cancel it was first sent, and when it was first seen committed, by tourism.heard. 0 if never.
 	cancelSentAt, committedAt int
 	commitLanded              bool
@@ -74,7 +76,7 @@ func (a *actor) planTours() {
 	}
 	for !a.healed {
 		t := &tour{world: a.world, task: a.unique("tour"), limit: pick[int64](a.dice, 200, 400, 2000), tokens: map[string]*tokenRecord{}}
-		t.deadline, t.began = deadlineOf(len(a.tours)), a.now
+		t.deadline, t.began = deadlineOf(a.result.Seed, len(a.tours)), a.now
 		a.ask(&v1.SetTaskRequest{
 			Task: t.task, Gate: pick(a.dice, v1.Gate_GATE_TASK, v1.Gate_GATE_STEP), Budgets: map[string]int64{budgetName: t.limit}, Deadline: t.deadline,
 		})
@@ -199,7 +201,7 @@ func (t *tour) judgeNeeds(grant *v1.ClaimResponse, before func(at int) bool) {
 	record := t.token(grant.Claim.Token)
 	record.bases, record.lostSome = append(record.bases, bases), grant.Claim.Unfounded
 	if followsPrice(grant) {
-		record.bases = append(record.bases, bases) // It is kept on those, as by a rebase.
+		record.pricedOn = bases
 	}
 }
 

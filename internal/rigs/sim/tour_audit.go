@@ -130,7 +130,7 @@ func (t *tour) auditNeeds(c *v1.Claim, open []*v1.Claim) {
 	switch {
 	case !founded && !listed:
 		t.fail(checkNeeds, "%v stands and is not listed, though it has lost one of %v", c, t.token(c.Token).bases)
-	case !listed && t.outgrown(d, tookEffect) && !t.rebased(d):
+	case !listed && t.outgrown(d, func(part *deal) bool { return tookEffect(part) && !t.pricedIn(d, part.sale) }) && !t.rebased(d):
 		t.fail(checkNeeds, "%v stands and is not listed, though its needs match a booking that was added", c)
 	case !c.Unfounded:
 	case founded && t.outgrown(d, anyPart):
@@ -162,8 +162,10 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
 			right = d.how == v1.Succession_SUCCESSION_AMEND && d.sale.ended || t.isFailedRefund(d)
-		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED, v1.LooseEnd_LOOSE_END_OVERDUE:
-			right = true // auditNeeds, auditBooks and auditDeadline judge these.
+		case v1.LooseEnd_LOOSE_END_OVERDUE:
+			right = c.State == v1.ClaimState_CLAIM_STATE_COMMITTED // auditDeadline judges those.
+		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED:
+			right = true // auditNeeds and auditBooks judge these.
 		}
 		if !right || c.Why == "" || c.Remedy == "" {
 			t.fail(checkStanding, "%v is listed as %v, for no cause or with no remedy", c, end)
@@ -229,6 +231,13 @@ func (t *tour) outgrown(d *deal, counts func(part *deal) bool) bool {
 	return slices.ContainsFunc(t.matchingSales(d, counts), func(s *sale) bool {
 		// A sale whose cancellation has failed is listed itself.
 		return s.stands() && !s.undoFailed && !slices.ContainsFunc(t.token(d.sale.deals[0].token).bases[0], func(token string) bool { return t.deal(token).sale == s })
+	})
+}
+
+// pricedIn reports whether an amendment of a charge has come to a price that includes a booking.
+func (t *tour) pricedIn(charge *deal, booking *sale) bool {
+	return slices.ContainsFunc(charge.sale.deals, func(part *deal) bool {
+		return slices.ContainsFunc(t.token(part.token).pricedOn, func(token string) bool { return t.deal(token).sale == booking })
 	})
 }
 

@@ -12,8 +12,8 @@ import (
 var dueNight = slot{tourKind, "room", 2, 3}
 
 // deadlineOf returns that of the firm's nth tour, or nil.
-func deadlineOf(n int) *v1.Deadline {
-	if n%2 == 0 {
+func deadlineOf(seed uint64, n int) *v1.Deadline {
+	if seed < firstSeedWithBills || n%2 == 0 { // Lower seeds keep the tours that they had.
 		return nil
 	}
 	return &v1.Deadline{

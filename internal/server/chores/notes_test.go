@@ -130,7 +130,7 @@ func TestTheOfferOfACancellationThatIsStoppedIsWithdrawnBeforeTheNextTick(t *tes
 		for _, command := range n.tracker.FlushCancels(n.now) {
 			n.tracker.Answered(n.now, command, queue.Announce(n.now, command.GetAnnouncement()))
 		}
-		if queued, _, _ := queue.Status(); int(queued) != step.queued {
+		if queued, _, _ := queue.Status(); queued != step.queued {
 			t.Fatalf("%d chores are queued for a claim that is %v", queued, step.state)
 		}
 	}
