@@ -225,4 +225,7 @@ func (x *call) accountFor(s *step, c *claim) {
 		x.link(s, linkRelies, c)
 		x.accountForImport(s, c)
 	}
+	if c.state == committed && s.gaveUp(c.at) { // Its own effect, whose cancellation has come to nothing.
+		x.recordLink(s, linkRelies, c)
+	}
 }

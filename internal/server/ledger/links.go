@@ -46,6 +46,11 @@ func (s *step) hasLink(kind linkKind, claim offset) bool {
 	return there
 }
 
+// gaveUp reports whether the step asked to cancel an effect after another had, and has not been handed it since.
+func (s *step) gaveUp(claim offset) bool {
+	return s.hasLink(linkRival, claim) && !s.hasLink(linkRelies, claim)
+}
+
 func (s *step) addLink(kind linkKind, claim offset) {
 	if s.links == nil {
 		s.links = &links{}

@@ -34,7 +34,7 @@ func (t rulebook) undoneBy(s *step) *objection {
 	var lost, leaving []*claim
 	for _, ch := range t.notice(s).byOthers {
 		t.env.visits++
-		if s.hasLink(linkRival, ch.claim) {
+		if s.gaveUp(ch.claim) {
 			continue
 		}
 		switch c := t.changedEffect(ch); {
@@ -202,7 +202,7 @@ func (x *call) goOnCounting(s *step, handed []offset) {
 		c := x.claimAt(at)
 		last := x.lastChangeOf(c)
 		ownChange := last != nil && last.order == s.order()
-		if s.entry(at) == nil && (!c.gone() || x.endedAtProvider(c) || ownChange) {
+		if (s.entry(at) == nil || s.hasLink(linkRival, at)) && (!c.gone() || x.endedAtProvider(c) || ownChange) {
 			x.recordLink(s, linkRelies, c)
 		}
 	}

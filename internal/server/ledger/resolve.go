@@ -39,8 +39,7 @@ func (t rulebook) resolved(c *claim, how v1.Resolution) state {
 // becomesRival reports whether a request cancels what another step already has, and the step's
 // links do not show that yet.
 func (t rulebook) becomesRival(s *step, c *claim, r *v1.ResolveRequest) bool {
-	recorded := s.hasLink(linkRival, c.at) && !s.hasLink(linkRelies, c.at)
-	return r.Resolution == v1.Resolution_RESOLUTION_CANCEL && !recorded && t.succeededByOther(c, s)
+	return r.Resolution == v1.Resolution_RESOLUTION_CANCEL && !s.gaveUp(c.at) && t.succeededByOther(c, s)
 }
 
 // awaitsFacts reports that only the claim's attempt or its provider can move it.
