@@ -365,7 +365,8 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 	part := v.repeated
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r)
-	if part != nil && couldPassForNew && (s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
+	usesUp := part != nil && s.awaitsRepeat(part) && !decidesItself(r) // A client that decides for itself may have repeated it, and left it open.
+	if part != nil && couldPassForNew && (usesUp || s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	if part == nil && s.awaitsRepeat(effect) && x.keepsOwnBase(r, v) { // Or a second copy would replace what the first has kept.
