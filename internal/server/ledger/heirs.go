@@ -28,6 +28,9 @@ func (t rulebook) inheritedHeirs(s *step, onlyOwed bool) (heirs []*claim) {
 		if e == nil || e.state != amended || onlyOwed && e.accounted || len(heirs) == MaxListedClaims {
 			continue
 		}
+		if s.entry(t.graph.amendmentOf(at)) != nil { // The attempt was at odds with it, and its step has amended it.
+			continue
+		}
 		if heir := t.unchangedHeir(t.claimAt(at)); heir.state == committed && s.entry(heir.at) == nil && !hasClaim(heirs, heir) {
 			heirs = append(heirs, heir)
 		}
