@@ -169,6 +169,13 @@ func (t rulebook) placesTakenBy(c *claim) (gone []offset) {
 			break
 		}
 	}
+	if n.first != 0 { // members passes over one that was cancelled while FOUND.
+		for _, old := range t.lostIn(new(held.atAnyTime())) {
+			if old.commitSeq == 0 && t.graph.lineageOf(old.at) == n.first {
+				gone = append(gone, old.at)
+			}
+		}
+	}
 	for _, base := range n.needs {
 		if len(gone) < 2*dependentsPerCommand {
 			gone = append(gone, t.graph.followersOf(base)...)
