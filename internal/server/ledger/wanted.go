@@ -151,12 +151,34 @@ func (t rulebook) wantedIn(s *slot) []*claim {
 	return wanted
 }
 
+// cancelledWhileFound returns the wanted claims that have left a slot since its last committed effect did. No claim continues their lineages.
+func (t rulebook) cancelledWhileFound(s *slot) (gone []offset) {
+	if t.changeLog == nil {
+		return nil
+	}
+	for _, changes := range t.changeLog.byTopic.about(s) {
+		for _, ch := range slices.Backward(changes[max(len(changes)-dependentsPerCommand, 0):]) {
+			if ch.amends || ch.to <= s.from || s.to <= ch.from {
+				continue
+			}
+			c := t.claimAt(ch.claim)
+			if c.commitSeq != 0 {
+				break
+			}
+			if c.want != notWanted {
+				gone = append(gone, c.at)
+			}
+		}
+	}
+	return gone
+}
+
 // placesTakenBy returns the claims that may no longer be wanted, now that an effect is committed.
 func (t rulebook) placesTakenBy(c *claim) (gone []offset) {
 	held, n := c.heldSlot(), t.graph.at(c.at)
 	inItsSlot := t.lostIn
 	if t.hasNeeds(c) && n.how != relAmends {
-		inItsSlot = t.wantedIn
+		inItsSlot, gone = t.wantedIn, t.cancelledWhileFound(&held)
 	}
 	for _, old := range inItsSlot(&held) {
 		gone = append(gone, old.at)
