@@ -96,9 +96,11 @@ func (m *record) added(needs []*v1.Need, c *claim) (added []*claim) {
 }
 
 // namesOthers reports whether a claim's needs are met by an effect that c was not made for.
+// One that has never stated needs is taken to be for every booking before it.
 func (m *record) namesOthers(needs []*v1.Need, c *claim) bool {
 	_, met := m.meetNeeds(needs, nil)
-	return met && m.added(needs, c) != nil
+	statesNone := c.needs == nil && c.original().asked.Needs == nil
+	return met && slices.ContainsFunc(m.added(needs, c), func(o *claim) bool { return !statesNone || o.committedAt > c.claimedAt })
 }
 
 func (m *record) unfounded(c *claim) bool {

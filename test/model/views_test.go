@@ -206,7 +206,7 @@ func (m *record) isLatersWork(c *claim, s *step) bool {
 
 // settlesOnly reports whether a claim captures a charge, or gives some of it back.
 func (c *claim) settlesOnly() bool {
-	return c.how == amend && c.intent().Kind == "charge" && c.intent().EqualVT(c.base.intent()) && c.amount <= c.base.amount
+	return c.how == amend && (c.needs != nil || c.intent().Kind == "charge") && c.intent().EqualVT(c.base.intent()) && c.amount <= c.base.amount
 }
 
 // refuseAsLaters is for a request that would change a later step's work. That is final only once the step can no longer give it up.
