@@ -143,15 +143,27 @@ rewrite. But they would put 90 wrong branches in the shipping code, some on its 
 
 ## The last long run
 
-`go test ./test/model -first 7000000 -seeds 100000` on the tree that became c3f47caf had 9 disagreements, in 8 ways. They are not settled: each may be the model's mistake or the ledger's.
+`go test ./test/model -first 7000000 -seeds 100000` on the tree that became c3f47caf had 9 disagreements, in 8 ways. The log kept one seed for each way, and all eight now agree. The ninth, a second
+trip with the symptom of 7021513, has not been run again. `rare.txt` has a transcript for each of the ledger's mistakes.
 
-| seed | request | the model | the ledger |
-| --- | --- | --- | --- |
-| 7021513, and one more | Resolve | CONFLICT | UNRESOLVED |
-| 7016330 | CheckTurn | passes | passes, with other details |
-| 7031063 | a loose end | differs over LOST | |
-| 7035946 | ClaimAll | DIFFERS | answers the group |
-| 7053222 | a loose end | differs over UNPAID | |
-| 7064766 | Finish | ok | DRIFT |
-| 7080422 | Claim | handed back | KEPT |
-| 7087278 | Claim | UNDONE | CONFLICT |
+| seed | the ledger was wrong: it | harm |
+| --- | --- | --- |
+| 7087278 | ignored a change to an effect that a step was handed after losing the race to cancel it (OR14) | "done" of what is not so |
+| 7080422 | took the second copy of a repeat for a new call (OR15) | a swap is granted |
+| 7064766 | made a retry owe a room that it had amended itself (OR16) | a needless DRIFT |
+| 7031063 | kept listing a room that was replaced while FOUND, once its lineage had a new one (OR17) | a needless LOST |
+| 7053222 | still wanted a charge that was cancelled while FOUND, after another had its slot (OR18) | a needless UNPAID |
+
+The worst showed only as one refusal in place of another, so it was not among those that looked dangerous.
+
+| seed | the model was wrong: it | why the ledger is right |
+| --- | --- | --- |
+| 7021513 | refused the `Resolve` that cancels an amended fee by its first token | An effect with needs is a charge, and any token of one cancels it. |
+| 7035946 | said that a fee with no needs differs from a claim that needs an older seat | One that states no needs is taken to be for every booking before it. |
+
+Seed 7016330 already agreed when it was traced. Its trip has a release after an UNDONE refusal, so the fix of LE5 is the likely cause.
+
+One question is left, from reading the code, and no seed is known for it. Say that an effect states no needs, a booking comes later, and the same
+call is then made with needs that name that booking. The model says that it differs, as the protocol does. `outOfDate` would hand the effect over.
+
+After these fixes 4,000 fresh trips from seed 7100000 agreed. That is too few to show the rate, which had been 9 in 100,000.

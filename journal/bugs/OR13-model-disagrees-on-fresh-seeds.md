@@ -1,7 +1,8 @@
 # OR13: the model and the ledger disagree on 9 of 100,000 fresh trips
 
-Status: open.
+Status: fixed.
 
-[The model's entry](../model.md#the-last-long-run) lists the eight ways. None has been traced, so each may be the model's mistake or the ledger's.
+They disagreed in eight ways. Five were the ledger's mistakes, OR14 to OR18, two were the model's, and one had gone already.
+[The model's entry](../model.md#the-last-long-run) has each, and what was not checked.
 
-Test: `test/known/run.py OR13`.
+Test: `rare.txt` among the ledger's scenarios.
