@@ -5,7 +5,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 ## Not yet tested by anyone but their authors
 
 Stated money, lineages and deadlines, stored turns, the rule on owed bookings, `salvage`, and both Stripe providers.
-The latest changes are the riskiest: taking back a cancellation's chore (OR12), and OR14 to OR18.
+The latest changes are the riskiest: taking back a cancellation's chore (OR12), and OR14 to OR19.
 
 ## Outside checks that do not hold as written
 
@@ -38,7 +38,6 @@ Its steps were still retrying during the last read, which the checker stamps aft
 - STEP_DIED and OVERDUE are raised and withdrawn by events, not computed.
 - The MCP proxy does not use stored turns, since MCP shows no turn's bounds.
 - An agent's key can have a task closed and cancelled through a deadline, though `CloseTask` wants an operator for that.
-- `frontend/explain.go` blames a restore or a clock when a claim is only searched because its task is being cancelled. That is from reading.
 
 ## Not measured
 

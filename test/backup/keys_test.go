@@ -14,12 +14,12 @@ func TestARevokedKeysDescendantsAreSuspended(t *testing.T) {
 	operator := func(by *site, name string) *site {
 		return first.as(read(t, by.api.Admin.CreateKey, &v1.CreateKeyRequest{Name: name, Namespace: "*", Role: v1.Role_ROLE_OPERATOR}).Secret)
 	}
+	firstName := read(t, first.api.Admin.ListKeys, &v1.ListKeysRequest{}).Keys[0].Name
 	leaked, retired := operator(first, "leaked"), operator(first, "retired")
 	own, planted := operator(leaked, "own"), operator(leaked, "planted")
 	operator(own, "mine")
 	operator(planted, "planted-too")
 	operator(retired, "deploy")
-	firstName := read(t, own.api.Admin.ListKeys, &v1.ListKeysRequest{}).Keys[0].Name
 	wantSuspended := func(names ...string) {
 		t.Helper()
 		got, want := map[string]bool{}, map[string]bool{}

@@ -787,7 +787,7 @@ const (
 	Reason_REASON_UNFOUNDED   Reason = 11 // The step has ended an effect that these claims need. Cancel, amend or rebase them.
 	Reason_REASON_STALE       Reason = 12 // What the attempt counts on or needs has changed since its view. Tell the caller.
 	Reason_REASON_DIFFERS     Reason = 13 // The slot has an effect that is not the one asked for. Only for a claim with if_differs.
-	Reason_REASON_WITHHELD    Reason = 70 // Another call of the same turn failed, or was refused or rejected.
+	Reason_REASON_WITHHELD    Reason = 14 // Another call of the same turn failed, or was refused or rejected.
 )
 
 // Enum value maps for Reason.
@@ -807,7 +807,7 @@ var (
 		11: "REASON_UNFOUNDED",
 		12: "REASON_STALE",
 		13: "REASON_DIFFERS",
-		70: "REASON_WITHHELD",
+		14: "REASON_WITHHELD",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -824,7 +824,7 @@ var (
 		"REASON_UNFOUNDED":   11,
 		"REASON_STALE":       12,
 		"REASON_DIFFERS":     13,
-		"REASON_WITHHELD":    70,
+		"REASON_WITHHELD":    14,
 	}
 )
 
@@ -6876,7 +6876,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x10REASON_UNFOUNDED\x10\v\x12\x10\n" +
 	"\fREASON_STALE\x10\f\x12\x12\n" +
 	"\x0eREASON_DIFFERS\x10\r\x12\x13\n" +
-	"\x0fREASON_WITHHELD\x10F2\xfc\x0e\n" +
+	"\x0fREASON_WITHHELD\x10\x0e2\xfc\x0e\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +

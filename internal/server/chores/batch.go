@@ -80,6 +80,7 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 	switch {
 	case lane(c.offer.Lane) == laneCancel:
 		out.Kind, id.mark = v1.ChoreKind_CHORE_KIND_CANCEL, markCancel
+	case c.onlyCalledOff: // Any check is safe, since the close cancels what a repeat makes. So every worker's miss counts.
 	case c.claim.SearchOnly && !to.heedsSearchOnly:
 		// Such a worker takes the key of so old a claim for forgotten, and does not repeat the call.
 		// A search by time would now miss an effect that exists, so its miss must void nothing.

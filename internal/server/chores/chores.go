@@ -26,8 +26,8 @@ type Provider struct{ Namespace, Name string }
 type Source interface {
 	// Settings is nil while this node's cache of the directory lacks the provider.
 	Settings(p Provider) *v1.SetProviderRequest
-	// Claim is nil if the token is unknown. The caller keeps the result.
-	Claim(task ledger.Key, token string) *v1.Claim
+	// Claim is nil if the token is unknown. The caller keeps the result. See wire.Offer for onlyCalledOff.
+	Claim(task ledger.Key, token string) (claim *v1.Claim, onlyCalledOff bool)
 	// Moving reports whether a claim has changed in a way that is not committed yet. No worker may
 	// see it until then.
 	Moving(task ledger.Key, token string) bool

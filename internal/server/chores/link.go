@@ -196,7 +196,7 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 				t.sleep(d, now+firstRetry)
 				continue
 			}
-			claim := t.src.Claim(d.task, d.token)
+			claim, onlyCalledOff := t.src.Claim(d.task, d.token)
 			if claim == nil {
 				panic("chores: a tracked claim is not in the ledger")
 			}
@@ -208,7 +208,7 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 			l.room[i] -= size
 			total += size
 			offer := l.offer(d, claim)
-			offer.AgeMs = d.ageMs(now, t.src.UnixMs(), claim)
+			offer.AgeMs, offer.OnlyCalledOff = d.ageMs(now, t.src.UnixMs(), claim), onlyCalledOff
 			a.Offers = append(a.Offers, offer)
 		}
 	}

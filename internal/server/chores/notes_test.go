@@ -26,7 +26,9 @@ func newNotebook(t *testing.T, settings *v1.SetProviderRequest) *notebook {
 
 func (n *notebook) Cancels(chores.Provider) wire.Cancels { return n.cancels }
 
-func (n *notebook) Claim(_ ledger.Key, token string) *v1.Claim { return &v1.Claim{Token: token} }
+func (n *notebook) Claim(_ ledger.Key, token string) (*v1.Claim, bool) {
+	return &v1.Claim{Token: token}, false
+}
 
 func (n *notebook) moved(token string, state v1.ClaimState, waited time.Duration) {
 	view := ledger.ClaimView{Token: token, Provider: "p", State: state, WaitedMs: uint64(waited.Milliseconds())}

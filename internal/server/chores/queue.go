@@ -66,6 +66,8 @@ type chore struct {
 	timeout alarm[*chore]
 	// strandedAt is set while no partition's leader is known to have the chore. From then on, that is no mere failover.
 	strandedAt time.Duration
+
+	onlyCalledOff bool // As in the offer that brought its claim.
 }
 
 // NewQueue returns an empty Queue. settings is read at every use. It returns nil while this node has

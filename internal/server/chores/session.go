@@ -92,7 +92,7 @@ func (q *Queue) accept(now time.Duration, s *session, o *wire.Offer) {
 		q.withdraw(q.chores[o.Token])
 		c := q.choreOf(o.Token)
 		c.from, c.offer, c.claim, c.paidBy, c.cost = s, o, o.Claim, lane(o.Lane), cost(o.Claim)
-		c.ageMs, c.agedAt, c.mayBeOut = o.AgeMs, now, o.MayBeOut
+		c.ageMs, c.agedAt, c.mayBeOut, c.onlyCalledOff = o.AgeMs, now, o.MayBeOut, o.OnlyCalledOff
 		if c.strandedAt != 0 && c.batch != nil {
 			c.batch.stranded = false
 		}

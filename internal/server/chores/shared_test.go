@@ -12,8 +12,8 @@ import (
 // anyTask has a claim in every task under every token, as imports can bring about.
 type anyTask struct{ *world }
 
-func (anyTask) Claim(task ledger.Key, token string) *v1.Claim {
-	return &v1.Claim{Task: task.Name, Token: token}
+func (anyTask) Claim(task ledger.Key, token string) (*v1.Claim, bool) {
+	return &v1.Claim{Task: task.Name, Token: token}, false
 }
 
 func TestTasksThatShareATokenTakeTurnsAtItsChores(t *testing.T) {

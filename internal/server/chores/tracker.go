@@ -188,7 +188,7 @@ func (t *Tracker) Found(now time.Duration, task ledger.Key, f *v1.Finding) {
 	}
 	d := t.duties[claimKey{task, f.Token}]
 	if d == nil {
-		if c := t.src.Claim(task, f.Token); c != nil {
+		if c, _ := t.src.Claim(task, f.Token); c != nil {
 			t.link(now, Provider{task.Namespace, c.Provider}).report(f)
 		}
 		return

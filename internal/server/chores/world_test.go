@@ -100,11 +100,11 @@ func (w *world) Settings(chores.Provider) *v1.SetProviderRequest {
 	return w.settings
 }
 
-func (w *world) Claim(task ledger.Key, token string) *v1.Claim {
+func (w *world) Claim(task ledger.Key, token string) (*v1.Claim, bool) {
 	if c := w.claims[token]; c != nil && c.task() == task {
-		return &v1.Claim{Token: c.Token, Task: c.Task, State: c.State, Provider: c.Provider, Request: c.Request}
+		return &v1.Claim{Token: c.Token, Task: c.Task, State: c.State, Provider: c.Provider, Request: c.Request}, false
 	}
-	return nil
+	return nil, false
 }
 
 func (w *world) Moving(ledger.Key, string) bool { return false }

@@ -67,7 +67,7 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 			"To free it, " + byHand + ". With EXISTS, give its amount."
 	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
 		return v1.Wait_WAIT_SEARCH_ONLY,
-			"It was open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
+			"Its task is being cancelled, or it was open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
 			"To free it, " + byHand + "."
 	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_ABSENT && w.BoundMs != nil && w.BoundLeftMs == 0:
 		return v1.Wait_WAIT_SEARCH_ONLY,

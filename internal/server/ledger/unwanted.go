@@ -29,6 +29,14 @@ func (t *taskState) calledOff(c *claim) bool {
 	return c.state == inDoubt && t.closure != nil && t.closure.cancel
 }
 
+// CalledOff reports whether a claim is search-only because of a close, and not because it was stamped in the future.
+func (t *Task) CalledOff(token string) bool {
+	t.enter()
+	defer t.leave()
+	c := t.findClaimByText(token)
+	return c != nil && t.calledOff(c) && !c.flags.has(flagFuture)
+}
+
 // tellOfUnwanted follows a close. The checks that are on offer are then made again as searches, and cancellations are taken back.
 func (t folder) tellOfUnwanted(o Observer) {
 	if o == nil {

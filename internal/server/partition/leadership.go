@@ -60,17 +60,20 @@ func newLeadership(p *Partition, term uint64) *leadership {
 }
 
 // Claim implements chores.Source.
-func (l *leadership) Claim(task ledger.Key, token string) *v1.Claim {
-	c := l.tasks.Get(task).Task.Claim(token)
+func (l *leadership) Claim(task ledger.Key, token string) (c *v1.Claim, onlyCalledOff bool) {
+	t := &l.tasks.Get(task).Task
+	c = t.Claim(token)
 	if c != nil {
 		// A repeat of a pending call would only replay its first answer. That of one item of a batch
 		// would be a new call, unless the provider has a key for the item.
 		unkeyed := c.Grouped && !l.Settings(chores.Provider{Namespace: task.Namespace, Name: c.Provider}).GetKeysPerItem()
 		// A repeat of a void claim's call would make the effect that the ledger has taken never to exist.
 		void := c.State == v1.ClaimState_CLAIM_STATE_VOID
-		c.SearchOnly = c.SearchOnly || void || c.Pending || unkeyed || l.tasks.Env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
+		unsafe := void || c.Pending || unkeyed || l.tasks.Env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
+		onlyCalledOff = c.SearchOnly && !unsafe && !c.AmountUnknown && t.CalledOff(token)
+		c.SearchOnly = c.SearchOnly || unsafe
 	}
-	return c
+	return c, onlyCalledOff
 }
 
 // UnixMs implements chores.Source.

@@ -151,9 +151,10 @@ type Offer struct {
 	Lane          uint32                 `protobuf:"varint,4,opt,name=lane,proto3" json:"lane,omitempty"`                                                // 0 awaited checks, 1 cancellations, 2 first checks, 3 repeated checks.
 	PassedBoundMs *uint32                `protobuf:"varint,5,opt,name=passed_bound_ms,json=passedBoundMs,proto3,oneof" json:"passed_bound_ms,omitempty"` // This late-call bound has passed.
 	LastRecheck   bool                   `protobuf:"varint,6,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"`
-	TakenAs       string                 `protobuf:"bytes,7,opt,name=taken_as,json=takenAs,proto3" json:"taken_as,omitempty"`       // The id under which an owner last said that it had handed this out.
-	AgeMs         uint64                 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`            // With claim.
-	MayBeOut      bool                   `protobuf:"varint,9,opt,name=may_be_out,json=mayBeOut,proto3" json:"may_be_out,omitempty"` // It may have been offered before, and no finding has come since.
+	TakenAs       string                 `protobuf:"bytes,7,opt,name=taken_as,json=takenAs,proto3" json:"taken_as,omitempty"`                       // The id under which an owner last said that it had handed this out.
+	AgeMs         uint64                 `protobuf:"varint,8,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`                            // With claim.
+	MayBeOut      bool                   `protobuf:"varint,9,opt,name=may_be_out,json=mayBeOut,proto3" json:"may_be_out,omitempty"`                 // It may have been offered before, and no finding has come since.
+	OnlyCalledOff bool                   `protobuf:"varint,10,opt,name=only_called_off,json=onlyCalledOff,proto3" json:"only_called_off,omitempty"` // With claim: it is search_only for no other reason than that its task is being cancelled.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +248,13 @@ func (x *Offer) GetAgeMs() uint64 {
 func (x *Offer) GetMayBeOut() bool {
 	if x != nil {
 		return x.MayBeOut
+	}
+	return false
+}
+
+func (x *Offer) GetOnlyCalledOff() bool {
+	if x != nil {
+		return x.OnlyCalledOff
 	}
 	return false
 }
@@ -656,7 +664,7 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\n" +
 	"want_bytes\x18\t \x03(\rR\twantBytes\x12/\n" +
 	"\x04load\x18\n" +
-	" \x01(\v2\x1b.intentledger.wire.CallLoadR\x04load\"\xab\x02\n" +
+	" \x01(\v2\x1b.intentledger.wire.CallLoadR\x04load\"\xd3\x02\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
@@ -667,7 +675,9 @@ const file_wire_chores_proto_rawDesc = "" +
 	"\btaken_as\x18\a \x01(\tR\atakenAs\x12\x15\n" +
 	"\x06age_ms\x18\b \x01(\x04R\x05ageMs\x12\x1c\n" +
 	"\n" +
-	"may_be_out\x18\t \x01(\bR\bmayBeOutB\x12\n" +
+	"may_be_out\x18\t \x01(\bR\bmayBeOut\x12&\n" +
+	"\x0fonly_called_off\x18\n" +
+	" \x01(\bR\ronlyCalledOffB\x12\n" +
 	"\x10_passed_bound_ms\"\\\n" +
 	"\vChoreResult\x12\x19\n" +
 	"\bchore_id\x18\x01 \x01(\tR\achoreId\x122\n" +

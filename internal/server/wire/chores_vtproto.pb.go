@@ -79,6 +79,7 @@ func (m *Offer) CloneVT() *Offer {
 	r.TakenAs = m.TakenAs
 	r.AgeMs = m.AgeMs
 	r.MayBeOut = m.MayBeOut
+	r.OnlyCalledOff = m.OnlyCalledOff
 	if rhs := m.Claim; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Claim }); ok {
 			r.Claim = vtpb.CloneVT()
@@ -361,6 +362,9 @@ func (this *Offer) EqualVT(that *Offer) bool {
 		return false
 	}
 	if this.MayBeOut != that.MayBeOut {
+		return false
+	}
+	if this.OnlyCalledOff != that.OnlyCalledOff {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -722,6 +726,16 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyCalledOff {
+		i--
+		if m.OnlyCalledOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MayBeOut {
 		i--
@@ -1260,6 +1274,9 @@ func (m *Offer) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMs))
 	}
 	if m.MayBeOut {
+		n += 2
+	}
+	if m.OnlyCalledOff {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2035,6 +2052,26 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeOut = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyCalledOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyCalledOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3589,6 +3626,26 @@ func (m *Offer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayBeOut = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyCalledOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyCalledOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
