@@ -164,7 +164,7 @@ func aCallThatTimedOutWithoutItsTokenIsNotFreedByAMiss(t *trip) {
 
 func aLongChainHasAllOfItsReceipts(t *trip) {
 	const parts = 11
-	voucher := bytes.Repeat([]byte("x"), 200_000)
+	voucher := bytes.Repeat([]byte("x"), 400_000)
 	whole := func(chain []*v1.Amended) (n int) {
 		for _, part := range chain {
 			if bytes.Equal(part.Receipt, voucher) {

@@ -52,32 +52,6 @@ func TestAnAddedEffectMarksItsDependentsAFewAtATime(t *testing.T) {
 	}
 }
 
-func TestACancellationSaysWhichReceiptsItLacksAndIsThenUnproven(t *testing.T) {
-	t.Parallel()
-	s, receipt := newScriptAtLevel(t, nil), strings.Repeat("r", 200<<10)
-	s.play("begin book a")
-	s.play("claim book/1 A0 flight request=original")
-	s.play("commit book/1 A0 receipt=%s", receipt)
-	for i := 1; i <= 10; i++ {
-		s.play("claim book/1 A%d flight request=%[1]d amends=A%d", i, i-1)
-		s.play("commit book/1 A%d receipt=%s", i, receipt)
-	}
-	s.play("cancel book/1 A10")
-	chain := s.Claim(s.token("A10")).Amended
-	for i, part := range chain {
-		if lacks := i >= 1 && i <= 4; part.ReceiptLeftOut != lacks || (len(part.Receipt) == 0) != lacks {
-			t.Errorf("part %d has %d bytes of its receipt, and says that it was left out: %v", i, len(part.Receipt), part.ReceiptLeftOut)
-		}
-	}
-	if len(chain) != 10 || string(chain[0].Request) != "original" {
-		t.Errorf("the chain has %d parts, and the original's request is %q", len(chain), chain[0].Request)
-	}
-	s.play("finding A10 CANCELLED covers-all")
-	if got, want := s.play("listed"), "listed: [A10 COMPENSATED cancel_unproven]"; got != want {
-		t.Errorf("got %s, want %s", got, want)
-	}
-}
-
 // A looseTrip draws commands that cause and mend loose ends.
 type looseTrip struct {
 	*rand.Rand

@@ -23,12 +23,12 @@ func (t *Task) Read(op *v1.Op) *v1.Result {
 	return read(t.presenter(), request)
 }
 
-// Claim returns the claim as it is now, or nil if the token is unknown.
+// Claim returns the claim as a chore shows it, or nil if the token is unknown.
 func (t *Task) Claim(token string) *v1.Claim {
 	t.enter()
 	defer t.leave()
 	if c := t.findClaimByText(token); c != nil {
-		return t.presenter().show(c)
+		return t.presenter().showWithChain(c, t.presenter().chainForChore(c))
 	}
 	return nil
 }
@@ -103,7 +103,7 @@ func (t presenter) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 // showEffect lets a retry tell the call that made an effect which has since been amended. Claim
 // cannot, because it compares a call with the amendment.
 func (t presenter) showEffect(seq uint64, then *claim) *v1.Effect {
-	shown := &v1.Effect{Seq: seq, Claim: t.showWithChain(then, t.chainWith(then, t.whenAmended))}
+	shown := &v1.Effect{Seq: seq, Claim: t.showWithChain(then, t.chainWith(then, t.whenAmended, MaxPayloadBytes))}
 	var granted fact
 	t.readKind(then.at, factGranted, &granted)
 	if granted.status.amount != then.amount && t.claimAt(then.at).state == amended {

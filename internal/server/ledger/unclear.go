@@ -121,11 +121,6 @@ func (t rulebook) undidOnlyPart(c *claim, finding *v1.Finding) bool {
 	return t.committedAmendment(c) && finding.CoversAmendments != nil && !*finding.CoversAmendments
 }
 
-// chainIsCut reports whether a cancellation's chore lacks the receipt of some amendment.
-func (t rulebook) chainIsCut(c *claim) bool {
-	return slices.ContainsFunc(t.chainOf(c), (*v1.Amended).GetReceiptLeftOut)
-}
-
 // confirmLate takes a report of CONFIRMED for a claim whose result is on record already.
 func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 	otherAmount := c.hasOtherAmount(r.Amount)

@@ -52,7 +52,7 @@ def test_a_cancel_that_lacks_a_receipt_is_not_taken_for_done(ledger, task):
     def extend(attempt, night, amends):
         def call(_):
             nights.add(night)
-            return {"night": night, "voucher": "x" * 400_000}
+            return {"night": night, "voucher": "x" * 900_000}
 
         return attempt.perform(ROOM, call, provider=task, amount=100 * night, amends=amends).token
 
