@@ -21,7 +21,7 @@ var tourBugs = []bug{
 		{"ledger/resolve.go", "return t.openSuccessor(c)", "return nil"},
 	}},
 	{"amend: a cancellation without the chain", []edit{
-		{"ledger/succession.go", "part.Receipt = t.payload(base.receipt)", ""},
+		{"ledger/chain.go", "part.Receipt = t.payload(base.receipt)", ""},
 	}},
 	{"pending: a commit that is taken for final", []edit{
 		{"ledger/outcome.go", "if c.state != found || !r.Pending {", "if !r.Pending {"},
