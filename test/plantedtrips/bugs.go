@@ -25,7 +25,7 @@ var bugs = []bug{
 	{"amend: a new amount counts as no change", wrongMoney,
 		"succession.go", "case amount != base.amount || c.heldSlot()", "case c.heldSlot()"},
 	{"amend: a cancellation carries no chain", wrongMoney,
-		"succession.go", "\treturn chain\n", "\treturn nil\n"},
+		"chain.go", "\treturn chain\n", "\treturn nil\n"},
 	{"report: a failure is taken for a confirmation", wrongMoney,
 		"report.go", "x.endAtProvider(c, func(c *claim, to state) fact { return x.move(c, to, causeReport) })", "x.confirm(c, r)"},
 	{"standing: the first effect is left out", wrongMoney,
