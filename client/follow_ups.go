@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -18,6 +19,12 @@ const followUpMark = "follow-up "
 func (e *Effect) followUpName() string { return followUpMark + e.Purpose.String() + " " + e.Key }
 
 func isFailedFollowUp(end *v1.CallOutcome) bool { return strings.HasPrefix(end.Token, followUpMark) }
+
+// wronglyPut reports whether a follow-up was refused for how it was asked. The corrected call may have another key.
+func wronglyPut(err error) bool {
+	refused := errors.Is(err, ErrDiffers) || errors.Is(err, ErrConflict) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrNotFound)
+	return refused && !errors.Is(err, ErrNotPerformed)
+}
 
 // madeFollowUps takes a call that has got what it asked for.
 func (o *outcomes) madeFollowUps(e *Effect, done Performed) {

@@ -101,7 +101,7 @@ func (o *outcomes) performed(e *Effect, done Performed, err error) {
 		o.madeFollowUps(e, done)
 	}
 	switch {
-	case isFollowUp(e.Purpose) && err != nil && (e.Purpose == Release || errors.Is(err, ErrNotPerformed)):
+	case isFollowUp(e.Purpose) && (err != nil || done.Claim == nil) && (e.Purpose == Release || !wronglyPut(err)):
 		o.add(&v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: e.Intent, Token: e.followUpName()})
 	case errors.Is(err, ErrInvalid), errors.Is(err, ErrNotFound): // Its subject, span or base may be what is wrong.
 		kind := cmp.Or(strings.TrimSpace(e.Intent.GetKind()), "a call with no kind")
