@@ -170,7 +170,7 @@ func (o *owner) Bounced() {
 func provider(c *wire.Command) (chores.Provider, bool) {
 	p := chores.Provider{Namespace: c.Namespace}
 	switch request := c.GetOp().GetRequest().(type) {
-	case *v1.Op_Claim, *v1.Op_ClaimAll:
+	case *v1.Op_Claim, *v1.Op_ClaimAll, *v1.Op_Begin:
 		p.Name = c.GetOp().ClaimedAt()
 	case *v1.Op_PollChores:
 		p.Name = request.PollChores.Provider
