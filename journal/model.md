@@ -17,7 +17,7 @@ Three checks need no prediction: no slot is committed twice; a step that is `don
 `Blocked` agrees with `Apply`. A quarter of the requests are also sent twice, and the copy must change nothing.
 
 CI runs 2,000 trips of 50 requests, in 6 to 11 s on eight busy cores. Each trip has its own mix of moves. A failure shows the
-shortest trip of each kind of disagreement. That needed no shrinker: among thousands of short trips, one is always small.
+shortest trip of each kind of disagreement, less every move that it can do without. The first disagreements were so common that one trip was always small. Later ones came once in 100,000.
 
 ## How independent it is
 
@@ -141,7 +141,7 @@ in which a pending receipt that is seen again confirms the effect, was caught on
 They are replacements of exact text, like the simulator's. Named switches in the source were considered, since they survive a
 rewrite. But they would put 90 wrong branches in the shipping code, some on its hottest paths, and a replacement that no longer fits fails a test at once.
 
-## The last long run
+## Seeds from 7,000,000
 
 `go test ./test/model -first 7000000 -seeds 100000` on the tree that became c3f47caf had 9 disagreements, in 8 ways. The log kept one seed for each way, and all eight now agree. The ninth, a second
 trip with the symptom of 7021513, has not been run again. `rare.txt` has a transcript for each of the ledger's mistakes.
@@ -163,7 +163,17 @@ The worst showed only as one refusal in place of another, so it was not among th
 
 Seed 7016330 already agreed when it was traced. Its trip has a release after an UNDONE refusal, so the fix of LE5 is the likely cause.
 
-One question is left, from reading the code, and no seed is known for it. Say that an effect states no needs, a booking comes later, and the same
-call is then made with needs that name that booking. The model says that it differs, as the protocol does. `outOfDate` would hand the effect over.
+## Seeds from 8,100,000
 
-After these fixes 4,000 fresh trips from seed 7100000 agreed. That is too few to show the rate, which had been 9 in 100,000.
+The next 100,000 trips had 13 disagreements, each of its own kind. Six were the ledger's mistakes, RU1 to RU6 in [bugs/](bugs/).
+RU1 had been suspected from reading the code. RU5 showed only as one claim more in a refusal, and hid a step that finished untold.
+
+| seed | the model was wrong: it | why the ledger is right |
+| --- | --- | --- |
+| 8134181 | let a `Commit` with `finish` pass where a `Finish` would be STALE | The two must get the answers that they would get in turn. |
+| 8152761 | made a finished step UNDONE over a seat that it had swapped away | Its result does not rest on that seat. |
+| 8178549 | took a person's cancel of a duplicate from the step that had swapped it | The person only completed that step's cancellation. |
+| 8171209 | granted a retry's amendment again, since a replacement between had never been committed | A change happens once. |
+| 8187250 | took a room for seen, since a refusal had shown it being cancelled | The hotel may refuse, and the caller thinks it gone. |
+| 8131443 | judged a turn's cancel without the turn's view | The cancel itself would be STALE. |
+| 8145378 | forgot, in its forks, what a refused turn had listed | The model disagreed with itself. |

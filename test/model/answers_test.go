@@ -11,7 +11,7 @@ import (
 
 // An answer is a reply in the form in which the model's and the ledger's are compared.
 type answer struct {
-	logged any // What a fork replays in place of a refused group.
+	logged any // What a fork replays in place of a turn or a refused group.
 	text   string
 	named  []*claim // A refusal's claims. The model leaves it nil where the protocol does not say.
 	view   *view

@@ -175,7 +175,7 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 	for _, c := range m.where(func(c *claim) bool { return c.by.step == s && c.by != a && !c.in(committed) && !a.accounted[c] }) {
 		s.counts[c] = false // The result does not rest on what the last attempt never had.
 	}
-	for _, c := range m.where(func(c *claim) bool { return c.in(duplicate) && c.canceller != nil && c.canceller.step == s }) {
+	for _, c := range m.where(func(c *claim) bool { return c.swappedBy == s }) {
 		s.counts[c] = false // Nor on what it has swapped for another.
 	}
 	for _, c := range m.where(func(c *claim) bool { return s.counts[c] && c.by.step != s }) {

@@ -108,14 +108,27 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 		}
 		passes = passes && !reply.refused() && !strings.HasSuffix(reply.text, "differs true")
 	}
-	a.refusedAsUndone = a.refusedAsUndone || trial.running(r.Attempt).refusedAsUndone
-	for _, n := range trial.lostToAmendment {
-		m.listAsDied([]*claim{m.claims[n]}, a.step)
-	}
 	reply := say("passes %v", passes)
+	reply.logged = m.noteTurn(judgedTurn{r.Attempt, trial.running(r.Attempt).refusedAsUndone, trial.lostToAmendment})
 	reply.view = &v
 	m.saw("a turn " + reply.text)
 	return reply
+}
+
+// A judgedTurn leaves nothing but what its refusals as UNDONE do.
+type judgedTurn struct {
+	attempt         *v1.Attempt
+	refusedAsUndone bool
+	lostToAmendment []int
+}
+
+func (m *record) noteTurn(turn judgedTurn) judgedTurn {
+	a := m.running(turn.attempt)
+	a.refusedAsUndone = a.refusedAsUndone || turn.refusedAsUndone
+	for _, n := range turn.lostToAmendment {
+		m.listAsDied([]*claim{m.claims[n]}, a.step)
+	}
+	return turn
 }
 
 // repeatsFirst puts a turn's calls in the order in which they go.
@@ -144,7 +157,7 @@ func (m *record) isRepeat(p *plea) bool {
 
 // makeCall makes one call of a turn, at a provider that does all that it is asked.
 func (m *record) makeCall(turn *v1.CheckTurnRequest, call *v1.TurnCall) answer {
-	var request any = &v1.ResolveRequest{Attempt: turn.Attempt, Token: call.Cancel, Resolution: v1.Resolution_RESOLUTION_CANCEL}
+	var request any = &v1.ResolveRequest{Attempt: turn.Attempt, Token: call.Cancel, Resolution: v1.Resolution_RESOLUTION_CANCEL, Seen: turn.Seen}
 	if call.Claim != nil {
 		request = call.Claim
 	}

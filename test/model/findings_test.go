@@ -86,7 +86,7 @@ func (m *record) compensate(c *claim) {
 	if !c.in(cancelling) {
 		delete(c.loose, stepDied)
 	}
-	if stands(c) || c.in(duplicate) && c.ended {
+	if stands(c) || c.in(duplicate) && c.ended && c.how != amend {
 		c.canceller = nil // Its cancellation was refused.
 	}
 	if !c.in(cancelling) {

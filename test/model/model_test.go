@@ -3,7 +3,6 @@ package model
 import (
 	"flag"
 	"maps"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,31 +16,6 @@ var (
 )
 
 const seedsInCI = 2000
-
-// A failure is a trip that ended in a disagreement.
-type failure struct {
-	disagreement
-	seed uint64
-	trip *trip
-}
-
-func runTrip(seed uint64, tally map[string]int) (failed *failure) {
-	t := &trip{
-		model: newRecord(tally), rng: rand.New(rand.NewPCG(seed, 0)),
-		leader: newReplica(nil), reloaded: newReplica(tiny), follower: newReplica(nil),
-	}
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case disagreement:
-			failed = &failure{cause, seed, t}
-		default:
-			panic(cause)
-		}
-	}()
-	(&traffic{trip: t}).run(*requests)
-	return nil
-}
 
 func TestTheLedgerAnswersAsTheModelPredicts(t *testing.T) {
 	workers := uint64(min(runtime.GOMAXPROCS(0), 8))
@@ -69,14 +43,22 @@ func TestTheLedgerAnswersAsTheModelPredicts(t *testing.T) {
 
 	commonestFirst := func(a, b []*failure) int { return len(b) - len(a) }
 	for _, alike := range slices.SortedFunc(maps.Values(failures), commonestFirst) {
-		f := slices.MinFunc(alike, func(a, b *failure) int { return len(a.trip.trace) - len(b.trip.trace) })
-		t.Errorf("%d trips: %s. The shortest has seed %d:\n%s%s", len(alike), f.kind, f.seed, f.trip.transcript(), f.detail)
+		f := slices.MinFunc(alike, func(a, b *failure) int { return len(a.trace) - len(b.trace) })
+		var seeds []uint64
+		for _, other := range alike[:min(len(alike), 10)] {
+			seeds = append(seeds, other.seed)
+		}
+		f = f.shrunk()
+		t.Errorf("%d trips, such as %v: %s. Seed %d shrinks to:\n%s%s", len(alike), seeds, f.kind, f.seed, f.transcript(), f.detail)
+	}
+	if t.Failed() {
+		return
 	}
 	for _, branch := range slices.Sorted(maps.Keys(tally)) {
 		t.Logf("in %5d trips: %s", tally[branch], branch)
 	}
 	for _, branch := range rareBranches {
-		if tally[branch] == 0 && *seeds >= seedsInCI && len(failures) == 0 {
+		if tally[branch] == 0 && *seeds >= seedsInCI {
 			t.Errorf("no trip reached %q", branch)
 		}
 	}

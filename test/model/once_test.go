@@ -73,7 +73,7 @@ func (m *record) asLeftBy(s *step, c *claim) *claim {
 func (m *record) wasCarriedTo(stands, part *claim, p *plea) bool {
 	comesLater := p.IfDiffers != clientDecides
 	for c := stands.original(); c != nil && c.by.step == p.by.step && !c.leftBehind; c = c.original() {
-		comesLater = comesLater && p.by.mayRepeat(c) && !p.by.repeated[c]
+		comesLater = comesLater && c.by != p.by && !c.ended && !p.by.repeated[c]
 		if c = m.replacedBy(c); c == nil {
 			break
 		}

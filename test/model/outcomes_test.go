@@ -57,6 +57,7 @@ func (m *record) commit(r *v1.CommitRequest) answer {
 	}
 	m.makeEffect(c)
 	m.forgetReplaced()
+	m.dateUnfounded()
 	if r.Finish && !m.finish(&v1.FinishRequest{Attempt: r.Attempt, Seen: r.Seen}).refused() {
 		return say("finished")
 	}
@@ -90,7 +91,7 @@ func (m *record) makeEffect(c *claim) {
 	switch b := c.base; {
 	case c.how == swap && b.in(committed):
 		m.beginCancel(b, c.by)
-		b.stateBefore = duplicate
+		b.stateBefore, b.swappedBy = duplicate, c.by.step
 	case c.how == amend && !b.in(committed):
 		c.disputed = true
 		if wasFound { // Otherwise it has never stood undisputed, so its own attempt has nothing to unlearn.

@@ -120,6 +120,7 @@ type claim struct {
 
 	keptBefore  *attempt // It had accounted for the effect when that was amended, and so inherits no amendment.
 	canceller   *attempt
+	swappedBy   *step
 	makesRoom   bool     // It was cancelled for a replacement that is still to come.
 	withdrawnBy *attempt // The latest of its canceller's attempts to ask for it to go, if it has needs.
 	wanted      bool     // It has gone, and nobody has chosen to do without it.
@@ -156,7 +157,7 @@ func (m *record) predict(request any) answer {
 	m.dateAnswers()
 	switch r := request.(type) { // A fork must not fork again for these.
 	case *v1.CheckTurnRequest:
-		request = nil
+		request = a.logged
 	case *v1.ClaimAllRequest:
 		if request = a.logged; !a.refused() {
 			request = grantedGroup(r.Claims)
@@ -190,6 +191,8 @@ func (m *record) judge(request any) answer {
 		return m.claimAll(r)
 	case refusedGroup:
 		m.refuseGroup(r)
+	case judgedTurn:
+		m.noteTurn(r)
 	case grantedGroup:
 		return m.grantGroup(r)
 	case *v1.CheckTurnRequest:

@@ -15,6 +15,7 @@ type traffic struct {
 	sent   []any
 	serial uint64 // For ids and seqs.
 	mishap int    // How often a call goes wrong, in percent.
+	played []playedMove
 }
 
 // An agent is one attempt.
@@ -48,22 +49,28 @@ func (g *traffic) run(length int) {
 	}
 	mix = append(mix, (*traffic).beginStep, (*traffic).doChore)
 	g.mishap = oneOf(g, 0, 10, 10, 30)
-	g.setTask()
+	g.play((*traffic).setTask)
+	g.play((*traffic).beginStep)
 	for len(g.trace) < length {
-		if len(g.agents) == 0 {
-			g.beginStep()
-		}
-		oneOf(g, mix...)(g)
+		g.play(oneOf(g, mix...))
 	}
-	if left := g.model.where(func(c *claim) bool { return c.in(found) }); left != nil && g.chance(50) {
+	if g.model.where(isFound) != nil && g.chance(50) {
+		g.play((*traffic).personResolves)
+		for range length / 10 {
+			g.play(oneOf(g, mix...))
+		}
+	}
+	g.play(func(g *traffic) { g.closeAndSettle(length / 2) })
+}
+
+func isFound(c *claim) bool { return c.in(found) }
+
+func (g *traffic) personResolves() {
+	if left := g.model.where(isFound); left != nil {
 		g.send(&wire.Settlement{Finding: &v1.Finding{
 			Task: key.Name, Token: g.model.token(oneOf(g, left...)), Outcome: oneOf(g, kept, cancelled), Manual: true, Note: "by hand",
 		}})
-		for range length / 10 {
-			oneOf(g, mix...)(g)
-		}
 	}
-	g.closeAndSettle(length / 2)
 }
 
 // closeAndSettle ends a trip. Its agents are gone, but their requests may still arrive.

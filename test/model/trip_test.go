@@ -18,6 +18,8 @@ type trip struct {
 	leader   *replica
 	reloaded *replica // It judges too, but keeps as little as it can in memory.
 	follower *replica // It only takes the leader's facts.
+	seed     uint64
+	dice     *rand.PCG // The state of rng.
 	rng      *rand.Rand
 	trace    []exchange
 }

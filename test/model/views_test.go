@@ -58,6 +58,7 @@ func (v view) knows(c *claim, at int, by *attempt) bool {
 
 // shows reports whether the caller knows of an effect, or of one that it amends without altering it.
 func (v view) shows(c *claim) bool {
+	v.told = nil // One that was shown while it was being cancelled may yet stand.
 	return v.handed[c.n] || v.shown[c.n] || v.knows(c, c.committedAt, c.by) || c.how == amend && !c.alters() && v.shows(c.base)
 }
 
@@ -67,6 +68,7 @@ func (m *record) stale(v view, cause string, claims []*claim) answer {
 	maps.Copy(shown, v.shown)
 	for _, c := range claims {
 		told[c.n] = m.clock
+		shown[c.n] = shown[c.n] || c.wasCommitted() && !c.in(cancelling)
 		for _, o := range m.where(func(o *claim) bool {
 			return o.in(committed) && !c.in(committed) && sameSubject(o.intent(), c.intent()) && !v.handed[o.n]
 		}) {

@@ -192,7 +192,8 @@ func (t *taskState) changedEffect(ch *change) *claim {
 	if t.changeLog.latest[ch.claim] != ch {
 		return nil
 	}
-	if c := t.claimAt(ch.claim); !c.unchanged() {
+	// An amendment takes a dispute over from its base, and that is still news to those who count on the base.
+	if c := t.claimAt(ch.claim); !c.unchanged() || c.state == amended && ch.by == wire.Change_CHANGE_BY_PROVIDER {
 		return c
 	}
 	return nil

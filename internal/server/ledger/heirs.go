@@ -15,20 +15,21 @@ func (x *call) oweHeirs(s *step) {
 
 // oweHeir is for a part that has been amended, and the step that made it.
 func (x *call) oweHeir(s *step, part offset) {
-	e := s.entry(part)
-	if s.live() && e != nil && !e.accounted && s.entry(x.graph.amendmentOf(part)) == nil {
+	if s.live() && x.amendedByOther(s, part) && !s.entry(part).accounted {
 		x.link(s, linkAtOdds, x.claimAt(part))
 	}
+}
+
+// amendedByOther reports whether a step made a part, and another step its amendment.
+func (t rulebook) amendedByOther(s *step, part offset) bool {
+	e := s.entry(part)
+	return e != nil && e.state == amended && s.entry(t.graph.amendmentOf(part)) == nil
 }
 
 // inheritedHeirs returns the first such effects of a step's attempt that stand: all, or only those that it owes.
 func (t rulebook) inheritedHeirs(s *step, onlyOwed bool) (heirs []*claim) {
 	for _, at := range s.linked(linkAtOdds) {
-		e := s.entry(at)
-		if e == nil || e.state != amended || onlyOwed && e.accounted || len(heirs) == MaxListedClaims {
-			continue
-		}
-		if s.entry(t.graph.amendmentOf(at)) != nil { // The attempt was at odds with it, and its step has amended it.
+		if !t.amendedByOther(s, at) || onlyOwed && s.entry(at).accounted || len(heirs) == MaxListedClaims {
 			continue
 		}
 		if heir := t.unchangedHeir(t.claimAt(at)); heir.state == committed && s.entry(heir.at) == nil && !hasClaim(heirs, heir) {
@@ -46,7 +47,7 @@ func (t rulebook) owesNothing(s *step) bool {
 // accountForAmended accounts for the step's own parts of an effect that another step has amended since.
 func (x *call) accountForAmended(s *step, effect *claim) {
 	for at := x.graph.amendedBy(effect.at); at != 0; at = x.graph.amendedBy(at) {
-		if e := s.entry(at); e != nil && !e.accounted && s.hasLink(linkAtOdds, at) {
+		if x.amendedByOther(s, at) && !s.entry(at).accounted && s.hasLink(linkAtOdds, at) {
 			x.record(&fact{kind: factAccounted, attempt: s.began, claim: at}, s, nil)
 		}
 	}

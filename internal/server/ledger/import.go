@@ -165,6 +165,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 		f.status.origin = importedWithoutRequest
 	}
 	x.record(&f, nil, c)
+	x.followMoves() // The end lists the effect unless a charge wants it.
 	x.end(s, causeImported, nil)
 	return c
 }

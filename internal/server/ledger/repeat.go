@@ -161,6 +161,7 @@ func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 		original := t.partsOf(effect)[0]
 		wasChange := t.graph.at(original.at).follows != 0 || r.Follows.GetToken() == effect.tokenText() && len(r.Request) > 0
 		fits := original.heldSlot() == v.slot && (r.Follows == nil || wasChange) && !v.dry.cancels(effect)
+		fits = fits && original.state != compensated // It went while its amendment was under way.
 		if fits && s.awaitsRepeat(original) && !t.outOfDate(effect, r, v) && t.sameCall(original, r) {
 			return original
 		}
@@ -261,7 +262,7 @@ func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) 
 	if effect.unfounded() || v.mends || v.losesNeed && (hasNeeds || effect.imported()) {
 		return true
 	}
-	if len(r.Needs)+len(v.dry.cancelled) == 0 || !hasNeeds {
+	if len(r.Needs)+len(v.dry.cancelled) == 0 || !hasNeeds && effect.imported() { // lendNeeds judges an import.
 		return false
 	}
 	had := t.standingNeeds(effect)
@@ -269,7 +270,14 @@ func (t rulebook) outOfDate(effect *claim, r *v1.ClaimRequest, v *claimVerdict) 
 		return true
 	}
 	needed, _ := t.findNeeds(r.Needs, nil)
-	return slices.ContainsFunc(needed, func(c *claim) bool { return c.at != effect.at && !hasClaim(had, c) })
+	return slices.ContainsFunc(needed, func(c *claim) bool {
+		return c.at != effect.at && !hasClaim(had, c) && (hasNeeds || !t.stoodBefore(c, effect))
+	})
+}
+
+// stoodBefore reports whether a booking was committed before an effect was claimed or last accepted. One that states no needs is for all such.
+func (t rulebook) stoodBefore(booking, effect *claim) bool {
+	return t.effectsAfter(booking.commitSeq-1, 1)[0] < t.graph.basisOf(effect.at).since
 }
 
 func hasClaim(claims []*claim, c *claim) bool {

@@ -87,7 +87,7 @@ func (x *call) resolve(r *v1.ResolveRequest) *v1.Result {
 	if cancels(r) {
 		c = x.partToCancel(c)
 	}
-	if seen := max(s.seq(named), s.seq(c)); r.Seq < seen {
+	if seen := s.seqToResolve(named, c); r.Seq < seen {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "seq %d is below %d, which this attempt has sent for claim %s",
 			r.Seq, seen, c.tokenText())
 	} else if r.Seq > s.seq(c) {

@@ -44,3 +44,12 @@ func (s *step) lastSeq(c *claim) uint64 {
 	}
 	return s.seq(c)
 }
+
+// seqToResolve is the least that a Resolve may have which names one part of an effect, and is for c. If those
+// differ, the attempt may have made c after it first sent the request.
+func (s *step) seqToResolve(named, c *claim) uint64 {
+	if named.at == c.at {
+		return s.seq(c)
+	}
+	return max(s.seq(named), s.lastSeq(c))
+}
