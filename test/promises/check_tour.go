@@ -11,12 +11,14 @@ import (
 
 // A tourRecord is what a tour's events have shown so far.
 type tourRecord struct {
-	acted                    map[string]claim // By token.
-	standing                 map[string]claim // At the vendor.
-	final                    map[string]bool
-	unwanted                 map[string]bool // Somebody has asked to cancel or replace it.
-	cancelSent, commitLanded map[string]bool
-	onLoss                   map[string]bool // By request.
+	acted        map[string]claim // By token.
+	standing     map[string]claim // At the vendor.
+	final        map[string]bool
+	unwanted     map[string]bool // Somebody has asked to cancel or replace it.
+	commitLanded map[string]bool
+	onLoss       map[string]bool // By request.
+	// When a cancel of it was first sent, and when an answer first showed it committed.
+	cancelSent, seenCommitted map[string]time.Duration
 	// bases has the tokens that a claim was granted on, and those of each rebase that was sent.
 	bases map[string][][]string
 	last  map[string]reply // By method.
@@ -26,7 +28,8 @@ type tourRecord struct {
 func checkTour(events []event) []error {
 	r := &tourRecord{
 		acted: map[string]claim{}, standing: map[string]claim{}, final: map[string]bool{}, unwanted: map[string]bool{},
-		cancelSent: map[string]bool{}, commitLanded: map[string]bool{}, onLoss: map[string]bool{}, bases: map[string][][]string{}, last: map[string]reply{},
+		cancelSent: map[string]time.Duration{}, seenCommitted: map[string]time.Duration{},
+		commitLanded: map[string]bool{}, onLoss: map[string]bool{}, bases: map[string][][]string{}, last: map[string]reply{},
 	}
 	errs := []error{checkReports(events), checkGroups(events), checkDone(events), checkRefusals(events)}
 	for _, e := range events {
@@ -44,6 +47,11 @@ func (r *tourRecord) follow(e event) error {
 		r.last[e.Method] = e.Reply
 		r.commitLanded[req.Token] = r.commitLanded[req.Token] || e.Method == "Commit"
 	}
+	for _, shown := range e.Reply.everyClaim() {
+		if shown.CommitSeq != 0 {
+			noteEarliest(r.seenCommitted, shown.Token, e.Answered)
+		}
+	}
 	switch e.Method {
 	case taskNeverEnded:
 		return errors.New("never ended: claims were still open when the time ran out")
@@ -56,8 +64,10 @@ func (r *tourRecord) follow(e event) error {
 			r.addBases(c.Token, req.Needs, e.Reply.Needs)
 		}
 	case "Resolve":
-		r.cancelSent[req.Token] = r.cancelSent[req.Token] || req.Resolution == cancel
-		r.unwanted[req.Token] = r.unwanted[req.Token] || req.Resolution == cancel
+		if req.Resolution == cancel {
+			r.unwanted[req.Token] = true
+			noteEarliest(r.cancelSent, req.Token, e.Sent)
+		}
 		if len(req.Rebase.Needs) > 0 {
 			r.addBases(req.Token, req.Rebase.Needs, nil)
 		}
@@ -71,6 +81,12 @@ func (r *tourRecord) follow(e event) error {
 		return r.checkCancel(c)
 	}
 	return nil
+}
+
+func noteEarliest(times map[string]time.Duration, token string, at time.Duration) {
+	if earlier, known := times[token]; !known || at < earlier {
+		times[token] = at
+	}
 }
 
 func (r *tourRecord) addBases(token string, asked []need, granted []claim) {
@@ -113,15 +129,17 @@ func (r *tourRecord) chain(token string) []claim {
 }
 
 // askedByEarlierPart reports whether a cancel of an earlier part reaches the last. It goes through a charge's captures and
-// refunds, and through the one amendment that it adopts, whose Commit never landed.
+// refunds, and through the one amendment that it adopts: one whose Commit never landed, and that nobody had seen committed when the cancel was sent.
 func (r *tourRecord) askedByEarlierPart(chain []claim) bool {
 	for i, base := range chain[1:] {
 		part := chain[i]
 		settles := len(slices.Concat(r.bases[chain[len(chain)-1].Token]...)) > 0 && part.Amount <= base.Amount
-		if adopted := i == 0 && !r.commitLanded[part.Token]; !settles && !adopted {
+		askedAt, asked := r.cancelSent[base.Token]
+		seenAt, seen := r.seenCommitted[part.Token]
+		if adopted := i == 0 && !r.commitLanded[part.Token] && (!seen || seenAt >= askedAt); !settles && !adopted {
 			return false
 		}
-		if r.cancelSent[base.Token] {
+		if asked {
 			return true
 		}
 	}

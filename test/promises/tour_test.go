@@ -80,3 +80,22 @@ func TestDoctoredToursAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelAdoptsNoAmendmentThatWasSeenCommittedBeforeIt(t *testing.T) {
+	room := claim{Token: "room", Intent: intent{Kind: "lodging"}, Amount: 30}
+	night := claim{Token: "night", Intent: room.Intent, Amount: 60, Follows: follows{Token: "room", How: amend}, Amended: []need{{"room"}}}
+	adopted := night
+	adopted.CommitSeq = 2
+	for seenAt, wanted := range map[time.Duration]bool{3: false, 5: true} {
+		err := errors.Join(checkTour([]event{
+			{Method: providerActed, Reply: reply{Claim: room}},
+			{Method: providerActed, Reply: reply{Claim: night}},
+			{Method: "Resolve", Sent: 2, Answered: seenAt, Outcome: ok, Request: request{Token: "night", Resolution: adopt}, Reply: reply{Claim: adopted}},
+			{Method: "Resolve", Sent: 4, Answered: 6, Outcome: unknown, Request: request{Token: "room", Resolution: cancel}},
+			{Method: providerUndid, Sent: 7, Answered: 7, Reply: reply{Claim: night}},
+		})...)
+		if strings.Contains(err.Error(), "cancelled unasked") == wanted {
+			t.Errorf("seen committed at %d, with a cancel sent at 4: %v", seenAt, err)
+		}
+	}
+}

@@ -33,7 +33,8 @@ type tourism struct {
 }
 
 type tokenRecord struct {
-	cancelAsked, replacementAsked bool
+	cancelAsked bool
+	replacers   []*v1.Attempt // Those that asked to replace it.
 	// pricedOn are the needs of an amendment that brought a charge to their price.
 	pricedOn []string
 	// When a Resolve to cancel it was first sent, and when it was first seen committed, by tourism.heard. 0 if never.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -21,7 +22,7 @@ func (a *actor) auditTours() {
 		standing := a.askOnTour(&v1.GetStandingRequest{Task: t.task}).GetGetStanding()
 		state := a.askOnTour(&v1.GetTaskRequest{Task: t.task}).GetGetTask()
 		for _, c := range state.Open {
-			t.auditLooseEnds(c)
+			t.auditLooseEnds(a, c)
 			c.Why, c.Remedy, c.StoppedStep = "", "", "" // No other answer has them.
 		}
 		t.auditBooks(standing, state)
@@ -149,7 +150,7 @@ func (t *tour) auditNeeds(c *v1.Claim, open []*v1.Claim) {
 }
 
 // auditLooseEnds demands that the vendors' books bear out each reason for which a claim is listed.
-func (t *tour) auditLooseEnds(c *v1.Claim) {
+func (t *tour) auditLooseEnds(a *actor, c *v1.Claim) {
 	d := t.deal(c.Token)
 	for _, end := range c.LooseEnds {
 		var right bool
@@ -157,7 +158,7 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 		case v1.LooseEnd_LOOSE_END_LOST, v1.LooseEnd_LOOSE_END_UNPAID:
 			right = !d.sale.stands() && !t.closure.GetCancel()
 		case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
-			right = d.sale.firm || len(d.sale.deals) > 1 || t.closeStoppedReplacement(d) // A stray amendment cannot be cancelled.
+			right = d.sale.firm || len(d.sale.deals) > 1 || t.closeStoppedReplacement(a, d) // A stray amendment cannot be cancelled.
 		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
@@ -174,9 +175,35 @@ func (t *tour) auditLooseEnds(c *v1.Claim) {
 	}
 }
 
-// closeStoppedReplacement reports whether a sale stands whose replacement was asked for, in a tour that was then closed keeping its effects.
-func (t *tour) closeStoppedReplacement(d *deal) bool {
-	return t.closure != nil && !t.closure.Cancel && t.token(d.token).replacementAsked && d.sale.stands()
+// closeStoppedReplacement reports whether a sale stands that was being cancelled when its tour was closed keeping its effects,
+// by an attempt that had asked to replace it. A replacement's answer may be lost, so only the history shows whether it began.
+func (t *tour) closeStoppedReplacement(a *actor, d *deal) bool {
+	if t.closure == nil || t.closure.Cancel || !d.sale.stands() {
+		return false
+	}
+	var began *v1.Event
+	for _, e := range a.historyOf(t.task) {
+		switch {
+		case e.Kind == v1.EventKind_EVENT_KIND_CLOSED:
+			return began != nil && slices.ContainsFunc(t.token(d.token).replacers, func(by *v1.Attempt) bool { return by.Step == began.Step && by.Epoch == began.Epoch })
+		case e.Kind != v1.EventKind_EVENT_KIND_MOVED || e.Claim.Token != d.token:
+		case e.Claim.State == v1.ClaimState_CLAIM_STATE_CANCELLING:
+			began = cmp.Or(began, e)
+		default:
+			began = nil
+		}
+	}
+	return false
+}
+
+func (a *actor) historyOf(task string) (events []*v1.Event) {
+	for cursor := uint64(0); ; {
+		request := &wire.Review{Kind: &wire.Review_History{History: &v1.GetHistoryRequest{Task: task, Cursor: cursor}}}
+		page := a.insist(a.reviewCommand(request)).GetReview().GetHistory()
+		if events, cursor = append(events, page.GetEvents()...), page.GetNextCursor(); cursor == 0 {
+			return events
+		}
+	}
 }
 
 // isFailedRefund reports whether a deal is a refund that came to nothing, of a sale that was then cancelled.

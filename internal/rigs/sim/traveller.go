@@ -164,7 +164,7 @@ func (g traveller) claimOf(w *wish) *v1.ClaimRequest {
 		g.seq++
 		r.Follows.Seq = g.seq
 		record := g.tour.token(w.base)
-		record.cancelAsked, record.replacementAsked = true, true
+		record.cancelAsked, record.replacers = true, append(record.replacers, g.attempt)
 	}
 	return r
 }
