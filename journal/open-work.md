@@ -21,8 +21,8 @@ Of the 73 complaints, 65 were payments with no `needs` that were listed as UNFOU
 and each of those tasks had an earlier effect that changed afterwards. Three closed tasks waited for a person, and five effects were listed as STEP_DIED.
 The four of those five that were read followed a release after UNDONE, as N104 now demands. The checker must learn both rules.
 
-An earlier run, without the upgrade step, also reported 14 acknowledged Begins as lost, and two effects that stood after a close that cancels. Its record was not kept.
-Its steps were still retrying during the last read, which the checker stamps after it has read the history. That would explain the Begins, but is not proven. Neither complaint came again.
+Without the upgrade step, that checker also reports acknowledged Begins as lost, and effects that stand after a close that cancels. Three runs had 30 and 2 of them. None was a loss.
+All 30 Begins were acknowledged after the checker had begun to read their task, and a second read showed all 30. Both effects were in doubt at a provider whose check cannot search, and were listed for a person.
 
 ## Checks that are looser than they could be
 

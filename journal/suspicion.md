@@ -118,12 +118,35 @@ In these runs a hand-back paused its partition for 6 to 30 ms, which is four syn
 31 to 139 ms. In one run, both survivors were then collecting garbage, and reading old entries on their loops. Ordering the successor to campaign before it has acknowledged
 the last entry would save one sync. I gave that up on paper: the old leader would be deposed before it had answered that entry's calls.
 
+## Repeated cuts
+
+Three nodes at 600 effects/s were cut off from each other in turn, ten times in a minute, for 0.6 to 4 s each. Clients still reached all of them.
+Each row is one run on a busy machine, and includes the rows above it. In the eighth cut the node led nothing.
+
+| | Every partition served again after, ms |
+| --- | --- |
+| Before | 90, 510, 519, 514, 479, 516, 511, 3, 521, 519 |
+| The first four changes below, beside three other clusters on the same cores | 345, 143, 168, 245, 229, 180, 173, 11, 181, 208 |
+| And an outage keeps the link's history | 69, 162, 166, 171, 171, 82, 80, 2, 64, 74 |
+
+I expected the probation to be the cause. The logs showed new leaders after about 170 ms in most cuts, so it was the smaller part.
+
+| Cause | Change |
+| --- | --- |
+| The node that was cut off kept its clients' calls, and sent them keep-alives, until it stepped down after 500 ms. | Once it suspects a majority, and one of those is 120 ms late, it resigns and answers `unavailable`. |
+| A peer on probation was never suspected, though it wins elections when another node fails. | It is suspected like any other. It is still handed nothing. |
+| A cut of one second counted as a delay of the link, so both ends then waited 750 ms or more. | A wait of over 400 ms is an outage, and is not learned. |
+| A peer that led nothing, or was resting, was not suspected. So a leader could not tell that it was alone. | Load at either end makes a link urgent. |
+| A link was treated as new for 10 s after an outage, with a patience of 120 ms. | Only a restart does that. |
+
+A member that has been silent for 300 ms does not count towards that majority. With one node of three down, a stall of the second would otherwise
+unseat all the leaders of the third, at the worst time.
+
 ## What is left
 
 - No run had every partition serving within 100 ms. The later of the two followers decides, and a collection raises its patience for some seconds. It could second a suspicion by the link's
   history alone, and the second in turn could ask after 20 ms. Neither was tried. Leaders serve about 20 ms after that, and the SDK needs 30 ms or more to leave its home.
 - A leader whose stutters have become a habit before any replaced it is waited for.
 - Only a member's neighbours report it. In a large cluster, a client with no stream to one of them waits 300 ms, as do unary calls.
-- A leader that is cut off from its peers still answers its clients' heartbeats, and steps down only after 500 ms.
 - `bench/stalls` begins its cases before a link has a history, so it does not test suspicion.
 - Each report is one message to every stream of a node. That was not measured with thousands of streams.

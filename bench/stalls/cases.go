@@ -13,6 +13,8 @@ type benchCase struct {
 	tenants    bool // The cluster has TLS and keys, and the bystanders have a namespace of their own.
 	memoryMiB  int  // If not 0, each node's limit.
 
+	// movesLeaders says that the case stops a node. Bystanders may then wait for its successors, up to failoverLimit.
+	movesLeaders bool
 	// prepare runs before the bystanders start, and returns the part that is measured.
 	prepare func(ctx context.Context, r *rig, n int) (work, error)
 }
@@ -79,6 +81,8 @@ var cases = []benchCase{
 		about: "%d dead attempt of a 5 s lease, whose leader pauses for 250 ms every 3 s"},
 	{name: "starved", size: 100_000, prepare: starved,
 		about: "%d callers with leases of 2 s, while one node runs a tenth of the time"},
+	{name: "stop-starved", size: 100_000, bystanders: true, tenants: true, movesLeaders: true, prepare: stopStarved,
+		about: "the same %d callers, and that node is stopped after 5 s"},
 	{name: "stop", size: 50_000, prepare: stopOverloaded,
 		about: "SIGTERM a node under %d callers, of whom a tenth list 1,000 effects"},
 	{name: "ulimit", size: 10_000, prepare: underUlimit,

@@ -72,20 +72,45 @@ func stutter(_ context.Context, r *rig, n int) (work, error) {
 }
 
 func starved(_ context.Context, r *rig, n int) (work, error) {
-	const lasting, pause, gap = 10 * time.Second, 90 * time.Millisecond, 10 * time.Millisecond
-	victim := func(ctx context.Context) (*localcluster.Node, error) { return r.cluster.Nodes[1], ctx.Err() }
+	return func(ctx context.Context) (figure string, err error) {
+		err = r.whileStarved(ctx, func() (err error) {
+			figure, err = r.surge(ctx, n)
+			return err
+		})
+		return figure, err
+	}, nil
+}
+
+func stopStarved(_ context.Context, r *rig, n int) (work, error) {
+	const starvedFor = 5 * time.Second
+	return func(ctx context.Context) (string, error) {
+		var stopping errgroup.Group
+		stopping.Go(func() error {
+			return errors.Join(r.whileStarved(ctx, func() error { return sleep(ctx, starvedFor) }), r.starvedNode().Terminate())
+		})
+		figure, err := r.surge(ctx, n)
+		return figure, errors.Join(err, stopping.Wait(), r.starvedNode().Start())
+	}, nil
+}
+
+func (r *rig) starvedNode() *localcluster.Node { return r.cluster.Nodes[1] }
+
+// whileStarved lets one node run a tenth of the time.
+func (r *rig) whileStarved(ctx context.Context, do func() error) error {
+	const pause, gap = 90 * time.Millisecond, 10 * time.Millisecond
+	victim := func(ctx context.Context) (*localcluster.Node, error) { return r.starvedNode(), ctx.Err() }
+	return whilePausing(ctx, pause, gap, victim, do)
+}
+
+// surge has callers book with leases of 2 s, and fails if any is fenced.
+func (r *rig) surge(ctx context.Context, callers int) (figure string, err error) {
+	const lasting = 10 * time.Second
 	bookBriefly := func(ctx context.Context, i int) error {
 		return book(ctx, r.client(i), client.Step{Task: name("task", i), Name: "book", Lease: 2 * time.Second})
 	}
-	return func(ctx context.Context) (string, error) {
-		var fenced atomic.Int64
-		var done int64
-		err := whilePausing(ctx, pause, gap, victim, func() (err error) {
-			done, err = repeat(ctx, n, lasting, countFenced(&fenced, bookBriefly))
-			return err
-		})
-		return fmt.Sprintf("%d of %d attempts fenced", fenced.Load(), done), errors.Join(err, noneFenced(fenced.Load()))
-	}, nil
+	var fenced atomic.Int64
+	done, err := repeat(ctx, callers, lasting, countFenced(&fenced, bookBriefly))
+	return fmt.Sprintf("%d of %d attempts fenced", fenced.Load(), done), errors.Join(err, noneFenced(fenced.Load()))
 }
 
 func frozenWorkers(_ context.Context, r *rig, n int) (work, error) {

@@ -12,6 +12,8 @@ import (
 const (
 	p99Limit   = 50 * time.Millisecond
 	worstLimit = 250 * time.Millisecond
+	// failoverLimit takes the place of both in a case that moves leaders.
+	failoverLimit = 500 * time.Millisecond
 )
 
 // An outcome is one case's line.
@@ -81,14 +83,18 @@ func measure(ctx context.Context, r *rig, c benchCase, n int, out *outcome) erro
 		return err
 	}
 	out.note("bystanders p99 %s worst %s (calm p99 %s, own delay %s)", ms(waits.P99), ms(waits.Worst), ms(waits.CalmP99), ms(waits.OwnDelay))
+	if waits.Failed > 0 {
+		out.miss(fmt.Errorf("%d bystanders failed: %s", waits.Failed, waits.Failure))
+	}
+	if c.movesLeaders {
+		out.miss(within("the worst wait", waits.Worst, failoverLimit))
+		return nil
+	}
 	out.note("%d elections", after-before)
 	out.miss(within("p99", waits.P99, p99Limit))
 	out.miss(within("the worst wait", waits.Worst, worstLimit))
 	if after > before {
 		out.miss(errors.New("leaders changed"))
-	}
-	if waits.Failed > 0 {
-		out.miss(fmt.Errorf("%d bystanders failed: %s", waits.Failed, waits.Failure))
 	}
 	return nil
 }

@@ -38,7 +38,8 @@ func (n *control) tickPeers() {
 	if sayBusy {
 		n.sayBusyAt = n.now + sayBusyEvery
 	}
-	n.observer.Strained = n.condition.Load().Strained
+	own := n.condition.Load()
+	n.observer.Strained, n.observer.Load = own.Strained, own.Load
 	for _, p := range n.Peers.All() {
 		if p.Tick(n.now, &n.observer) {
 			n.envelopeWithClock(p.ID).Ping = true

@@ -12,7 +12,7 @@ const (
 	// until the link has been watched for shortestHistory.
 	leastPatience, cautiousPatience = 25 * time.Millisecond, 120 * time.Millisecond
 	shortestHistory                 = 10 * time.Second
-	// leastLoad, in requests a second, is what a peer must be serving for its loss to be urgent.
+	// leastLoad, in requests a second, is what a peer or this node must be serving for the peer's loss to be urgent.
 	leastLoad = 20
 
 	// A peer is pinged once it has been quiet for this many of its usual gaps between envelopes. So
@@ -22,6 +22,9 @@ const (
 	// measureEvery is how often a link's envelopes are counted and its round trip is timed.
 	measureEvery = time.Second
 
+	// After a wait this long, the fixed timers would have begun an election. It is an outage of the peer or of this
+	// node, and no delay that patience should learn to outlast.
+	longestDelay = 400 * time.Millisecond
 	// A replaced leader that is back within this long has only stuttered, and may well do so again.
 	longestStutter = 2 * time.Second
 	// It is then unsteady until it has gone this long without a stutter. The time doubles with each
@@ -34,6 +37,8 @@ const (
 type Observer struct {
 	// Strained says that the node has been overloaded of late. An election would add to that.
 	Strained bool
+	// Load is the requests a second at its leaders, which wait if it is cut off from their followers.
+	Load int
 	// Eager has it suspect peers that have a short history or no load. Only a simulation sets it.
 	Eager bool
 
@@ -46,7 +51,7 @@ func (o *Observer) RanLate(now, by time.Duration) { o.delays.note(now, by) }
 
 // history is how a link has behaved.
 type history struct {
-	began  time.Duration // when the peer was first heard, or came back from an outage
+	began  time.Duration // when the peer was first heard, or came back from a restart
 	delays delays        // round trips, and waits for a sign of life
 
 	measureAt time.Duration
@@ -70,13 +75,17 @@ func newHistory(now time.Duration) history {
 func (p *Peer) learn(now time.Duration) {
 	waited := p.OwesFor(now)
 	switch {
-	case !p.EverHeard() || p.down || waited > longestStutter:
+	case !p.EverHeard() || p.down:
 		p.history = newHistory(now)
+	case waited > longestStutter:
+		p.unsteadyUntil, p.timedAt = 0, 0
 	case p.suspected && p.replaced.Load():
 		p.falseAlarm(now)
 	case p.unsteady(now) && waited > p.patience:
 		// Stutters stay out of the delays, or the first one after the probation would be waited out.
 		p.unsteadyUntil, p.timedAt = now+p.probation, 0
+	case waited > longestDelay:
+		p.timedAt = 0
 	default:
 		p.delays.note(now, waited) // A suspicion that no majority shared has only shown how late the link can be.
 	}
@@ -124,7 +133,7 @@ func (p *Peer) measure(now time.Duration, own *Observer) (ping bool) {
 // urgent reports whether many would be kept waiting by the loss of the peer.
 func (p *Peer) urgent(own *Observer) bool {
 	loaded := p.health.Load >= leastLoad && p.health.Load != RestingLoad
-	return p.Neighbour && (loaded || own.Eager)
+	return p.Neighbour && (loaded || own.Load >= leastLoad || own.Eager)
 }
 
 // pingAfter is how long the peer may be quiet before it is asked for a sign of life.
@@ -142,7 +151,8 @@ func (p *Peer) Suspect(now time.Duration, own *Observer) bool {
 	if p.suspected || p.OwesFor(now) < p.patience {
 		return false
 	}
-	excused := !p.EverHeard() || p.down || p.unsteady(now) || p.Status().Busy
+	// An unsteady peer is not excused. It is handed no leaderships, but wins them when another node fails.
+	excused := !p.EverHeard() || p.down || p.Status().Busy
 	p.suspected = p.urgent(own) && !excused
 	if p.suspected {
 		p.replaced.Store(false)

@@ -103,7 +103,16 @@ func TestHowSoonAQuietNeighbourIsSuspected(t *testing.T) {
 			w.hush(110 * ms)
 			w.talk(shortestHistory, loaded)
 		}},
-		"just back from an outage": {130 * ms, func(w *watched) {
+		"it was cut off for a second, 3 s ago": {40 * ms, func(w *watched) {
+			w.talk(shortestHistory, loaded)
+			w.hush(time.Second)
+			w.talk(3*time.Second, loaded)
+		}},
+		"idle, but its judge's leaders need it": {40 * ms, func(w *watched) {
+			w.own.Load = leastLoad
+			w.talk(shortestHistory, Health{})
+		}},
+		"just back from an outage": {40 * ms, func(w *watched) {
 			w.talk(shortestHistory, loaded)
 			w.hush(2 * longestStutter)
 			w.talk(3*time.Second, loaded)
@@ -126,8 +135,8 @@ func TestEachFalseAlarmDoublesTheProbation(t *testing.T) {
 		}
 		w.Announce()
 		w.talk(probation/2, loaded)
-		if w.hush(300*time.Millisecond) != 0 {
-			t.Fatalf("it is suspected during its probation of %v", probation)
+		if w.hush(300*time.Millisecond) == 0 {
+			t.Fatalf("it is not suspected during its probation of %v", probation)
 		}
 		w.talk(probation-tick, loaded)
 		if !w.Status().Unsteady {

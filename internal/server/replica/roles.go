@@ -135,6 +135,17 @@ func (r *Replica) Suspect(id uint64) {
 	}
 }
 
+// Resign has a leader step down whose followers are probably out of reach. It campaigns at once, so if the guess is
+// wrong it leads again as soon as they hear it.
+func (r *Replica) Resign() {
+	if !r.running() || !r.leads() {
+		return
+	}
+	r.raft.Resign()
+	r.Flush(false)
+	r.timer.CampaignNow()
+}
+
 // campaign first hears what Raft has decided in this pass. It may just have won a round, or granted a rival's.
 func (r *Replica) campaign() {
 	r.Flush(false)

@@ -157,7 +157,7 @@ func (s *Shard) checkList(list *forwardList) {
 			s.doubtTarget(c)
 			s.recall(c)
 			s.giveUp(c)
-		case c.group != nil && (s.avoids(c.group, c.target.ID) || s.deposed(c.group, c.target.ID) && !s.behindTransfer(c)):
+		case c.group != nil && (s.avoids(c.group, c.target.ID) || s.justCutOff(c.group) || s.deposed(c.group, c.target.ID) && !s.behindTransfer(c)):
 			s.resend(c)
 		default:
 			list.ids = append(list.ids, id)

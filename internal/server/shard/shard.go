@@ -125,6 +125,7 @@ func (s *Shard) tick() {
 	s.tickLoad()
 	s.tickScheduler()
 	s.tickRounds()
+	s.resignIfCutOff()
 	// They take turns at being first, and so at the credit for followers that are behind.
 	first := int(s.clock.Now / loop.TickEvery)
 	for i := 0; i < len(s.replicas); i++ {

@@ -82,15 +82,3 @@ func (s *Shard) avoids(g *group, member uint64) bool {
 	}
 	return status.Suspected && g.replica == nil
 }
-
-// cutOff reports whether this node hears no majority of a group. Its clients should then
-// try another node rather than wait here.
-func (s *Shard) cutOff(g *group) bool {
-	replicas, heard := s.dir.Replicas(g.id), 0
-	for _, id := range replicas {
-		if !s.Silent(id) {
-			heard++
-		}
-	}
-	return heard <= len(s.dir.Placements[g.id].Target)/2
-}
