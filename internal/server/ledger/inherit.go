@@ -7,6 +7,9 @@ import (
 // A new claim takes some things over from the effect whose place it will have. Otherwise a small
 // refund would take a charge for no room off the list, and a new charge would undo the refund.
 
+// ofTheWholeSale are the flags that each part of a sale passes to the next, at that one's grant and again at its commit.
+const ofTheWholeSale = flagCancelRefused | flagWrittenOff | flagContradicted | flagPartFailed | flagRefundUnclear
+
 // An inheritance is what a claim's first status gets of that.
 type inheritance struct {
 	flags  flags
@@ -31,7 +34,7 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inher
 	}
 	base, amends := x.baseOf(c), n.how == relAmends
 	if amends {
-		in.flags = base.flags & (flagCancelRefused | flagWrittenOff | flagContradicted | flagPartFailed | flagRefundUnclear)
+		in.flags = base.flags & ofTheWholeSale
 	}
 	if amends && len(needs) == 0 {
 		bases = x.standingNeeds(base)

@@ -249,11 +249,8 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 		return
 	}
 	base := x.claimAt(n.follows)
-	if n.how == relAmends && (base.state != committed || base.flags.has(flagDisputed)) {
-		// The call has changed an effect that ended meanwhile, wholly or in part.
-		f := x.move(c, c.state, causeNoted)
-		f.status.flags |= flagDisputed
-		x.record(&f, nil, c)
+	if n.how == relAmends {
+		x.passOnDoubts(base, c)
 	}
 	if base.state != committed {
 		if n.how != relAmends {
@@ -275,6 +272,19 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 	x.record(&f, nil, base)
 	if n.how == relAmends {
 		x.oweHeir(base.step, base.at)
+	}
+}
+
+// passOnDoubts gives an amendment what has been learnt of its base while its call was under way.
+func (x *call) passOnDoubts(base, c *claim) {
+	doubts := base.flags & ofTheWholeSale &^ c.flags
+	if base.state != committed || base.flags.has(flagDisputed) {
+		doubts |= flagDisputed // The call has changed an effect that ended meanwhile, wholly or in part.
+	}
+	if doubts != 0 {
+		f := x.move(c, c.state, causeNoted)
+		f.status.flags |= doubts
+		x.record(&f, nil, c)
 	}
 }
 
