@@ -184,12 +184,15 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 	if s.live() {
 		x.end(s, causeTakenOver, nil)
 	}
-	handed := s.linked(linkRelies)
+	handed, parts := s.linked(linkRelies), x.handedParts(s)
 	x.grantAttempt(s, r)
 	if reopens {
 		x.note(s.began, 0, &wire.Note{Reopened: true})
 	} else {
 		x.goOnCounting(s, handed)
+		for _, part := range parts {
+			x.countOnPart(s, part)
+		}
 	}
 	x.oweHeirs(s)
 	return x.beginResult(s, r)

@@ -372,6 +372,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 		x.record(&fact{kind: factSequenced, attempt: s.began, claim: effect.at, number: r.Seq}, s, nil)
 	}
 	part := v.repeated
+	x.countOnPart(s, part)
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r)
 	usesUp := part != nil && s.awaitsRepeat(part) && !decidesItself(r) // A client that decides for itself may have repeated it, and left it open.
 	if part != nil && couldPassForNew && (usesUp || s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {

@@ -144,6 +144,7 @@ func (t rulebook) priceSale(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 // statesOtherwise reports whether a claim and a request name different purposes or currencies.
 func (c *claim) statesOtherwise(terms *v1.Terms) bool {
 	a, b := c.purpose(), terms.GetPurpose()
-	eitherFollowsUp := isFollowUp(a) || isFollowUp(b)
-	return a != b && (eitherFollowsUp || a != unstated && b != unstated) || !sameCurrency(c.currency(), terms.GetCurrency())
+	// A call with no purpose may be a booking or a charge. It is no repeat of a hold, which has paid nothing.
+	mustBeStated := isFollowUp(a) || isFollowUp(b) || a == purposeHold
+	return a != b && (mustBeStated || a != unstated && b != unstated) || !sameCurrency(c.currency(), terms.GetCurrency())
 }

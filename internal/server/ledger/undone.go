@@ -40,6 +40,9 @@ func (t rulebook) lostEffects(s *step) (lost []*claim) {
 			break
 		}
 	}
+	if len(lost) == 0 {
+		return t.partsFailedSince(s)
+	}
 	return lost
 }
 

@@ -1,0 +1,33 @@
+package ledger
+
+import "slices"
+
+// A sale has refunds of 80 and 10. A second chat asks for the 80 by its key, is handed it, and finishes. That step counts on the
+// sale, whose last part is the 10. It must also remember the 80, since its result is untrue if that one fails.
+
+// countOnPart takes the part of an effect that a call was handed, or nil.
+func (x *call) countOnPart(s *step, part *claim) {
+	if part != nil && part.state == amended && isFollowUp(part.purpose()) && part.stepName != s.name {
+		x.link(s, linkHandedPart, part)
+	}
+}
+
+func (t rulebook) handedParts(s *step) (parts []*claim) {
+	if t.graph == nil {
+		return nil
+	}
+	for _, at := range s.linked(linkHandedPart) {
+		if t.graph.amendedBy(at) == 0 {
+			continue
+		}
+		if part := t.claimAt(at); part.stepName != s.name {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// partsFailedSince returns those that a finished step was handed, and that have failed since it finished.
+func (t rulebook) partsFailedSince(s *step) []*claim {
+	return slices.DeleteFunc(t.handedParts(s), func(part *claim) bool { return part.last < s.result || !t.failedForGood(part) })
+}
