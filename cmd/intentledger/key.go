@@ -8,7 +8,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/frontend"
+	"intentledger/internal/server/rights"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -18,12 +18,14 @@ func runKey(ctx context.Context, args []string) error {
 	return dispatch(ctx, "intentledger key", []command{
 		{"create", "make a key and print its secret, once", runKeyCreate},
 		{"list", "list the keys that you administer", runKeyList},
+		{"narrow", "take rights or time from a key", runKeyNarrow},
 		{"revoke", "end a key for good", runKeyRevoke},
 		{"confirm", "let suspended keys work again", runKeyConfirm},
 	}, args)
 }
 
 const keyCreateHelp = `Usage: intentledger key create NAME --role reader|agent|operator [--namespace NS]
+                               [--allow ACTION,...[:PROVIDER,...]]... [--must-use-budget] [--expires TIME]
 
 Makes a key, and prints its secret on standard output. The cluster keeps only a hash.
 
@@ -31,7 +33,10 @@ A reader reads its namespace's tasks. An agent also works on them. An operator a
 providers, settles claims by hand and manages the namespace's keys. An operator of the
 namespace '*' administers the whole cluster.
 
+` + scopeHelp + `
+
 Examples:
+  intentledger key create hotel-agent --role agent --allow claim,amend,cancel,chores:hotels --expires 90d
   (umask 077; intentledger key create booking-workers --role agent --namespace travel > workers.key)
   intentledger key create on-call --role operator --namespace '*'`
 
@@ -40,6 +45,7 @@ func runKeyCreate(ctx context.Context, args []string) error {
 	node := addClientFlags(f, keyTimeout)
 	roleName := f.String("role", "", "`ROLE`: reader, agent or operator")
 	namespace := f.String("namespace", "", "the key's namespace, `NS` (default: the one that your own key works in)")
+	limits := addKeyLimits(f)
 	name, err := f.parseName(args, "key", "role")
 	if err != nil {
 		return err
@@ -48,13 +54,19 @@ func runKeyCreate(ctx context.Context, args []string) error {
 	if role == v1.Role_ROLE_UNSPECIFIED {
 		return f.mistake("--role must be reader, agent or operator")
 	}
+	scope, err := limits.scope(f)
+	if err != nil {
+		return err
+	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		created, err := client.Admin.CreateKey(ctx, &v1.CreateKeyRequest{Name: name, Namespace: *namespace, Role: role})
+		created, err := client.Admin.CreateKey(ctx, &v1.CreateKeyRequest{
+			Name: name, Namespace: *namespace, Role: role, Scope: scope, ExpiresAtMs: limits.expiresAtMs,
+		})
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(os.Stderr, "Created the %s key %s in the namespace %s. Its secret is shown only now.\n",
-			frontend.RoleName(role), name, created.Key.GetNamespace())
+			rights.RoleName(role), name, created.Key.GetNamespace())
 		_, err = fmt.Println(created.Secret)
 		return err
 	})
@@ -83,16 +95,18 @@ func runKeyList(ctx context.Context, args []string) error {
 			return printJSON(listed)
 		}
 		w := newTable()
-		fmt.Fprintln(w, "NAME\tNAMESPACE\tROLE\tSTATE\tMADE BY")
+		fmt.Fprintln(w, "NAME\tNAMESPACE\tROLE\tSTATE\tMADE BY\tEXPIRES\tMAY ONLY")
 		for _, k := range listed.Keys {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", k.Name, k.Namespace, frontend.RoleName(k.Role), keyState(k), k.MadeBy)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", k.Name, k.Namespace, rights.RoleName(k.Role), keyState(k), k.MadeBy,
+				either(k.ExpiresAtMs == 0, "", clock(k.ExpiresAtMs)), either(k.Scope == nil, "", plain(rights.Words(k.Scope))))
 		}
 		return w.Flush()
 	})
 }
 
 func keyState(k *v1.Key) string {
-	return either(k.Revoked, "revoked", either(k.Suspended, "suspended", "active"))
+	expired := k.ExpiresAtMs != 0 && k.ExpiresAtMs <= time.Now().UnixMilli()
+	return either(k.Revoked, "revoked", either(expired, "expired", either(k.Suspended, "suspended", "active")))
 }
 
 const keyRevokeHelp = `Usage: intentledger key revoke NAME [--descendants suspend|keep]

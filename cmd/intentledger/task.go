@@ -248,7 +248,13 @@ func printEvents(events []*v1.Event, asJSON bool) error {
 		if len(e.Payload) > 0 {
 			text += "  " + excerpt(e.Payload, 120)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\n", clock(e.AtMs), attempt, text)
+		if e.PayloadWithheld {
+			text += "  (your key may not see the payload)"
+		}
+		if e.KeyId != 0 {
+			attempt += " by " + plain(e.Actor)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", clock(e.AtMs), strings.TrimPrefix(attempt, "- "), text)
 	}
 	return w.Flush()
 }

@@ -114,3 +114,24 @@ test("a page that stays while another namespace's loads acts in its own", async 
   assert.deepEqual(closed, [true, false]);
   await sees(page, "order-7 in shop is closed");
 });
+
+test("an operator reads the audit log, and a timeline names its keys and withholds payloads", async (t) => {
+  const scope = { rights: [{ action: "ACTION_READ", providers: ["<b>cars</b>"] }] };
+  const { secret } = await root.call("Admin/CreateKey", { name: "car-desk", role: "ROLE_READER", namespace: "travel", scope });
+  const { attempt } = await operator.call("Ledger/Begin", { task: "trip-2", step: "pay", attemptId: "a" });
+  await operator.call("Ledger/Finish", { attempt, result: btoa("card 4242") });
+  const page = await open(t, "");
+  await signIn(page, operator.key);
+  await page.getByRole("link", { name: "Audit log" }).click();
+  await sees(page, "created with the reader role; it may read:<b>cars</b>");
+  assert.equal(await page.getByText("neighbour").count(), 0);
+  await shoot(page, "audit");
+
+  const narrow = await open(t, taskHash("trip-2"));
+  await signIn(narrow, secret);
+  await sees(narrow, "by the key on-call");
+  await sees(narrow, "your key may not see the result");
+  assert.equal(await narrow.getByText("4242").count(), 0);
+  await narrow.getByRole("link", { name: "Audit log" }).click();
+  await sees(narrow, "needs the operator role");
+});

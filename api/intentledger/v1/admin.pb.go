@@ -1257,7 +1257,9 @@ type Key struct {
 	Revoked   bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// It works again once it is confirmed. It came from a backup, or from a key that has been revoked.
 	Suspended     bool   `protobuf:"varint,80,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	MadeBy        string `protobuf:"bytes,81,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"` // The name of the key that created it. Empty for a first key, or one from before level 5.
+	MadeBy        string `protobuf:"bytes,81,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`                    // The name of the key that created it. Empty for a first key, or one from before level 5.
+	Scope         *Scope `protobuf:"bytes,125,opt,name=scope,proto3" json:"scope,omitempty"`                                   // Absent: it may do all that its role may.
+	ExpiresAtMs   int64  `protobuf:"varint,126,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // Unix time, or 0 for never.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,11 +1336,28 @@ func (x *Key) GetMadeBy() string {
 	return ""
 }
 
+func (x *Key) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *Key) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 type CreateKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Role          Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=intentledger.v1.Role" json:"role,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Namespace string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Role      Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=intentledger.v1.Role" json:"role,omitempty"`
+	// These need cluster level 5.
+	Scope         *Scope `protobuf:"bytes,125,opt,name=scope,proto3" json:"scope,omitempty"`
+	ExpiresAtMs   int64  `protobuf:"varint,126,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // No later than that of the caller's own key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1413,20 @@ func (x *CreateKeyRequest) GetRole() Role {
 	return Role_ROLE_UNSPECIFIED
 }
 
+func (x *CreateKeyRequest) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *CreateKeyRequest) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 type CreateKeyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1446,6 +1479,118 @@ func (x *CreateKeyResponse) GetSecret() string {
 	return ""
 }
 
+type NarrowKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Scope         *Scope                 `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`                                   // Absent: as it is. It is refused if it allows anything that the key may not do now.
+	ExpiresAtMs   int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // 0: as it is. A later time than the key has is refused.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NarrowKeyRequest) Reset() {
+	*x = NarrowKeyRequest{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NarrowKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NarrowKeyRequest) ProtoMessage() {}
+
+func (x *NarrowKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NarrowKeyRequest.ProtoReflect.Descriptor instead.
+func (*NarrowKeyRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NarrowKeyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NarrowKeyRequest) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *NarrowKeyRequest) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+type NarrowKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Unreached     []string               `protobuf:"bytes,2,rep,name=unreached,proto3" json:"unreached,omitempty"` // As in RevokeKeyResponse.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NarrowKeyResponse) Reset() {
+	*x = NarrowKeyResponse{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NarrowKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NarrowKeyResponse) ProtoMessage() {}
+
+func (x *NarrowKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NarrowKeyResponse.ProtoReflect.Descriptor instead.
+func (*NarrowKeyResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *NarrowKeyResponse) GetKey() *Key {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *NarrowKeyResponse) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
 type RevokeKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1458,7 +1603,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1615,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1628,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -1510,7 +1655,7 @@ type RevokeKeyResponse struct {
 
 func (x *RevokeKeyResponse) Reset() {
 	*x = RevokeKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1667,7 @@ func (x *RevokeKeyResponse) String() string {
 func (*RevokeKeyResponse) ProtoMessage() {}
 
 func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1680,7 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeKeyResponse) GetUnreached() []string {
@@ -1561,7 +1706,7 @@ type ConfirmKeyRequest struct {
 
 func (x *ConfirmKeyRequest) Reset() {
 	*x = ConfirmKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1718,7 @@ func (x *ConfirmKeyRequest) String() string {
 func (*ConfirmKeyRequest) ProtoMessage() {}
 
 func (x *ConfirmKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1731,7 @@ func (x *ConfirmKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmKeyRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmKeyRequest) GetName() string {
@@ -1604,7 +1749,7 @@ type ConfirmKeyResponse struct {
 
 func (x *ConfirmKeyResponse) Reset() {
 	*x = ConfirmKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1761,7 @@ func (x *ConfirmKeyResponse) String() string {
 func (*ConfirmKeyResponse) ProtoMessage() {}
 
 func (x *ConfirmKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1774,7 @@ func (x *ConfirmKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmKeyResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type ListKeysRequest struct {
@@ -1640,7 +1785,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1797,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1810,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type ListKeysResponse struct {
@@ -1677,7 +1822,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1834,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1847,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1716,7 +1861,7 @@ var File_intentledger_v1_admin_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/stream.proto\"c\n" +
+	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"c\n" +
 	"\vInitRequest\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
@@ -1805,21 +1950,32 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\rDrainResponse\"#\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
-	"\x0eRemoveResponse\"\xb3\x01\n" +
+	"\x0eRemoveResponse\"\x85\x02\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12)\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x15.intentledger.v1.RoleR\x04role\x12\x18\n" +
 	"\arevoked\x18\x04 \x01(\bR\arevoked\x12\x1c\n" +
 	"\tsuspended\x18P \x01(\bR\tsuspended\x12\x17\n" +
-	"\amade_by\x18Q \x01(\tR\x06madeBy\"o\n" +
+	"\amade_by\x18Q \x01(\tR\x06madeBy\x12,\n" +
+	"\x05scope\x18} \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x12\"\n" +
+	"\rexpires_at_ms\x18~ \x01(\x03R\vexpiresAtMs\"\xc1\x01\n" +
 	"\x10CreateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12)\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x15.intentledger.v1.RoleR\x04role\"S\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x15.intentledger.v1.RoleR\x04role\x12,\n" +
+	"\x05scope\x18} \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x12\"\n" +
+	"\rexpires_at_ms\x18~ \x01(\x03R\vexpiresAtMs\"S\n" +
 	"\x11CreateKeyResponse\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\"k\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"x\n" +
+	"\x10NarrowKeyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x05scope\x18\x02 \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x12\"\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"Y\n" +
+	"\x11NarrowKeyResponse\x12&\n" +
+	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x1c\n" +
+	"\tunreached\x18\x02 \x03(\tR\tunreached\"k\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x10keep_descendants\x18P \x01(\bH\x00R\x0fkeepDescendants\x88\x01\x01B\x13\n" +
@@ -1842,7 +1998,7 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\vROLE_READER\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_AGENT\x10\x02\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x032\x9c\x06\n" +
+	"\rROLE_OPERATOR\x10\x032\xc4\a\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1c.intentledger.v1.InitRequest\x1a\x1d.intentledger.v1.InitResponse\x12I\n" +
 	"\x06Status\x12\x1e.intentledger.v1.StatusRequest\x1a\x1f.intentledger.v1.StatusResponse\x12F\n" +
@@ -1851,10 +2007,12 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x05Drain\x12\x1d.intentledger.v1.DrainRequest\x1a\x1e.intentledger.v1.DrainResponse\x12I\n" +
 	"\x06Remove\x12\x1e.intentledger.v1.RemoveRequest\x1a\x1f.intentledger.v1.RemoveResponse\x12R\n" +
 	"\tCreateKey\x12!.intentledger.v1.CreateKeyRequest\x1a\".intentledger.v1.CreateKeyResponse\x12R\n" +
+	"\tNarrowKey\x12!.intentledger.v1.NarrowKeyRequest\x1a\".intentledger.v1.NarrowKeyResponse\x12R\n" +
 	"\tRevokeKey\x12!.intentledger.v1.RevokeKeyRequest\x1a\".intentledger.v1.RevokeKeyResponse\x12U\n" +
 	"\n" +
 	"ConfirmKey\x12\".intentledger.v1.ConfirmKeyRequest\x1a#.intentledger.v1.ConfirmKeyResponse\x12O\n" +
-	"\bListKeys\x12 .intentledger.v1.ListKeysRequest\x1a!.intentledger.v1.ListKeysResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
+	"\bListKeys\x12 .intentledger.v1.ListKeysRequest\x1a!.intentledger.v1.ListKeysResponse\x12R\n" +
+	"\tListAudit\x12!.intentledger.v1.ListAuditRequest\x1a\".intentledger.v1.ListAuditResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_intentledger_v1_admin_proto_rawDescOnce sync.Once
@@ -1869,7 +2027,7 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_intentledger_v1_admin_proto_goTypes = []any{
 	(HoldState)(0),              // 0: intentledger.v1.HoldState
 	(Role)(0),                   // 1: intentledger.v1.Role
@@ -1894,56 +2052,69 @@ var file_intentledger_v1_admin_proto_goTypes = []any{
 	(*Key)(nil),                 // 20: intentledger.v1.Key
 	(*CreateKeyRequest)(nil),    // 21: intentledger.v1.CreateKeyRequest
 	(*CreateKeyResponse)(nil),   // 22: intentledger.v1.CreateKeyResponse
-	(*RevokeKeyRequest)(nil),    // 23: intentledger.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil),   // 24: intentledger.v1.RevokeKeyResponse
-	(*ConfirmKeyRequest)(nil),   // 25: intentledger.v1.ConfirmKeyRequest
-	(*ConfirmKeyResponse)(nil),  // 26: intentledger.v1.ConfirmKeyResponse
-	(*ListKeysRequest)(nil),     // 27: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),    // 28: intentledger.v1.ListKeysResponse
-	(*Member)(nil),              // 29: intentledger.v1.Member
+	(*NarrowKeyRequest)(nil),    // 23: intentledger.v1.NarrowKeyRequest
+	(*NarrowKeyResponse)(nil),   // 24: intentledger.v1.NarrowKeyResponse
+	(*RevokeKeyRequest)(nil),    // 25: intentledger.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil),   // 26: intentledger.v1.RevokeKeyResponse
+	(*ConfirmKeyRequest)(nil),   // 27: intentledger.v1.ConfirmKeyRequest
+	(*ConfirmKeyResponse)(nil),  // 28: intentledger.v1.ConfirmKeyResponse
+	(*ListKeysRequest)(nil),     // 29: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),    // 30: intentledger.v1.ListKeysResponse
+	(*Member)(nil),              // 31: intentledger.v1.Member
+	(*Scope)(nil),               // 32: intentledger.v1.Scope
+	(*ListAuditRequest)(nil),    // 33: intentledger.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),   // 34: intentledger.v1.ListAuditResponse
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
-	29, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
+	31, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
 	6,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
 	8,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
 	8,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
 	10, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	29, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	31, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
 	7,  // 6: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
 	9,  // 7: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
 	0,  // 8: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
 	15, // 9: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
 	15, // 10: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
 	1,  // 11: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
-	1,  // 12: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
-	20, // 13: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	20, // 14: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
-	20, // 15: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
-	2,  // 16: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
-	4,  // 17: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
-	11, // 18: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	13, // 19: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
-	16, // 20: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
-	18, // 21: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	21, // 22: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	23, // 23: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	25, // 24: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
-	27, // 25: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	3,  // 26: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	5,  // 27: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	12, // 28: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	14, // 29: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
-	17, // 30: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	19, // 31: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	22, // 32: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	24, // 33: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	26, // 34: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
-	28, // 35: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	32, // 12: intentledger.v1.Key.scope:type_name -> intentledger.v1.Scope
+	1,  // 13: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
+	32, // 14: intentledger.v1.CreateKeyRequest.scope:type_name -> intentledger.v1.Scope
+	20, // 15: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
+	32, // 16: intentledger.v1.NarrowKeyRequest.scope:type_name -> intentledger.v1.Scope
+	20, // 17: intentledger.v1.NarrowKeyResponse.key:type_name -> intentledger.v1.Key
+	20, // 18: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
+	20, // 19: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	2,  // 20: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
+	4,  // 21: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
+	11, // 22: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
+	13, // 23: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
+	16, // 24: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	18, // 25: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	21, // 26: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	23, // 27: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
+	25, // 28: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	27, // 29: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
+	29, // 30: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	33, // 31: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
+	3,  // 32: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 33: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	12, // 34: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	14, // 35: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	17, // 36: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	19, // 37: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	22, // 38: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	24, // 39: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
+	26, // 40: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	28, // 41: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
+	30, // 42: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	34, // 43: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
+	32, // [32:44] is the sub-list for method output_type
+	20, // [20:32] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_admin_proto_init() }
@@ -1951,16 +2122,17 @@ func file_intentledger_v1_admin_proto_init() {
 	if File_intentledger_v1_admin_proto != nil {
 		return
 	}
+	file_intentledger_v1_rights_proto_init()
 	file_intentledger_v1_stream_proto_init()
 	file_intentledger_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_intentledger_v1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_intentledger_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_admin_proto_rawDesc), len(file_intentledger_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -557,20 +557,24 @@ type Event struct {
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Claim *Claim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"` // As it was afterwards, without request and receipt.
 	// DECIDED: the value. GRANTED: the request. MOVED: the receipt, if this brought one. ENDED: the result.
-	Payload       []byte          `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
-	Key           string          `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`                                        // DECIDED. A later decision with the same step and key replaces it.
-	LeaseMs       uint32          `protobuf:"varint,10,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`               // BEGAN.
-	Rank          uint64          `protobuf:"varint,11,opt,name=rank,proto3" json:"rank,omitempty"`                                    // BEGAN.
-	Outcome       Outcome         `protobuf:"varint,12,opt,name=outcome,proto3,enum=intentledger.v1.Outcome" json:"outcome,omitempty"` // With CAUSE_FINDING.
-	Fee           int64           `protobuf:"varint,13,opt,name=fee,proto3" json:"fee,omitempty"`                                      // With OUTCOME_CANCELLED.
-	Manual        bool            `protobuf:"varint,14,opt,name=manual,proto3" json:"manual,omitempty"`                                // The finding was stated by hand.
-	Actor         string          `protobuf:"bytes,15,opt,name=actor,proto3" json:"actor,omitempty"`                                   // The name of the key that settled by hand, or closed.
-	Note          string          `protobuf:"bytes,16,opt,name=note,proto3" json:"note,omitempty"`                                     // And why.
-	Settings      *SetTaskRequest `protobuf:"bytes,17,opt,name=settings,proto3" json:"settings,omitempty"`                             // SET, with the version that they got.
-	Text          string          `protobuf:"bytes,18,opt,name=text,proto3" json:"text,omitempty"`                                     // The event in words, without its time, attempt and payload. It holds users' text.
-	Related       string          `protobuf:"bytes,19,opt,name=related,proto3" json:"related,omitempty"`                               // RELATED: the token of the effect that the claim needs or follows.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Payload []byte  `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
+	Key     string  `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`                                        // DECIDED. A later decision with the same step and key replaces it.
+	LeaseMs uint32  `protobuf:"varint,10,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`               // BEGAN.
+	Rank    uint64  `protobuf:"varint,11,opt,name=rank,proto3" json:"rank,omitempty"`                                    // BEGAN.
+	Outcome Outcome `protobuf:"varint,12,opt,name=outcome,proto3,enum=intentledger.v1.Outcome" json:"outcome,omitempty"` // With CAUSE_FINDING.
+	Fee     int64   `protobuf:"varint,13,opt,name=fee,proto3" json:"fee,omitempty"`                                      // With OUTCOME_CANCELLED.
+	Manual  bool    `protobuf:"varint,14,opt,name=manual,proto3" json:"manual,omitempty"`                                // The finding was stated by hand.
+	// The name of the key that caused it. Empty if the ledger acted by itself, as when a lease runs out. Below cluster
+	// level 5, and without keys, only manual findings and closes have one.
+	Actor           string          `protobuf:"bytes,15,opt,name=actor,proto3" json:"actor,omitempty"`
+	KeyId           uint32          `protobuf:"fixed32,125,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`                              // What the history stores of that key: the first four bytes of its SHA-256, big-endian.
+	PayloadWithheld bool            `protobuf:"varint,126,opt,name=payload_withheld,json=payloadWithheld,proto3" json:"payload_withheld,omitempty"` // The caller's key may not see the payload.
+	Note            string          `protobuf:"bytes,16,opt,name=note,proto3" json:"note,omitempty"`                                                // Why it was settled by hand, or closed.
+	Settings        *SetTaskRequest `protobuf:"bytes,17,opt,name=settings,proto3" json:"settings,omitempty"`                                        // SET, with the version that they got.
+	Text            string          `protobuf:"bytes,18,opt,name=text,proto3" json:"text,omitempty"`                                                // The event in words, without its time, attempt and payload. It holds users' text.
+	Related         string          `protobuf:"bytes,19,opt,name=related,proto3" json:"related,omitempty"`                                          // RELATED: the token of the effect that the claim needs or follows.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -706,6 +710,20 @@ func (x *Event) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *Event) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Event) GetPayloadWithheld() bool {
+	if x != nil {
+		return x.PayloadWithheld
+	}
+	return false
 }
 
 func (x *Event) GetNote() string {
@@ -2221,7 +2239,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x12GetHistoryResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.intentledger.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\x04R\n" +
-	"nextCursor\"\xb0\x04\n" +
+	"nextCursor\"\xf2\x04\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12.\n" +
@@ -2238,7 +2256,9 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\aoutcome\x18\f \x01(\x0e2\x18.intentledger.v1.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03fee\x18\r \x01(\x03R\x03fee\x12\x16\n" +
 	"\x06manual\x18\x0e \x01(\bR\x06manual\x12\x14\n" +
-	"\x05actor\x18\x0f \x01(\tR\x05actor\x12\x12\n" +
+	"\x05actor\x18\x0f \x01(\tR\x05actor\x12\x15\n" +
+	"\x06key_id\x18} \x01(\aR\x05keyId\x12)\n" +
+	"\x10payload_withheld\x18~ \x01(\bR\x0fpayloadWithheld\x12\x12\n" +
 	"\x04note\x18\x10 \x01(\tR\x04note\x12;\n" +
 	"\bsettings\x18\x11 \x01(\v2\x1f.intentledger.v1.SetTaskRequestR\bsettings\x12\x12\n" +
 	"\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n" +

@@ -5,6 +5,7 @@
 package ledgerv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -122,6 +123,8 @@ func (m *Event) CloneVT() *Event {
 	r.Fee = m.Fee
 	r.Manual = m.Manual
 	r.Actor = m.Actor
+	r.KeyId = m.KeyId
+	r.PayloadWithheld = m.PayloadWithheld
 	r.Note = m.Note
 	r.Settings = m.Settings.CloneVT()
 	r.Text = m.Text
@@ -791,6 +794,12 @@ func (this *Event) EqualVT(that *Event) bool {
 		return false
 	}
 	if this.Related != that.Related {
+		return false
+	}
+	if this.KeyId != that.KeyId {
+		return false
+	}
+	if this.PayloadWithheld != that.PayloadWithheld {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1739,6 +1748,26 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PayloadWithheld {
+		i--
+		if m.PayloadWithheld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.KeyId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.KeyId))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xed
 	}
 	if len(m.Related) > 0 {
 		i -= len(m.Related)
@@ -3428,6 +3457,12 @@ func (m *Event) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KeyId != 0 {
+		n += 6
+	}
+	if m.PayloadWithheld {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5002,6 +5037,36 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Related = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 125:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyId", wireType)
+			}
+			m.KeyId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadWithheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PayloadWithheld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9687,6 +9752,36 @@ func (m *Event) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Related = stringValue
 			iNdEx = postIndex
+		case 125:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyId", wireType)
+			}
+			m.KeyId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadWithheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PayloadWithheld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ package apikey
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"strings"
 )
@@ -20,6 +21,9 @@ const (
 // A Hash is all that a node keeps of a key. A secret has 256 random bits, so a slow or
 // salted hash would add nothing.
 type Hash [sha256.Size]byte
+
+// ID is what a history stores of the key that caused an event. It is 0 for the zero Hash.
+func (h Hash) ID() uint32 { return binary.BigEndian.Uint32(h[:]) }
 
 // New returns a fresh secret.
 func New() string {

@@ -27,6 +27,7 @@ func (a *actor) audit() {
 	for _, t := range a.trips {
 		a.auditTrip(t)
 		a.auditClosure(t)
+		a.auditKeys(t)
 	}
 	a.auditTours()
 	a.auditBills()

@@ -186,7 +186,7 @@ func (w *world) command(request any) *wire.Command {
 	if err := ledger.Prepare(op); err != nil {
 		panic(err)
 	}
-	return wire.ForOp(w.namespace, op)
+	return w.sign(wire.ForOp(w.namespace, op))
 }
 
 func reasonOf(r *v1.Result) v1.Reason { return r.GetError().GetRefusal().GetReason() }

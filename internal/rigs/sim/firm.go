@@ -74,6 +74,9 @@ func (w *world) startClients() {
 	if hasBills(w.result.Seed) {
 		w.employ("cash desk", (*actor).planBills)
 	}
+	if hasKeys(w.result.Seed) {
+		w.employ("intruder", (*actor).intrude)
+	}
 	w.spawn("reader", (*actor).read)
 	if w.closes {
 		w.spawn("reviewer", (*actor).review)

@@ -205,7 +205,7 @@ func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
 			if m.count("answer: unknown provider"); providerSet {
 				m.fail(checkLinearizable, "%v knows no such provider, though it had been set: %v", p, c)
 			}
-		case op.GetSettle() != nil:
+		case op.GetSettle() != nil && c.KeyId != intrudersKey: // Its one finding is refused as any other write is.
 			m.judgeSettle(p, c, windows, reply.Result)
 		case len(windows) > 0:
 			m.judge(p, c, windows[0], reply)

@@ -26,10 +26,10 @@ func (b build) level() uint32 { return uint32(release.Level + b) }
 // gives every attempt twice the lease that it asks for.
 func (b build) apply(t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outcome {
 	if begin := c.GetOp().GetBegin(); begin != nil && b == nextRelease {
-		begin = begin.CloneVT()
+		c = c.CloneVT()
+		begin = c.GetOp().GetBegin()
 		begin.Takeover = begin.Takeover || begin.WaitMs == 0
 		begin.LeaseMs *= 2
-		c = wire.ForOp(c.Namespace, &v1.Op{Request: &v1.Op_Begin{Begin: begin}})
 	}
 	return t.Apply(c, unixMs, true)
 }

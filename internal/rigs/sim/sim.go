@@ -60,6 +60,7 @@ const (
 	checkMoney        = "money"
 	checkLinearizable = "linearizability"
 	checkAgreement    = "agreement"
+	checkRights       = "rights"
 	checkLevel        = "level"
 	checkRestore      = "restore"
 	checkOneLeader    = "one leader"

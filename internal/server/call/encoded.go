@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"unsafe"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/buffers"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/prefetch"
@@ -28,17 +29,20 @@ const (
 
 type encoding struct {
 	encoded []byte
+	keyID   uint32
+	scope   *v1.Scope
 	name    [64]byte // holds the task's, if that fits
 }
 
 // Encode is Describe for a prepared operation of size bytes, for which a wire.Scratch has room.
-// It keeps no part of the command but its namespace.
+// It keeps no part of the command but its namespace and its sender.
 func (q *Request) Encode(command *wire.Command, size int) {
 	op := command.GetOp()
 	if size > mostSpareBytes {
 		q.encoded = buffers.New(size)
 	}
 	q.encoded = wire.Append(q.encoded[:0], op, size)
+	q.keyID, q.scope = command.KeyId, command.Scope
 	q.Operation, q.Size = ledger.OperationOf(op.Message()), size
 	q.Level, q.WaitMs = q.Operation.LevelFor(command), op.WaitMs()
 	name := append(q.name[:0], op.Task()...)
@@ -57,7 +61,9 @@ func (q *Request) Peek(scratch *wire.Scratch) *wire.Command {
 	if err != nil {
 		panic(fmt.Errorf("a request was changed after it had been encoded: %w", err))
 	}
-	return scratch.Wrap(q.Task.Namespace, op)
+	command := scratch.Wrap(q.Task.Namespace, op)
+	command.KeyId, command.Scope = q.keyID, q.scope
+	return command
 }
 
 // Keep makes what Peek returned the request's Command. Its scratch must not be used again.

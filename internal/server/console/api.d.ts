@@ -63,6 +63,8 @@ type TaskEvent = {
   epoch?: string;
   claim?: Claim;
   payload?: string;
+  payloadWithheld?: boolean;
+  keyId?: number;
   leaseMs?: number;
   outcome?: string;
   fee?: string;
@@ -108,6 +110,7 @@ type ClusterStatus = {
 };
 
 type Responses = {
+  "Admin/ListAudit": { records?: { atMs: string; actor: string; namespace: string; kind: string; subject: string; change: string }[] };
   "Admin/ListKeys": { keys?: { namespace: string }[] };
   "Review/CloseTask": { closure: Closure };
   "Review/CountWaiting": { backlogs?: Backlog[]; unreached?: number[] };

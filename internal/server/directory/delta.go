@@ -15,6 +15,7 @@ func Diff(old, d *wire.Directory) *wire.Delta {
 	delta.Changed.Placements, delta.Placements = diff(old.Placements, d.Placements)
 	delta.Changed.Providers, delta.Providers = diff(old.Providers, d.Providers)
 	delta.Changed.Keys, delta.Keys = diff(old.Keys, d.Keys)
+	delta.Changed.Audit, delta.Audit = diff(old.Audit, d.Audit)
 	return delta
 }
 
@@ -26,6 +27,7 @@ func Patch(old *wire.Directory, delta *wire.Delta) *wire.Directory {
 	d.Placements = patch(old.Placements, d.Placements, delta.Placements)
 	d.Providers = patch(old.Providers, d.Providers, delta.Providers)
 	d.Keys = patch(old.Keys, d.Keys, delta.Keys)
+	d.Audit = patch(old.Audit, d.Audit, delta.Audit)
 	return d
 }
 

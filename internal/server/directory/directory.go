@@ -154,6 +154,7 @@ func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer boo
 		}
 		// A plan holds only for the very state that it was made for.
 		if plan := own.GetReplan(); plan == nil || plan.Version == next.Version && next.EqualVT(base) {
+			draft.actor, draft.unixMs = own.Actor, m.host.UnixMs()
 			replies[i].Result = draft.change(&own)
 			replies[i].ToSpread = draft.toSpread(&own)
 		}
@@ -188,7 +189,7 @@ func (m *Machine) Judge(pulled iter.Seq[*call.Request]) ([]byte, func(answer boo
 func answeredWithDirectory(c *wire.Command) bool {
 	switch c.Kind.(type) {
 	case *wire.Command_Settled, *wire.Command_Sighting, *wire.Command_KnownLevel, *wire.Command_Op, *wire.Command_WorkerSeen,
-		*wire.Command_ProviderSpread, *wire.Command_Relist, *wire.Command_FirstKey:
+		*wire.Command_ProviderSpread, *wire.Command_Relist, *wire.Command_FirstKey, *wire.Command_PutAudit:
 		return false
 	}
 	return true
@@ -231,12 +232,16 @@ func (d draft) change(c *wire.Command) *v1.Result {
 		return d.putKey(kind.PutKey)
 	case *wire.Command_RevokeKey:
 		return d.revokeKey(kind.RevokeKey, c.SuspendsDescendants, c.Actor)
+	case *wire.Command_NarrowKey:
+		return d.narrowKey(kind.NarrowKey)
+	case *wire.Command_PutAudit:
+		d.mergeAudit(kind.PutAudit.Records)
 	case *wire.Command_ConfirmKey:
 		return d.confirmKey(kind.ConfirmKey)
 	case *wire.Command_FirstKey:
 		d.noteFirstKey(kind.FirstKey)
 	case *wire.Command_Op:
-		return d.setProvider(c.Namespace, kind.Op.GetSetProvider())
+		return d.setProviderOnRecord(c.Namespace, kind.Op.GetSetProvider())
 	case *wire.Command_WorkerSeen:
 		d.noteWorker(kind.WorkerSeen)
 	case *wire.Command_ProviderSpread:

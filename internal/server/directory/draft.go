@@ -12,14 +12,18 @@ import (
 type draft struct {
 	*wire.Directory
 	*places
+	// For the audit log: who sent the command that is being judged, and when.
+	actor  string
+	unixMs int64
 }
 
 // newDraft brings the places up to date. They must be new, or those of an earlier version of base.
 func newDraft(base *wire.Directory, p *places) draft {
 	rest := shallowCopy(base)
-	rest.Providers, rest.Keys = nil, nil
-	d := draft{rest.CloneVT(), p}
+	rest.Providers, rest.Keys, rest.Audit = nil, nil, nil
+	d := draft{Directory: rest.CloneVT(), places: p}
 	d.Providers, d.Keys = slices.Clone(base.Providers), slices.Clone(base.Keys)
+	d.Audit = slices.Clone(base.Audit)
 	p.extend(base)
 	return d
 }

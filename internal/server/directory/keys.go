@@ -2,12 +2,15 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/rights"
 	"intentledger/internal/server/wire"
 )
 
@@ -30,6 +33,7 @@ func (d draft) putKey(key *wire.StoredKey) *v1.Result {
 	default:
 		d.Keys = append(d.Keys, key)
 		d.extend(d.Directory)
+		d.auditKey(key.Key, "created with the "+rights.RoleName(key.Key.GetRole())+" role; it may "+limitsInWords(key.Key))
 	}
 	return nil
 }
@@ -54,7 +58,63 @@ func (d draft) revokeKey(name string, suspendsDescendants bool, actor string) *v
 	}
 	revoked := d.editKey(i)
 	revoked.Revoked, revoked.Suspended = true, false
+	for place, was := range before {
+		switch key := d.Keys[place].Key; {
+		case key.GetRevoked() && !was.Key.GetRevoked():
+			d.auditKey(key, "revoked")
+		case key.GetSuspended() && !was.Key.GetSuspended():
+			d.auditKey(key, "suspended, because "+name+" was revoked")
+		}
+	}
 	return nil
+}
+
+// narrowKey never widens one. So a late copy of a request does no harm, and two histories of a key can be merged.
+func (d draft) narrowKey(r *v1.NarrowKeyRequest) *v1.Result {
+	i, known := d.ofKey[r.Name]
+	if !known {
+		return wire.Errorf(connect.CodeNotFound, "there is no key named %q", r.Name)
+	}
+	was := d.Keys[i].Key
+	next := was.CloneVT()
+	keepStricter(next, &v1.Key{Scope: r.Scope, ExpiresAtMs: r.ExpiresAtMs})
+	if r.Scope != nil && !r.Scope.EqualVT(next.Scope) || r.ExpiresAtMs != 0 && r.ExpiresAtMs != next.ExpiresAtMs {
+		return wire.Errorf(connect.CodeFailedPrecondition, "the key %q may %s, and can only lose rights and time; make a new key to give it more",
+			r.Name, limitsInWords(was))
+	}
+	if next.EqualVT(was) {
+		return nil
+	}
+	if refusal := CheckRevocation(Keys(d.Directory), r.Name); refusal != nil {
+		return wire.Failed(refusal)
+	}
+	d.Keys[i] = &wire.StoredKey{Key: next, Hash: d.Keys[i].Hash}
+	d.auditKey(next, "narrowed; it may "+limitsInWords(next))
+	return nil
+}
+
+// keepStricter leaves a key with no more than another version of it has.
+func keepStricter(key, other *v1.Key) {
+	key.Revoked = key.Revoked || other.Revoked
+	key.Suspended = !key.Revoked && (key.Suspended || other.Suspended)
+	key.Scope, key.ExpiresAtMs = rights.Intersect(key.Scope, other.Scope), EarlierExpiry(key.ExpiresAtMs, other.ExpiresAtMs)
+}
+
+// EarlierExpiry takes 0 for never.
+func EarlierExpiry(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// TimeInWords writes Unix time in UTC.
+func TimeInWords(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }
+
+func limitsInWords(key *v1.Key) string {
+	if key.GetExpiresAtMs() == 0 {
+		return rights.Words(key.GetScope())
+	}
+	return rights.Words(key.Scope) + " until " + TimeInWords(key.ExpiresAtMs)
+}
+
+func (d draft) auditKey(key *v1.Key, change string) {
+	d.audit(v1.AuditKind_AUDIT_KIND_KEY, key.GetNamespace(), key.GetName(), change)
 }
 
 func (d draft) confirmKey(name string) *v1.Result {
@@ -63,8 +123,9 @@ func (d draft) confirmKey(name string) *v1.Result {
 	case !known: // A first key is never suspended, and need not be stored.
 	case d.Keys[i].Key.Revoked:
 		return wire.Errorf(connect.CodeFailedPrecondition, "the key %q has been revoked, which cannot be undone", name)
-	default:
+	case d.Keys[i].Key.Suspended:
 		d.editKey(i).Suspended = false
+		d.auditKey(d.Keys[i].Key, "confirmed")
 	}
 	return nil
 }
@@ -92,9 +153,9 @@ func Descendants(all []*wire.StoredKey, name, spared string) (keys []*v1.Key) {
 	return slices.DeleteFunc(keys, (*v1.Key).GetRevoked)
 }
 
-// Operates reports whether a key can administer the whole cluster now.
+// Operates reports whether a key can administer the whole cluster, now and for good.
 func Operates(key *v1.Key) bool {
-	return key.Namespace == ClusterNamespace && !key.Revoked && !key.Suspended
+	return key.Namespace == ClusterNamespace && !key.Revoked && !key.Suspended && key.Scope == nil && key.ExpiresAtMs == 0
 }
 
 // CheckRevocation refuses that of the last key that operates the cluster. all must hold the named key.
@@ -104,7 +165,7 @@ func CheckRevocation(all []*wire.StoredKey, name string) *v1.Error {
 		return nil
 	}
 	return wire.Errorf(connect.CodeFailedPrecondition,
-		"%q is the last key that operates the cluster, apart from any that are suspended or would be; "+
+		"%q is the last key that operates the cluster, apart from any that have a scope, expire, or are suspended or would be; "+
 			"first create another operator's key in the namespace %q, and revoke with that", name, ClusterNamespace).GetError()
 }
 

@@ -10,7 +10,7 @@ import (
 
 // merge takes in a copy that has changes which the draft lacks. If the copy is newer, it has all of the
 // draft's changes too. Otherwise the draft's were made after a recovery, and where they clash those stand.
-// Either way a key stays revoked or suspended, and a provider keeps the stricter of its safety settings.
+// Either way a key stays revoked, suspended or narrowed, and a provider keeps the stricter of its safety settings.
 func (d draft) merge(c *wire.Directory, newer bool) {
 	d.Level = max(d.Level, c.Level)
 	d.mergeMembers(c.Members, newer)
@@ -25,6 +25,7 @@ func (d draft) merge(c *wire.Directory, newer bool) {
 	for _, provider := range c.Providers {
 		d.mergeProvider(provider, newer)
 	}
+	d.mergeAudit(AuditLog(c))
 	d.noteMerged(c)
 }
 
@@ -62,8 +63,8 @@ func (d draft) mergeKey(key *wire.StoredKey) {
 		d.Keys = append(d.Keys, key)
 		d.extend(d.Directory)
 	case !bytes.Equal(key.Hash, d.Keys[i].Hash) || d.Keys[i].Key.GetRevoked():
-	case key.Key.GetRevoked() || key.Key.GetSuspended():
-		d.Keys[i] = key
+	case !key.EqualVT(d.Keys[i]):
+		keepStricter(d.editKey(i), key.Key)
 	}
 }
 

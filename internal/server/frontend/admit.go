@@ -7,13 +7,14 @@ import (
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/server/budget"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/rights"
 	"intentledger/internal/server/wire"
 )
 
-// admit is the one door for operations, unary or streamed. It checks the key's role, then
+// admit is the one door for operations, unary or streamed. It checks the key's rights, then
 // the operation, then for room. If all is well the caller owes the cost to room.
 func (s *Server) admit(who *identity, op *v1.Op, room *budget.Budget) (size int, c budget.Cost, refused *v1.Error) {
-	if denied := who.need(ledger.RoleFor(op.Message())); denied != nil {
+	if denied := rights.Check(who.key, op.Message()); denied != nil {
 		return 0, budget.Cost{}, denied
 	}
 	if bad := ledger.Prepare(op); bad != nil {
@@ -26,8 +27,8 @@ func (s *Server) admit(who *identity, op *v1.Op, room *budget.Budget) (size int,
 
 // command wraps an operation that has been admitted.
 func (who *identity) command(op *v1.Op) *wire.Command {
-	cmd := wire.ForOp(who.ledgerNamespace(), op)
-	if ledger.RoleFor(op.Message()) == v1.Role_ROLE_OPERATOR {
+	cmd := who.sign(wire.ForOp(who.ledgerNamespace(), op))
+	if rights.NeedsOperator(op.Message()) {
 		cmd.Actor = who.key.Name
 	}
 	return cmd

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -40,31 +39,15 @@ type identity struct {
 
 var keyless = &identity{key: &v1.Key{Name: "keyless", Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR}}
 
-// RoleName is a role as people write it.
-func RoleName(role v1.Role) string {
-	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
-}
-
-// need returns an error unless the key has role, or one that includes it.
-func (who *identity) need(role v1.Role) *v1.Error {
-	if who.key.Role >= role {
-		return nil
-	}
-	return &v1.Error{
-		Code:    uint32(connect.CodePermissionDenied),
-		Message: fmt.Sprintf("this needs the %s role, and the key %q has the %s role", RoleName(role), who.key.Name, RoleName(who.key.Role)),
-	}
-}
-
 // sees reports whether the key may know of things in a namespace.
 func (who *identity) sees(namespace string) bool {
 	return who.key.Namespace == ClusterNamespace || who.key.Namespace == namespace
 }
 
-// needOperator returns an error unless the key is an operator's, over namespace.
+// needOperator returns an error unless the key is an operator's, over namespace. Package rights has judged its scope.
 func (who *identity) needOperator(namespace string) error {
-	if denied := who.need(v1.Role_ROLE_OPERATOR); denied != nil || who.sees(namespace) {
-		return connectError(denied)
+	if who.key.Role == v1.Role_ROLE_OPERATOR && who.sees(namespace) {
+		return nil
 	}
 	return connect.Errorf(connect.CodePermissionDenied,
 		"this needs an operator of the whole cluster, and the key %q operates only the namespace %q", who.key.Name, who.key.Namespace)
@@ -113,6 +96,7 @@ type keyring struct {
 type keyIndex struct {
 	of     *wire.Directory
 	byHash map[apikey.Hash]*v1.Key
+	names  map[uint32]string // By id.
 }
 
 // A lookup is one read of the directory, for all who asked before it was sent.
@@ -209,6 +193,10 @@ func (k *keyring) check(who *identity) error {
 		return errUnknownKey
 	case key.Revoked:
 		return errRevokedKey
+	case key.ExpiresAtMs != 0 && time.Now().UnixMilli() >= key.ExpiresAtMs:
+		return connect.Errorf(connect.CodeUnauthenticated, "the API key %q expired at %s; an operator must make a new one", key.Name, directory.TimeInWords(key.ExpiresAtMs))
+	case !key.Scope.EqualVT(who.key.Scope): // Its next request is judged by the new scope.
+		return connect.Errorf(connect.CodeUnavailable, "the API key %q has just been narrowed; send the request again", key.Name)
 	case key.Suspended: // Agents wait that out, as they do a hold.
 		return connect.Errorf(connect.CodeUnavailable, "the API key %q is suspended until an operator runs intentledger key confirm", key.Name)
 	}
@@ -216,16 +204,22 @@ func (k *keyring) check(who *identity) error {
 }
 
 // find takes no care over timing, which could reveal only part of a hash.
-func (k *keyring) find(hash apikey.Hash) *v1.Key {
+func (k *keyring) find(hash apikey.Hash) *v1.Key { return k.indexed().byHash[hash] }
+
+func (k *keyring) indexed() *keyIndex {
 	d, index := k.host.Directory(), k.index.Load()
-	if index == nil || index.of != d {
-		index = &keyIndex{of: d, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}}
-		for _, stored := range d.GetKeys() {
-			index.byHash[apikey.Hash(stored.Hash)] = stored.Key
-		}
-		k.index.Store(index)
+	if index != nil && index.of == d {
+		return index
 	}
-	return index.byHash[hash]
+	index = &keyIndex{of: d, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}, names: map[uint32]string{}}
+	for _, stored := range d.GetKeys() {
+		index.byHash[apikey.Hash(stored.Hash)] = stored.Key
+	}
+	for _, known := range directory.WithKey(directory.Keys(d), k.first) {
+		index.names[apikey.Hash(known.Hash).ID()] = known.Key.Name
+	}
+	k.index.Store(index)
+	return index
 }
 
 // refresh returns once the cache has every key that existed when it was called.

@@ -136,6 +136,7 @@ func (p *pending) Answered(result []byte) {
 // done runs on the host's loop.
 func (p *pending) done(reply *wire.Reply) {
 	result := reply.Result
+	p.exchange.who.withhold(result)
 	result.Id = p.id
 	size := result.SizeVT()
 	c, full := p.exchange.holdResult(size)

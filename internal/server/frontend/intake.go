@@ -159,7 +159,7 @@ func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
 	}
 	switch {
 	case shard.MayEncode(op, size):
-		p.call.Encode(in.scratch.Wrap(in.who.ledgerNamespace(), op), size)
+		p.call.Encode(in.who.sign(in.scratch.Wrap(in.who.ledgerNamespace(), op)), size)
 	case in.scratch.Holds(op):
 		p.call.Command = in.who.command(wire.CopyOp(op))
 	default:

@@ -6,23 +6,28 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/apikey"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/rights"
 	"intentledger/internal/server/wire"
 )
 
 func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error) {
 	who := requestOf(ctx).who
-	key := &v1.Key{Name: r.Name, Namespace: cmp.Or(r.Namespace, who.ledgerNamespace()), Role: r.Role}
-	if err := cmp.Or(who.needOperator(key.Namespace), checkKey(key)); err != nil {
+	key := &v1.Key{Name: r.Name, Namespace: cmp.Or(r.Namespace, who.ledgerNamespace()), Role: r.Role, ExpiresAtMs: r.ExpiresAtMs}
+	if err := cmp.Or(who.needOperator(key.Namespace), checkKey(key), checkExpiry(key.ExpiresAtMs), who.outlives(key)); err != nil {
 		return nil, err
 	}
 	all, err := a.allKeys(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if key.Scope, err = tidyScope(r.Scope, key); err != nil {
 		return nil, err
 	}
 	neighbours := slices.DeleteFunc(slices.Clone(all), func(k *wire.StoredKey) bool { return k.Key.Namespace != key.Namespace })
@@ -33,13 +38,70 @@ func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v
 	if a.recordsMakers() {
 		key.MadeBy = who.key.Name
 	}
-	secret := apikey.New()
+	secret := newSecret(all)
 	hash := apikey.HashOf(secret)
 	if err := a.putKey(ctx, &wire.StoredKey{Key: key, Hash: hash[:]}); err != nil {
 		return nil, err
 	}
-	a.s.log.Info("created a key", "name", key.Name, "namespace", key.Namespace, "role", RoleName(key.Role), "by", who.key.Name)
+	a.s.log.Info("created a key", "name", key.Name, "namespace", key.Namespace, "role", rights.RoleName(key.Role), "by", who.key.Name)
 	return &v1.CreateKeyResponse{Key: key, Secret: secret}, nil
+}
+
+// newSecret returns one whose id no other key has, so that histories name it without doubt.
+func newSecret(others []*wire.StoredKey) string {
+	for {
+		secret := apikey.New()
+		id := apikey.HashOf(secret).ID()
+		if id != 0 && !slices.ContainsFunc(others, func(k *wire.StoredKey) bool { return apikey.Hash(k.Hash).ID() == id }) {
+			return secret
+		}
+	}
+}
+
+// outlives keeps a key from escaping its expiry by making another.
+func (who *identity) outlives(made *v1.Key) error {
+	if own := who.key.ExpiresAtMs; directory.EarlierExpiry(own, made.ExpiresAtMs) != made.ExpiresAtMs {
+		return connect.Errorf(connect.CodePermissionDenied,
+			"the key %q expires at %s, so the keys that it makes must expire by then", who.key.Name, directory.TimeInWords(own))
+	}
+	return nil
+}
+
+func checkExpiry(atMs int64) error {
+	if now := time.Now(); atMs != 0 && (atMs <= now.UnixMilli() || atMs > now.AddDate(100, 0, 0).UnixMilli()) {
+		return connect.NewError(connect.CodeInvalidArgument, "expires_at_ms: must be within the next 100 years, as Unix time in milliseconds")
+	}
+	return nil
+}
+
+func tidyScope(asked *v1.Scope, of *v1.Key) (*v1.Scope, error) {
+	scope, err := rights.Tidy(asked, of.Role)
+	if err != nil {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "scope: %v", err)
+	}
+	return scope, nil
+}
+
+func (a adminService) NarrowKey(ctx context.Context, r *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error) {
+	visible, at, err := a.findKey(ctx, r.Name)
+	if err = cmp.Or(err, checkExpiry(r.ExpiresAtMs)); err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(r.Name, apikey.FirstPrefix) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, "name: a first key cannot be narrowed; make other keys with it, and revoke it")
+	}
+	if r.Scope, err = tidyScope(r.Scope, visible[at].Key); err != nil {
+		return nil, err
+	}
+	actor := requestOf(ctx).who.key.Name
+	reply, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_NarrowKey{NarrowKey: r}, Actor: actor})
+	if err != nil {
+		return nil, err
+	}
+	a.s.log.Info("narrowed a key", "name", r.Name, "by", actor)
+	keys := reply.Directory.Keys
+	narrowed := keys[slices.IndexFunc(keys, func(k *wire.StoredKey) bool { return k.Key.Name == r.Name })]
+	return &v1.NarrowKeyResponse{Key: narrowed.Key, Unreached: reply.Unreached}, nil
 }
 
 func (a adminService) RevokeKey(ctx context.Context, r *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error) {
@@ -76,7 +138,7 @@ func (a adminService) ConfirmKey(ctx context.Context, r *v1.ConfirmKeyRequest) (
 	if _, _, err := a.findKey(ctx, r.Name); err != nil {
 		return nil, err
 	}
-	if _, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_ConfirmKey{ConfirmKey: r.Name}}); err != nil {
+	if _, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_ConfirmKey{ConfirmKey: r.Name}, Actor: requestOf(ctx).who.key.Name}); err != nil {
 		return nil, err
 	}
 	a.s.log.Info("confirmed a key", "name", r.Name, "by", requestOf(ctx).who.key.Name)
@@ -111,9 +173,6 @@ func (a adminService) ListKeys(ctx context.Context, _ *v1.ListKeysRequest) (*v1.
 
 func (a adminService) visibleKeys(ctx context.Context) ([]*wire.StoredKey, error) {
 	who := requestOf(ctx).who
-	if err := who.needOperator(who.key.Namespace); err != nil {
-		return nil, err
-	}
 	keys, err := a.allKeys(ctx)
 	return slices.DeleteFunc(keys, func(k *wire.StoredKey) bool { return !who.sees(k.Key.Namespace) }), err
 }
@@ -136,7 +195,7 @@ func (a adminService) allKeys(ctx context.Context) ([]*wire.StoredKey, error) {
 }
 
 func (a adminService) putKey(ctx context.Context, key *wire.StoredKey) error {
-	_, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_PutKey{PutKey: key}})
+	_, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_PutKey{PutKey: key}, Actor: key.Key.MadeBy})
 	return err
 }
 

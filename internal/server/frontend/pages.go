@@ -7,6 +7,7 @@ import (
 
 	"intentledger/internal/server/budget"
 	"intentledger/internal/server/console"
+	"intentledger/internal/server/rights"
 )
 
 // mountPages adds all that is fetched with GET.
@@ -25,7 +26,7 @@ func (s *Server) mountPages(mux *http.ServeMux) {
 func whoami(w http.ResponseWriter, _ *http.Request, who *identity) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(map[string]any{ // It fails only if the client has gone.
-		"name": who.key.Name, "role": RoleName(who.key.Role), "namespace": who.ledgerNamespace(), "keyless": who == keyless,
+		"name": who.key.Name, "role": rights.RoleName(who.key.Role), "namespace": who.ledgerNamespace(), "keyless": who == keyless,
 		"choosesNamespace": who.choosesNamespace(),
 	})
 }

@@ -126,6 +126,7 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 
 // failure is connectError for the result of a command, whose refusal may list many claims.
 func (r *request) failure(e *v1.Error) error {
+	r.who.withhold(e)
 	if r.grpc {
 		e = fitTrailer(e)
 	}

@@ -23,10 +23,10 @@ var errBadCursor = connect.NewError(connect.CodeInvalidArgument, "cursor is not 
 
 func (v reviewService) ask(ctx context.Context, r *wire.Review) (*wire.ReviewReply, error) {
 	req := requestOf(ctx)
-	if refused := cmp.Or(req.who.need(ledger.RoleFor(r.Message())), ledger.PrepareReview(r)); refused != nil {
+	if refused := ledger.PrepareReview(r); refused != nil {
 		return nil, connectError(refused)
 	}
-	cmd := wire.ForReview(req.who.ledgerNamespace(), r)
+	cmd := req.who.sign(wire.ForReview(req.who.ledgerNamespace(), r))
 	cmd.Actor = req.who.key.Name
 	reply, err := v.s.command(ctx, cmd)
 	if err != nil {
@@ -42,6 +42,7 @@ func (v reviewService) DescribeTask(ctx context.Context, r *v1.DescribeTaskReque
 
 func (v reviewService) GetHistory(ctx context.Context, r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
 	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_History{History: r}})
+	v.s.keys.nameActors(reply.GetHistory().GetEvents())
 	return reply.GetHistory(), err
 }
 

@@ -112,7 +112,7 @@ func newServer(c Config, l limits) *Server {
 
 	c.Host.LimitForwards(s.admitForward)
 
-	services := connect.NewServer()
+	services := connect.NewServer(enforceRights)
 	ledgerv1connect.RegisterLedgerHandler(services, ledgerService{s})
 	ledgerv1connect.RegisterStreamHandler(services, streamService{s})
 	ledgerv1connect.RegisterAdminHandler(services, adminService{s})

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -31,8 +32,8 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 			err = context.Cause(ctx)
 		case <-supervise.C:
 			who := requestOf(ctx).who
-			if name := cmd.GetRevokeKey(); name != "" && name == who.key.Name {
-				continue // A key that revokes itself must still hear which nodes have not stored that.
+			if name := cmp.Or(cmd.GetRevokeKey(), cmd.GetNarrowKey().GetName()); name != "" && name == who.key.Name {
+				continue // A key that revokes or narrows itself must still hear which nodes have not stored that.
 			}
 			if err = s.keys.check(who); repeatable && s.host.HeldUp(call) {
 				err = errHeldUp

@@ -93,7 +93,7 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 func (x *call) grantAttempt(s *step, r *v1.BeginRequest) {
 	x.record(&fact{
 		kind: factBegan, name: s.name, epoch: x.nextEpoch(s),
-		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank, payload: append(x.beginPayload(r), x.inputNote(s, r)...),
+		attemptID: xxhash.Sum64String(r.AttemptId), leaseMs: r.LeaseMs, number: r.Rank, payload: slices.Concat(x.beginPayload(r), x.inputNote(s, r), x.sightNote(s)),
 	}, s, nil)
 	x.unlistRetriedStep(s)
 }

@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/wire"
 )
 
 type claimRuling uint8
@@ -283,6 +284,9 @@ func (x *call) claim(r *v1.ClaimRequest) *v1.Result {
 
 // actOnClaim carries a verdict out. A claim that is granted gets the origin.
 func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, from origin) *v1.Result {
+	if denied := x.denialOfVerdict(v); denied != nil {
+		return wire.Failed(denied)
+	}
 	r = v.asJudged(r)
 	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers() && x.env.MayLinger && r.Turn == nil
 	switch s := v.step; {

@@ -162,7 +162,7 @@ func (x *call) missDeadline(missing []*v1.Intent) {
 	anyStands := x.overdueClaims()+x.active.uncommitted > 0
 	x.noteDue(true, x.due.Spared || !anyStands && left == 0, left)
 	if !x.due.Spared && anyStands && !x.env.Held && !slices.ContainsFunc(missing, x.mayYetCome) {
-		x.actor = deadlineActor
+		x.actor, x.keyID = deadlineActor, 0
 		x.close(&v1.CloseTaskRequest{Cancel: true, Note: "the task lacked " + intentWords(missing[0])})
 	}
 }

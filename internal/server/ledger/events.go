@@ -87,7 +87,7 @@ func (t presenter) event(at offset) *v1.Event {
 	if f.cause == causeNoted {
 		return nil
 	}
-	e := &v1.Event{Id: uint64(at), AtMs: t.bornMs + f.ms, Payload: f.payload, Manual: f.manual, Actor: f.actor, Note: f.note}
+	e := &v1.Event{Id: uint64(at), AtMs: t.bornMs + f.ms, Payload: f.payload, Manual: f.manual, Actor: f.actor, KeyId: t.keyOf(&f), Note: f.note}
 	if f.attempt != 0 {
 		var began fact
 		t.readKind(f.attempt, factBegan, &began)

@@ -62,7 +62,7 @@ const formatVersion = 2
 //	15 marked    attempt: ref, claim: ref, seq of a Mark: uint
 //	20 turn      attempt: ref                                                 a wire.TurnFact
 //
-// From level 5 on, kinds 2, 6 and 7 may also hold money: see fact_money.go.
+// From level 5 on, kinds 2, 6 and 7 may also hold money: see fact_money.go. Any may name its key: see author.go.
 //
 // An attempt is named by its began fact, and a claim by its granted fact. A moved fact holds
 // the claim's whole status, so its offset is all that the archive needs to store: for the
@@ -74,6 +74,7 @@ type fact struct {
 	attempt offset
 	claim   offset
 	cause   cause
+	by      author
 	payload []byte
 
 	name      string // Of a step or a decision.
@@ -150,7 +151,7 @@ const (
 // code handles all of a fact but the payload's bytes, which a writer appends itself.
 func (f *fact) code(c *codec) {
 	kind := uint8(f.kind) | statesMoney*uint8(count(f.statesMoney()))
-	c.Byte(&kind)
+	f.by.codeKind(c, &kind)
 	f.kind = factKind(kind &^ statesMoney)
 	if kind&statesMoney != 0 && f.kind != factSet && f.kind != factGranted {
 		f.kind = factKind(kind) // It is refused below.

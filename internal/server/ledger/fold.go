@@ -29,6 +29,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 		x.completeMove(c, &f.status)
 		x.enter(c, f)
 	}
+	f.by = x.authorOf(f)
 	x.write(f)
 	if f.kind == factBegan || f.kind == factDecided || f.kind == factGranted || f.kind == factSet {
 		x.read(f.at, f) // Now its names are the history's.
@@ -168,7 +169,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 	s.result, s.noticed = 0, nil // It may be reopened.
 	s.dropAttemptLinks()
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
-	s.attemptIDs = append(s.attemptIDs, f.attemptID)
+	s.attemptIDs, s.signed = append(s.attemptIDs, f.attemptID), signedAttemptOf(f)
 	t.live.add(s.began, s)
 	s.oweAll()
 	if o != nil {

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // judgeGroup judges each claim as if the others came first. It returns the verdicts up to the
@@ -77,6 +78,11 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 	if refused {
 		last := len(verdicts) - 1
 		return x.actOnClaim(r.Claims[last], &verdicts[last], grantedInGroup)
+	}
+	for i := range verdicts {
+		if denied := x.denialOfVerdict(&verdicts[i]); denied != nil {
+			return wire.Failed(denied)
+		}
 	}
 	if !x.groupFitsReply(verdicts) {
 		return x.errorf(connect.CodeInvalidArgument, "claims: the effects that they meet and need have over %d bytes; send smaller groups", MaxGroupReplyBytes)

@@ -130,7 +130,7 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *claim, bases []*claim) *claim {
 	terms.fence, terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
 	handed := s.linked(linkRelies)
-	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:])}, s, nil)
+	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:]), payload: x.importsSightNote(s)}, s, nil)
 	for _, at := range handed { // The step's next attempt still counts on these.
 		if s.entry(at) == nil {
 			x.recordLink(s, linkRelies, x.claimAt(at))

@@ -14,8 +14,7 @@ type Operation struct {
 	Access   Access
 	Home     Home
 
-	role  v1.Role // The least that may send it.
-	level uint32  // The cluster level that it needs, if that is above the lowest that serves.
+	level uint32 // The cluster level that it needs, if that is above the lowest that serves.
 
 	request reflect.Type
 	rules[any]
@@ -54,11 +53,10 @@ const (
 
 // rules are the functions of an operation whose request is an R. All but check may be nil.
 type rules[R any] struct {
-	check         func(*checker, R)             // Validates and normalizes. The request may be a nil pointer.
-	needsOperator func(R) bool                  // Raises the role, for some requests.
-	apply         func(*call, R) *v1.Result     // For a write to a task.
-	read          func(presenter, R) *v1.Result // For a read of a task.
-	blocked       func(rulebook, R) bool        // For a request with wait_ms. See Task.Blocked.
+	check   func(*checker, R)             // Validates and normalizes. The request may be a nil pointer.
+	apply   func(*call, R) *v1.Result     // For a write to a task.
+	read    func(presenter, R) *v1.Result // For a read of a task.
+	blocked func(rulebook, R) bool        // For a request with wait_ms. See Task.Blocked.
 }
 
 // describe completes an entry of the table.
@@ -66,9 +64,6 @@ func describe[R any](o Operation, r rules[R]) Operation {
 	o.request = reflect.TypeFor[R]()
 	o.check = func(c *checker, request any) { r.check(c, request.(R)) }
 	o.apply, o.read, o.blocked = untyped(r.apply), untyped(r.read), untyped(r.blocked)
-	if r.needsOperator != nil {
-		o.needsOperator = func(request any) bool { return r.needsOperator(request.(R)) }
-	}
 	return o
 }
 
@@ -79,9 +74,9 @@ func untyped[Receiver, R, Result any](rule func(Receiver, R) Result) func(Receiv
 	return func(receiver Receiver, request any) Result { return rule(receiver, request.(R)) }
 }
 
-// noOperation stands for an empty request, or one of a later release. Anyone may be told so.
+// noOperation stands for an empty request, or one of a later release.
 var noOperation = Operation{
-	Name: "none", Priority: NewWork, role: reader,
+	Name: "none", Priority: NewWork,
 	rules: rules[any]{check: func(c *checker, _ any) { c.fail("request", "is missing") }},
 }
 
@@ -106,15 +101,6 @@ func place(table []Operation, request any) int {
 		}
 	}
 	return -1
-}
-
-// RoleFor returns the least role that may send a request.
-func RoleFor(request any) v1.Role {
-	o := OperationOf(request)
-	if o.needsOperator != nil && o.needsOperator(request) {
-		return operator
-	}
-	return o.role
 }
 
 // LevelFor returns the lowest cluster level at which a command may be carried out.

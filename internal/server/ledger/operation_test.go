@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -9,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
+	"intentledger/internal/server/rights"
 	"intentledger/internal/server/wire"
 )
 
@@ -48,12 +48,12 @@ func TestEveryRequestOfTheProtosHasAWholeEntry(t *testing.T) {
 		atTask, isOp := o.Home == AtTask, c.GetOp() != nil
 		_, waits := request.(interface{ GetWaitMs() uint32 })
 		for lack, lacks := range map[string]bool{
-			"a role, a priority, an access or a home": o.role == 0 || o.Priority == 0 || o.Access == 0 || o.Home == 0,
-			"a level that this release has":           o.level > release.Level,
-			"a rule to apply":                         atTask && o.Access == Writes && o.apply == nil,
-			"a rule to read":                          atTask && o.Access == Reads && isOp && o.read == nil,
-			"a rule for its wait":                     atTask && waits && o.blocked == nil,
-			"a role that may write":                   o.Access != Reads && o.role == reader,
+			"a priority, an access or a home": o.Priority == 0 || o.Access == 0 || o.Home == 0,
+			"a level that this release has":   o.level > release.Level,
+			"a rule to apply":                 atTask && o.Access == Writes && o.apply == nil,
+			"a rule to read":                  atTask && o.Access == Reads && isOp && o.read == nil,
+			"a rule for its wait":             atTask && waits && o.blocked == nil,
+			"a rule that keeps readers out":   o.Access != Reads && rights.Check(&v1.Key{Role: v1.Role_ROLE_READER}, request) == nil,
 		} {
 			if lacks {
 				t.Errorf("%s lacks %s", o.Name, lack)
@@ -101,22 +101,6 @@ func setEveryString(m protoreflect.Message, text string, depth int) {
 			setEveryString(m.Mutable(f).List().AppendMutable().Message(), text, depth-1)
 		default:
 			setEveryString(m.Mutable(f).Message(), text, depth-1)
-		}
-	}
-}
-
-func TestSomeRequestsNeedAnOperatorOnlyForWhatTheyAsk(t *testing.T) {
-	const week = 7 * 24 * 3_600_000
-	for request, want := range map[proto.Message]string{
-		&v1.SettleRequest{Findings: []*v1.Finding{{}}}:                 "AGENT",
-		&v1.SettleRequest{Findings: []*v1.Finding{{}, {Manual: true}}}: "OPERATOR",
-		&v1.CloseTaskRequest{}:                                         "AGENT",
-		&v1.CloseTaskRequest{RetentionMs: week}:                        "AGENT",
-		&v1.CloseTaskRequest{RetentionMs: week - 1}:                    "OPERATOR",
-		&v1.CloseTaskRequest{Cancel: true}:                             "OPERATOR",
-	} {
-		if got := strings.TrimPrefix(RoleFor(request).String(), "ROLE_"); got != want {
-			t.Errorf("%T %v needs %s, not %s", request, request, got, want)
 		}
 	}
 }

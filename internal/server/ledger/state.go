@@ -178,6 +178,7 @@ type step struct {
 	last    offset // Its latest change, if that came after it was loaded.
 	leaseMs uint32
 	rank    uint64 // The highest that was granted.
+	signed  signedAttempt
 
 	attemptIDs []uint64   // Hashed. One for each epoch.
 	decisions  []decision // By key.

@@ -94,6 +94,7 @@ func (s *step) codeRecord(c *codec) {
 	s.code(c)
 	history.Optional(c, firstBeginTag, &s.first)
 	s.codeTurns(c)
+	s.signed.code(c)
 	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(s.repeats) == 0 {
 		return
 	}

@@ -143,8 +143,10 @@ type call struct {
 	rulebook
 	task          *Task
 	unixMs        int64
-	actor         string // The name of the key that sent it, if that is to be recorded.
-	tokenIsShared bool   // See wire.Review.
+	actor         string    // The name of the key that sent it, if that is to be recorded.
+	keyID         uint32    // Of that key, or 0.
+	scope         *v1.Scope // Of that key. Nil for most.
+	tokenIsShared bool      // See wire.Review.
 	answer        bool
 	waitable      bool     // It was refused for a reason that may pass.
 	lingers       bool     // See Outcome.
@@ -168,11 +170,13 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	before, upkeepIsComing := t.history.End(), t.Stalled() && cmd.GetReview().GetUpkeep() == ""
 	x, factsBefore := &t.env.call, t.facts
 	*x = t.callAt(unixMs)
-	x.actor, x.tokenIsShared, x.answer = cmd.Actor, cmd.GetReview().GetTokenIsShared(), answer
+	x.tokenIsShared, x.answer = cmd.GetReview().GetTokenIsShared(), answer
+	x.takeSender(cmd)
 	defer func() { *x = call{} }() // Or it would keep the task and the command in memory.
 	result := x.perform(x.respelled(cmd))
 	x.listAsStopped(x.droppedStep, x.droppedFor...) // Only now, since the verdicts of a turn hold copies of those claims.
 	advice.Complete(result.GetError(), x.waitable)
+	x.withhold(result)
 	if x.due != nil && t.history.End() != before || x.deadlineNeedsUpkeep() {
 		x.followDeadline()
 	}
@@ -194,6 +198,11 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 	}
 	if x.fencing() {
 		x.fenceAhead(cmd)
+	}
+	if x.scope != nil {
+		if denied := x.denial(cmd); denied != nil {
+			return denied
+		}
 	}
 	request := cmd.Request()
 	if apply := OperationOf(request).apply; apply != nil {

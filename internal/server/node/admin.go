@@ -34,7 +34,7 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 		n.releaseHold(c, kind.ReleaseHold)
 	case *wire.Command_Vouch:
 		n.vouch(c, kind.Vouch)
-	case *wire.Command_RevokeKey:
+	case *wire.Command_RevokeKey, *wire.Command_NarrowKey:
 		n.revoke(c)
 	case *wire.Command_StoreDirectory:
 		n.awaitStore(c)

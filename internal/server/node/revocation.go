@@ -20,8 +20,8 @@ type storeRequest struct {
 	deadline time.Duration
 }
 
-// revoke answers once this node and every other that can be reached have stored the revocation. None of
-// them can then honour the key again, even if all crash and the directory does not come back.
+// revoke answers once this node and every other that can be reached have stored a revocation or a narrowing. None of
+// them can then honour the old key again, even if all crash and the directory does not come back.
 func (n *control) revoke(c *Call) {
 	n.AskGroup(directory.Group, c.Command, shard.Patiently, func(answer *wire.Reply) {
 		if answer.Result.GetError() != nil {
@@ -31,7 +31,7 @@ func (n *control) revoke(c *Call) {
 		n.followCopy()
 		n.storeEverywhere(answer.Directory.Version, func(unreached []string) {
 			if slices.Contains(unreached, n.Name) {
-				c.Fail(connect.CodeUnavailable, "the key is revoked, but this node has not stored that yet; send the request again")
+				c.Fail(connect.CodeUnavailable, "the key is revoked or narrowed, but this node has not stored that yet; send the request again")
 				return
 			}
 			answer.Unreached = unreached

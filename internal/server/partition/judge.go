@@ -266,7 +266,8 @@ func (l *leadership) deliver(j *judgement, v *verdict) {
 		l.renew(q.Command.Namespace, &v1.RenewRequest{Attempts: []*v1.Attempt{repeated}})
 	}
 	l.allowForAnswer(e, v.outcome.Result.GetBegin())
-	if settlement := q.Command.GetSettlement(); settlement != nil {
+	// A finding that its key may not state must not slow the provider's chores either.
+	if settlement := q.Command.GetSettlement(); settlement != nil && v.outcome.Result.GetError().GetCode() != uint32(connect.CodePermissionDenied) {
 		l.tracker.Found(now, e.Task.Key(), settlement.Finding)
 		if settlement.NeverHandedOut {
 			l.tracker.DropJudged(now, e.Task.Key(), settlement.Finding.Token)

@@ -87,6 +87,7 @@ func (s *Shard) settle(c *Call, request *v1.SettleRequest) {
 		settlement := chores.Settlement(finding)
 		settlement.AnswerBytes = uint32(settleAnswerBytes / len(request.Findings))
 		command := &wire.Command{Namespace: c.Command.Namespace, Actor: c.Command.Actor, Kind: &wire.Command_Settlement{Settlement: settlement}}
+		command.KeyId, command.Scope = c.Command.KeyId, c.Command.Scope
 		s.AskGroup(s.dir.Partition(finding.Task), command, Patiently, all.Part(func(reply *wire.Reply) { results[i] = reply.Result }))
 	}
 	all.End()

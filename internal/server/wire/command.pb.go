@@ -54,6 +54,8 @@ type Command struct {
 	//	*Command_Relist
 	//	*Command_FirstKey
 	//	*Command_ConfirmKey
+	//	*Command_NarrowKey
+	//	*Command_PutAudit
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
@@ -62,7 +64,9 @@ type Command struct {
 	//	*Command_ReleaseHold
 	//	*Command_StoreDirectory
 	Kind                isCommand_Kind `protobuf_oneof:"kind"`
-	Actor               string         `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`                                                         // The name of the key that settled by hand, or closed.
+	Actor               string         `protobuf:"bytes,14,opt,name=actor,proto3" json:"actor,omitempty"`                 // The name of the key that sent it, except for an agent's operation.
+	KeyId               uint32         `protobuf:"fixed32,125,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // Of the key that sent it. Whoever passes a client's command on must keep this and the scope.
+	Scope               *v1.Scope      `protobuf:"bytes,126,opt,name=scope,proto3" json:"scope,omitempty"`
 	SuspendsDescendants bool           `protobuf:"varint,81,opt,name=suspends_descendants,json=suspendsDescendants,proto3" json:"suspends_descendants,omitempty"` // With revoke_key. The actor's own key is spared.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -328,6 +332,24 @@ func (x *Command) GetConfirmKey() string {
 	return ""
 }
 
+func (x *Command) GetNarrowKey() *v1.NarrowKeyRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NarrowKey); ok {
+			return x.NarrowKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPutAudit() *v1.ListAuditResponse {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PutAudit); ok {
+			return x.PutAudit
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetInit() *v1.InitRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Init); ok {
@@ -396,6 +418,20 @@ func (x *Command) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *Command) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Command) GetScope() *v1.Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
 }
 
 func (x *Command) GetSuspendsDescendants() bool {
@@ -507,6 +543,14 @@ type Command_ConfirmKey struct {
 	ConfirmKey string `protobuf:"bytes,80,opt,name=confirm_key,json=confirmKey,proto3,oneof"`
 }
 
+type Command_NarrowKey struct {
+	NarrowKey *v1.NarrowKeyRequest `protobuf:"bytes,127,opt,name=narrow_key,json=narrowKey,proto3,oneof"`
+}
+
+type Command_PutAudit struct {
+	PutAudit *v1.ListAuditResponse `protobuf:"bytes,128,opt,name=put_audit,json=putAudit,proto3,oneof"` // A backup's records.
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -583,6 +627,10 @@ func (*Command_Relist) isCommand_Kind() {}
 func (*Command_FirstKey) isCommand_Kind() {}
 
 func (*Command_ConfirmKey) isCommand_Kind() {}
+
+func (*Command_NarrowKey) isCommand_Kind() {}
+
+func (*Command_PutAudit) isCommand_Kind() {}
 
 func (*Command_Init) isCommand_Kind() {}
 
@@ -1501,7 +1549,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xe9\x0e\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xb6\x10\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1533,7 +1581,10 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06relist\x182 \x01(\v2\x19.intentledger.wire.RelistH\x00R\x06relist\x12:\n" +
 	"\tfirst_key\x183 \x01(\v2\x1b.intentledger.wire.FirstKeyH\x00R\bfirstKey\x12!\n" +
 	"\vconfirm_key\x18P \x01(\tH\x00R\n" +
-	"confirmKey\x122\n" +
+	"confirmKey\x12B\n" +
+	"\n" +
+	"narrow_key\x18\x7f \x01(\v2!.intentledger.v1.NarrowKeyRequestH\x00R\tnarrowKey\x12B\n" +
+	"\tput_audit\x18\x80\x01 \x01(\v2\".intentledger.v1.ListAuditResponseH\x00R\bputAudit\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
@@ -1542,7 +1593,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\ainspect\x18\r \x01(\v2\x1a.intentledger.wire.InspectH\x00R\ainspect\x12H\n" +
 	"\frelease_hold\x18\x16 \x01(\v2#.intentledger.v1.ReleaseHoldRequestH\x00R\vreleaseHold\x12)\n" +
 	"\x0fstore_directory\x184 \x01(\x04H\x00R\x0estoreDirectory\x12\x14\n" +
-	"\x05actor\x18\x0e \x01(\tR\x05actor\x121\n" +
+	"\x05actor\x18\x0e \x01(\tR\x05actor\x12\x15\n" +
+	"\x06key_id\x18} \x01(\aR\x05keyId\x12,\n" +
+	"\x05scope\x18~ \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x121\n" +
 	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendantsB\x06\n" +
 	"\x04kind\"\xe3\x06\n" +
 	"\x05Reply\x12/\n" +
@@ -1659,25 +1712,28 @@ var file_wire_command_proto_goTypes = []any{
 	(*v1.Member)(nil),              // 22: intentledger.v1.Member
 	(*v1.DrainRequest)(nil),        // 23: intentledger.v1.DrainRequest
 	(*v1.RemoveRequest)(nil),       // 24: intentledger.v1.RemoveRequest
-	(*v1.InitRequest)(nil),         // 25: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),       // 26: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),        // 27: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),    // 28: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),  // 29: intentledger.v1.ReleaseHoldRequest
-	(*v1.Result)(nil),              // 30: intentledger.v1.Result
-	(*AnnouncementAck)(nil),        // 31: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),              // 32: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),        // 33: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),      // 34: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),       // 35: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),   // 36: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil), // 37: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),            // 38: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),            // 39: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),               // 40: intentledger.wire.NodeLoad
-	(*v1.Attempt)(nil),             // 41: intentledger.v1.Attempt
-	(*v1.Finding)(nil),             // 42: intentledger.v1.Finding
-	(*Placement)(nil),              // 43: intentledger.wire.Placement
+	(*v1.NarrowKeyRequest)(nil),    // 25: intentledger.v1.NarrowKeyRequest
+	(*v1.ListAuditResponse)(nil),   // 26: intentledger.v1.ListAuditResponse
+	(*v1.InitRequest)(nil),         // 27: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),       // 28: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),        // 29: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),    // 30: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),  // 31: intentledger.v1.ReleaseHoldRequest
+	(*v1.Scope)(nil),               // 32: intentledger.v1.Scope
+	(*v1.Result)(nil),              // 33: intentledger.v1.Result
+	(*AnnouncementAck)(nil),        // 34: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),              // 35: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),        // 36: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),      // 37: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),       // 38: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),   // 39: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil), // 40: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),            // 41: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),            // 42: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),               // 43: intentledger.wire.NodeLoad
+	(*v1.Attempt)(nil),             // 44: intentledger.v1.Attempt
+	(*v1.Finding)(nil),             // 45: intentledger.v1.Finding
+	(*Placement)(nil),              // 46: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1702,34 +1758,37 @@ var file_wire_command_proto_depIdxs = []int32{
 	20, // 19: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
 	12, // 20: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
 	13, // 21: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
-	25, // 22: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	26, // 23: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	27, // 24: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	28, // 25: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 26: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	29, // 27: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	30, // 28: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	31, // 29: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	32, // 30: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	33, // 31: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	34, // 32: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	35, // 33: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	36, // 34: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	37, // 35: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	38, // 36: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	39, // 37: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	40, // 38: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	20, // 39: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	0,  // 40: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	41, // 41: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	42, // 42: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 43: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	43, // 44: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	25, // 22: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
+	26, // 23: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
+	27, // 24: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	28, // 25: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	29, // 26: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	30, // 27: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 28: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	31, // 29: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	32, // 30: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
+	33, // 31: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	34, // 32: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	35, // 33: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	36, // 34: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	37, // 35: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	38, // 36: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	39, // 37: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	40, // 38: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	41, // 39: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	42, // 40: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	43, // 41: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	20, // 42: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	0,  // 43: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	44, // 44: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	45, // 45: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 46: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	46, // 47: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1767,6 +1826,8 @@ func file_wire_command_proto_init() {
 		(*Command_Relist)(nil),
 		(*Command_FirstKey)(nil),
 		(*Command_ConfirmKey)(nil),
+		(*Command_NarrowKey)(nil),
+		(*Command_PutAudit)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),

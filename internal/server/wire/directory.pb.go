@@ -91,10 +91,11 @@ type Directory struct {
 	RestoredFrom  string   `protobuf:"bytes,11,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The backup that the cluster was made to take, if any.
 	// The version with which the latest recovery began, or 0. A recovery skips far ahead, so no version
 	// or plan of a history that may have been lost is used again.
-	Generation    uint64         `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
-	Merged        []*Versions    `protobuf:"bytes,13,rep,name=merged,proto3" json:"merged,omitempty"`                        // Those outside this generation whose changes it has.
-	Causes        []uint64       `protobuf:"fixed64,14,rep,packed,name=causes,proto3" json:"causes,omitempty"`               // Of every recovery so far; see Standing.owed_holds.
-	FirstKeys     []*FirstKeyUse `protobuf:"bytes,15,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"` // From level 2, and only in a secured cluster.
+	Generation    uint64            `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
+	Merged        []*Versions       `protobuf:"bytes,13,rep,name=merged,proto3" json:"merged,omitempty"`                        // Those outside this generation whose changes it has.
+	Causes        []uint64          `protobuf:"fixed64,14,rep,packed,name=causes,proto3" json:"causes,omitempty"`               // Of every recovery so far; see Standing.owed_holds.
+	FirstKeys     []*FirstKeyUse    `protobuf:"bytes,15,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"` // From level 2, and only in a secured cluster.
+	Audit         []*v1.AuditRecord `protobuf:"bytes,125,rep,name=audit,proto3" json:"audit,omitempty"`                         // From level 5. A new record may take an old one's place.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *Directory) GetFirstKeys() []*FirstKeyUse {
 	return nil
 }
 
+func (x *Directory) GetAudit() []*v1.AuditRecord {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
 // A run of versions of one generation.
 type Versions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -343,6 +351,7 @@ type Delta struct {
 	Placements    []uint32               `protobuf:"varint,4,rep,packed,name=placements,proto3" json:"placements,omitempty"`
 	Providers     []uint32               `protobuf:"varint,5,rep,packed,name=providers,proto3" json:"providers,omitempty"`
 	Keys          []uint32               `protobuf:"varint,6,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	Audit         []uint32               `protobuf:"varint,125,rep,packed,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +424,13 @@ func (x *Delta) GetProviders() []uint32 {
 func (x *Delta) GetKeys() []uint32 {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Delta) GetAudit() []uint32 {
+	if x != nil {
+		return x.Audit
 	}
 	return nil
 }
@@ -639,7 +655,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"\xc7\x04\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xfb\x04\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -660,13 +676,14 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06merged\x18\r \x03(\v2\x1b.intentledger.wire.VersionsR\x06merged\x12\x16\n" +
 	"\x06causes\x18\x0e \x03(\x06R\x06causes\x12=\n" +
 	"\n" +
-	"first_keys\x18\x0f \x03(\v2\x1e.intentledger.wire.FirstKeyUseR\tfirstKeys\"4\n" +
+	"first_keys\x18\x0f \x03(\v2\x1e.intentledger.wire.FirstKeyUseR\tfirstKeys\x122\n" +
+	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\"4\n" +
 	"\bVersions\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\";\n" +
 	"\vFirstKeyUse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\x04R\amembers\"\xbf\x01\n" +
+	"\amembers\x18\x02 \x03(\x04R\amembers\"\xd5\x01\n" +
 	"\x05Delta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x126\n" +
 	"\achanged\x18\x02 \x01(\v2\x1c.intentledger.wire.DirectoryR\achanged\x12\x18\n" +
@@ -675,7 +692,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"placements\x18\x04 \x03(\rR\n" +
 	"placements\x12\x1c\n" +
 	"\tproviders\x18\x05 \x03(\rR\tproviders\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\rR\x04keys\"\xa4\x01\n" +
+	"\x04keys\x18\x06 \x03(\rR\x04keys\x12\x14\n" +
+	"\x05audit\x18} \x03(\rR\x05audit\"\xa4\x01\n" +
 	"\tPlacement\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x16\n" +
@@ -725,8 +743,9 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Provider)(nil),              // 6: intentledger.wire.Provider
 	(*StoredKey)(nil),             // 7: intentledger.wire.StoredKey
 	(*v1.Member)(nil),             // 8: intentledger.v1.Member
-	(*v1.SetProviderRequest)(nil), // 9: intentledger.v1.SetProviderRequest
-	(*v1.Key)(nil),                // 10: intentledger.v1.Key
+	(*v1.AuditRecord)(nil),        // 9: intentledger.v1.AuditRecord
+	(*v1.SetProviderRequest)(nil), // 10: intentledger.v1.SetProviderRequest
+	(*v1.Key)(nil),                // 11: intentledger.v1.Key
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
@@ -735,15 +754,16 @@ var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
 	2,  // 4: intentledger.wire.Directory.merged:type_name -> intentledger.wire.Versions
 	3,  // 5: intentledger.wire.Directory.first_keys:type_name -> intentledger.wire.FirstKeyUse
-	1,  // 6: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
-	9,  // 7: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
-	0,  // 8: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
-	10, // 9: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: intentledger.wire.Directory.audit:type_name -> intentledger.v1.AuditRecord
+	1,  // 7: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
+	10, // 8: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
+	0,  // 9: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
+	11, // 10: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

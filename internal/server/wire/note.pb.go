@@ -104,6 +104,7 @@ type Note struct {
 	Due             *Due         `protobuf:"bytes,57,opt,name=due,proto3" json:"due,omitempty"`                                                   // In place of the task's. With a deadline, only as the payload of a set fact.
 	Input           []byte       `protobuf:"bytes,60,opt,name=input,proto3" json:"input,omitempty"`                                               // Only as the payload of a began fact: the hash of the step's input.
 	ChargeKind      bool         `protobuf:"varint,58,opt,name=charge_kind,json=chargeKind,proto3" json:"charge_kind,omitempty"`                  // The claim is the first charge of its kind that states no needs.
+	Sight           *Sight       `protobuf:"bytes,125,opt,name=sight,proto3" json:"sight,omitempty"`                                              // Only as the payload of a began fact. Absent: all providers.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -299,6 +300,58 @@ func (x *Note) GetChargeKind() bool {
 	return false
 }
 
+func (x *Note) GetSight() *Sight {
+	if x != nil {
+		return x.Sight
+	}
+	return nil
+}
+
+// The providers whose requests and receipts a step's attempts may have seen.
+type Sight struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Providers     []uint32               `protobuf:"fixed32,1,rep,packed,name=providers,proto3" json:"providers,omitempty"` // The low half of each name's XXH64.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sight) Reset() {
+	*x = Sight{}
+	mi := &file_wire_note_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sight) ProtoMessage() {}
+
+func (x *Sight) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_note_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sight.ProtoReflect.Descriptor instead.
+func (*Sight) Descriptor() ([]byte, []int) {
+	return file_wire_note_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sight) GetProviders() []uint32 {
+	if x != nil {
+		return x.Providers
+	}
+	return nil
+}
+
 // What a charge is compared with, besides the bases that stand.
 type Basis struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -311,7 +364,7 @@ type Basis struct {
 
 func (x *Basis) Reset() {
 	*x = Basis{}
-	mi := &file_wire_note_proto_msgTypes[1]
+	mi := &file_wire_note_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +376,7 @@ func (x *Basis) String() string {
 func (*Basis) ProtoMessage() {}
 
 func (x *Basis) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_note_proto_msgTypes[1]
+	mi := &file_wire_note_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +389,7 @@ func (x *Basis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Basis.ProtoReflect.Descriptor instead.
 func (*Basis) Descriptor() ([]byte, []int) {
-	return file_wire_note_proto_rawDescGZIP(), []int{1}
+	return file_wire_note_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Basis) GetSince() uint64 {
@@ -373,7 +426,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_wire_note_proto_msgTypes[2]
+	mi := &file_wire_note_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +438,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_note_proto_msgTypes[2]
+	mi := &file_wire_note_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +451,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_wire_note_proto_rawDescGZIP(), []int{2}
+	return file_wire_note_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stop) GetRequires() []*v1.Intent {
@@ -444,7 +497,7 @@ type Due struct {
 
 func (x *Due) Reset() {
 	*x = Due{}
-	mi := &file_wire_note_proto_msgTypes[3]
+	mi := &file_wire_note_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +509,7 @@ func (x *Due) String() string {
 func (*Due) ProtoMessage() {}
 
 func (x *Due) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_note_proto_msgTypes[3]
+	mi := &file_wire_note_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +522,7 @@ func (x *Due) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Due.ProtoReflect.Descriptor instead.
 func (*Due) Descriptor() ([]byte, []int) {
-	return file_wire_note_proto_rawDescGZIP(), []int{3}
+	return file_wire_note_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Due) GetDeadline() *v1.Deadline {
@@ -523,7 +576,7 @@ type Wants struct {
 
 func (x *Wants) Reset() {
 	*x = Wants{}
-	mi := &file_wire_note_proto_msgTypes[4]
+	mi := &file_wire_note_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +588,7 @@ func (x *Wants) String() string {
 func (*Wants) ProtoMessage() {}
 
 func (x *Wants) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_note_proto_msgTypes[4]
+	mi := &file_wire_note_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +601,7 @@ func (x *Wants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wants.ProtoReflect.Descriptor instead.
 func (*Wants) Descriptor() ([]byte, []int) {
-	return file_wire_note_proto_rawDescGZIP(), []int{4}
+	return file_wire_note_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Wants) GetIntents() []*v1.Intent {
@@ -562,7 +615,7 @@ var File_wire_note_proto protoreflect.FileDescriptor
 
 const file_wire_note_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xce\x06\n" +
+	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xfe\x06\n" +
 	"\x04Note\x121\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x19.intentledger.wire.ChangeR\x06change\x12\x1a\n" +
 	"\breopened\x18\x02 \x01(\bR\breopened\x12\x19\n" +
@@ -593,9 +646,12 @@ const file_wire_note_proto_rawDesc = "" +
 	"\x03due\x189 \x01(\v2\x16.intentledger.wire.DueR\x03due\x12\x14\n" +
 	"\x05input\x18< \x01(\fR\x05input\x12\x1f\n" +
 	"\vcharge_kind\x18: \x01(\bR\n" +
-	"chargeKindB\b\n" +
+	"chargeKind\x12.\n" +
+	"\x05sight\x18} \x01(\v2\x18.intentledger.wire.SightR\x05sightB\b\n" +
 	"\x06_priceB\r\n" +
-	"\v_amount_was\"U\n" +
+	"\v_amount_was\"%\n" +
+	"\x05Sight\x12\x1c\n" +
+	"\tproviders\x18\x01 \x03(\aR\tproviders\"U\n" +
 	"\x05Basis\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
 	"\blineages\x18\x02 \x03(\x04R\blineages\x12\x1a\n" +
@@ -634,32 +690,34 @@ func file_wire_note_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_note_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_note_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_note_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_note_proto_goTypes = []any{
 	(Change)(0),         // 0: intentledger.wire.Change
 	(*Note)(nil),        // 1: intentledger.wire.Note
-	(*Basis)(nil),       // 2: intentledger.wire.Basis
-	(*Stop)(nil),        // 3: intentledger.wire.Stop
-	(*Due)(nil),         // 4: intentledger.wire.Due
-	(*Wants)(nil),       // 5: intentledger.wire.Wants
-	(*v1.Intent)(nil),   // 6: intentledger.v1.Intent
-	(*v1.Deadline)(nil), // 7: intentledger.v1.Deadline
+	(*Sight)(nil),       // 2: intentledger.wire.Sight
+	(*Basis)(nil),       // 3: intentledger.wire.Basis
+	(*Stop)(nil),        // 4: intentledger.wire.Stop
+	(*Due)(nil),         // 5: intentledger.wire.Due
+	(*Wants)(nil),       // 6: intentledger.wire.Wants
+	(*v1.Intent)(nil),   // 7: intentledger.v1.Intent
+	(*v1.Deadline)(nil), // 8: intentledger.v1.Deadline
 }
 var file_wire_note_proto_depIdxs = []int32{
-	0, // 0: intentledger.wire.Note.change:type_name -> intentledger.wire.Change
-	5, // 1: intentledger.wire.Note.wants:type_name -> intentledger.wire.Wants
-	2, // 2: intentledger.wire.Note.basis:type_name -> intentledger.wire.Basis
-	3, // 3: intentledger.wire.Note.stop:type_name -> intentledger.wire.Stop
-	6, // 4: intentledger.wire.Note.requires:type_name -> intentledger.v1.Intent
-	4, // 5: intentledger.wire.Note.due:type_name -> intentledger.wire.Due
-	6, // 6: intentledger.wire.Stop.requires:type_name -> intentledger.v1.Intent
-	7, // 7: intentledger.wire.Due.deadline:type_name -> intentledger.v1.Deadline
-	6, // 8: intentledger.wire.Wants.intents:type_name -> intentledger.v1.Intent
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: intentledger.wire.Note.change:type_name -> intentledger.wire.Change
+	6,  // 1: intentledger.wire.Note.wants:type_name -> intentledger.wire.Wants
+	3,  // 2: intentledger.wire.Note.basis:type_name -> intentledger.wire.Basis
+	4,  // 3: intentledger.wire.Note.stop:type_name -> intentledger.wire.Stop
+	7,  // 4: intentledger.wire.Note.requires:type_name -> intentledger.v1.Intent
+	5,  // 5: intentledger.wire.Note.due:type_name -> intentledger.wire.Due
+	2,  // 6: intentledger.wire.Note.sight:type_name -> intentledger.wire.Sight
+	7,  // 7: intentledger.wire.Stop.requires:type_name -> intentledger.v1.Intent
+	8,  // 8: intentledger.wire.Due.deadline:type_name -> intentledger.v1.Deadline
+	7,  // 9: intentledger.wire.Wants.intents:type_name -> intentledger.v1.Intent
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_wire_note_proto_init() }
@@ -674,7 +732,7 @@ func file_wire_note_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_note_proto_rawDesc), len(file_wire_note_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,12 +40,16 @@ const (
 	AdminRemoveProcedure = "/intentledger.v1.Admin/Remove"
 	// AdminCreateKeyProcedure is the procedure name of the Admin's CreateKey RPC.
 	AdminCreateKeyProcedure = "/intentledger.v1.Admin/CreateKey"
+	// AdminNarrowKeyProcedure is the procedure name of the Admin's NarrowKey RPC.
+	AdminNarrowKeyProcedure = "/intentledger.v1.Admin/NarrowKey"
 	// AdminRevokeKeyProcedure is the procedure name of the Admin's RevokeKey RPC.
 	AdminRevokeKeyProcedure = "/intentledger.v1.Admin/RevokeKey"
 	// AdminConfirmKeyProcedure is the procedure name of the Admin's ConfirmKey RPC.
 	AdminConfirmKeyProcedure = "/intentledger.v1.Admin/ConfirmKey"
 	// AdminListKeysProcedure is the procedure name of the Admin's ListKeys RPC.
 	AdminListKeysProcedure = "/intentledger.v1.Admin/ListKeys"
+	// AdminListAuditProcedure is the procedure name of the Admin's ListAudit RPC.
+	AdminListAuditProcedure = "/intentledger.v1.Admin/ListAudit"
 )
 
 var (
@@ -98,6 +102,13 @@ var (
 			Procedure:  AdminCreateKeyProcedure,
 		}
 	})
+	adminNarrowKeySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("NarrowKey"),
+			Procedure:  AdminNarrowKeyProcedure,
+		}
+	})
 	adminRevokeKeySpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -119,6 +130,13 @@ var (
 			Procedure:  AdminListKeysProcedure,
 		}
 	})
+	adminListAuditSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("ListAudit"),
+			Procedure:  AdminListAuditProcedure,
+		}
+	})
 )
 
 // AdminClient is a client for the intentledger.v1.Admin service.
@@ -135,10 +153,14 @@ type AdminClient interface {
 	// Ends the membership of a node that holds no replicas.
 	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
+	// Takes rights or time from a key. Nothing gives them back.
+	NarrowKey(context.Context, *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error)
 	RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error)
 	// Lets a suspended key work again.
 	ConfirmKey(context.Context, *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
+	// Who has changed keys, providers and limits, from cluster level 5 on. Linearizable.
+	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 }
 
 // NewAdminClient constructs a client for the intentledger.v1.Admin service. Multiple service
@@ -161,10 +183,14 @@ type AdminHandler interface {
 	// Ends the membership of a node that holds no replicas.
 	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
+	// Takes rights or time from a key. Nothing gives them back.
+	NarrowKey(context.Context, *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error)
 	RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error)
 	// Lets a suspended key work again.
 	ConfirmKey(context.Context, *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
+	// Who has changed keys, providers and limits, from cluster level 5 on. Linearizable.
+	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 }
 
 // RegisterAdminHandler registers svc as the intentledger.v1.Admin implementation on server.
@@ -178,9 +204,11 @@ func RegisterAdminHandler(server *connect.Server, svc AdminHandler) {
 		connect.Method{Spec: adminDrainSpec(), Handler: adapter.drain},
 		connect.Method{Spec: adminRemoveSpec(), Handler: adapter.remove},
 		connect.Method{Spec: adminCreateKeySpec(), Handler: adapter.createKey},
+		connect.Method{Spec: adminNarrowKeySpec(), Handler: adapter.narrowKey},
 		connect.Method{Spec: adminRevokeKeySpec(), Handler: adapter.revokeKey},
 		connect.Method{Spec: adminConfirmKeySpec(), Handler: adapter.confirmKey},
 		connect.Method{Spec: adminListKeysSpec(), Handler: adapter.listKeys},
+		connect.Method{Spec: adminListAuditSpec(), Handler: adapter.listAudit},
 	)
 }
 
@@ -215,6 +243,10 @@ func (UnimplementedAdminHandler) CreateKey(context.Context, *v1.CreateKeyRequest
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.CreateKey is not implemented")
 }
 
+func (UnimplementedAdminHandler) NarrowKey(context.Context, *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.NarrowKey is not implemented")
+}
+
 func (UnimplementedAdminHandler) RevokeKey(context.Context, *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.RevokeKey is not implemented")
 }
@@ -225,6 +257,10 @@ func (UnimplementedAdminHandler) ConfirmKey(context.Context, *v1.ConfirmKeyReque
 
 func (UnimplementedAdminHandler) ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.ListKeys is not implemented")
+}
+
+func (UnimplementedAdminHandler) ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.ListAudit is not implemented")
 }
 
 type adminClient struct {
@@ -287,6 +323,14 @@ func (c *adminClient) CreateKey(ctx context.Context, req *v1.CreateKeyRequest) (
 	return &res, nil
 }
 
+func (c *adminClient) NarrowKey(ctx context.Context, req *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error) {
+	var res v1.NarrowKeyResponse
+	if err := c.client.CallUnary(ctx, adminNarrowKeySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *adminClient) RevokeKey(ctx context.Context, req *v1.RevokeKeyRequest) (*v1.RevokeKeyResponse, error) {
 	var res v1.RevokeKeyResponse
 	if err := c.client.CallUnary(ctx, adminRevokeKeySpec(), req, &res); err != nil {
@@ -306,6 +350,14 @@ func (c *adminClient) ConfirmKey(ctx context.Context, req *v1.ConfirmKeyRequest)
 func (c *adminClient) ListKeys(ctx context.Context, req *v1.ListKeysRequest) (*v1.ListKeysResponse, error) {
 	var res v1.ListKeysResponse
 	if err := c.client.CallUnary(ctx, adminListKeysSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminClient) ListAudit(ctx context.Context, req *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
+	var res v1.ListAuditResponse
+	if err := c.client.CallUnary(ctx, adminListAuditSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -397,6 +449,18 @@ func (h adminHandler) createKey(ctx context.Context, _ connect.Spec, stream conn
 	return stream.Send(res)
 }
 
+func (h adminHandler) narrowKey(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.NarrowKeyRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.NarrowKey(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h adminHandler) revokeKey(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.RevokeKeyRequest
 	if err := stream.Receive(&req); err != nil {
@@ -427,6 +491,18 @@ func (h adminHandler) listKeys(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.ListKeys(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminHandler) listAudit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListAuditRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListAudit(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@
 // name never reaches a server's or a proxy's log of URLs.
 
 import { ApiError, callEverywhere, callsIn, hasKey, keepKey, refusalOfKey, signOut, whoami } from "./api.js";
+import { auditPage } from "./audit.js";
 import { clusterPage } from "./cluster.js";
 import { chosenNamespace, empty, field, form, h, href, link, muted, name, nodes, notice, visible } from "./dom.js";
 import { markDrawn, watchHealth } from "./health.js";
@@ -18,6 +19,7 @@ const pages = new Map([
   ["search", { title: "Search", draw: searchPage }],
   ["providers", { title: "Providers", draw: providersPage }],
   ["cluster", { title: "Cluster", draw: clusterPage }],
+  ["audit", { title: "Audit log", draw: auditPage }],
 ]);
 const liveEveryMs = 5000;
 
@@ -160,8 +162,8 @@ function mustKeepStill() {
   return inUse && main.querySelector("button[value]") !== null;
 }
 
-/** A search goes through all tasks' names, so it is not repeated unasked. */
-const isLive = () => who !== undefined && address().id !== "search";
+/** A search goes through all tasks' names, and the audit log comes whole, so neither is repeated unasked. */
+const isLive = () => who !== undefined && !["search", "audit"].includes(address().id);
 
 function refresh() {
   if (isLive() && !mustKeepStill() && main.ariaBusy === "false" && !document.hidden) void draw(true);

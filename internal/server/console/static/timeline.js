@@ -166,5 +166,7 @@ function words(e, present) {
     money(e),
     e.kind === "EVENT_KIND_GRANTED" && e.claim?.traceId && line(muted("trace "), h("code", {}, e.claim.traceId)),
     e.payload && line(muted(payloadNames[e.kind], " "), payload(e.payload)),
+    e.payloadWithheld && line(muted("your key may not see the ", payloadNames[e.kind])),
+    e.keyId !== undefined && line(muted("by the key ", name(e.actor ?? ""))),
   ];
 }

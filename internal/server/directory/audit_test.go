@@ -1,0 +1,66 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+func auditedDraft(base *wire.Directory, actor string) draft {
+	d := newDraft(base, newPlaces())
+	d.Level, d.actor = wire.MoneyLevel, actor
+	return d
+}
+
+func TestAFloodOfChangesPushesOutOnlyItsOwnRecords(t *testing.T) {
+	d := auditedDraft(&wire.Directory{}, "root")
+	d.putKey(&wire.StoredKey{Key: &v1.Key{Name: "flooder", Namespace: "travel"}})
+	d.setProviderOnRecord("billing", &v1.SetProviderRequest{Name: "bank"})
+	d.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: "cars"})
+	subjects := func() (names []string) {
+		for _, r := range AuditLog(d.Directory)[:3] {
+			names = append(names, r.Subject)
+		}
+		return names
+	}
+	for size := range uint32(MaxAuditRecords) {
+		d.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: "hotels", BatchSize: size})
+	}
+	if len(d.Audit) != 3+MaxRecordsOfSubject || !slices.Equal(subjects(), []string{"flooder", "bank", "cars"}) {
+		t.Fatalf("%d records are left, first those of %v", len(d.Audit), subjects())
+	}
+	before := d.Directory
+	d = auditedDraft(before, "flooder")
+	for size := range uint32(MaxAuditRecords) {
+		d.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: fmt.Sprint(size % 200), BatchSize: size})
+	}
+	if len(d.Audit) != 2+MaxRecordsOfKind || !slices.Equal(subjects()[:2], []string{"flooder", "bank"}) {
+		t.Fatalf("%d records are left, first those of %v", len(d.Audit), subjects())
+	}
+	if !Patch(before, Diff(before, d.Directory)).EqualVT(d.Directory) {
+		t.Error("a follower gets another log")
+	}
+}
+
+func TestARecoveryKeepsBothHistoriesOfAKey(t *testing.T) {
+	claimsAt := func(providers ...string) *v1.Scope {
+		return &v1.Scope{Rights: []*v1.Right{{Action: v1.Action_ACTION_CLAIM, Providers: providers}}}
+	}
+	base := auditedDraft(&wire.Directory{}, "root")
+	base.putKey(&wire.StoredKey{Key: &v1.Key{Name: "k"}})
+	lost, kept := auditedDraft(base.Directory, "day"), auditedDraft(base.Directory, "night")
+	lost.narrowKey(&v1.NarrowKeyRequest{Name: "k", Scope: claimsAt("cars", "hotels"), ExpiresAtMs: 5})
+	kept.narrowKey(&v1.NarrowKeyRequest{Name: "k", Scope: claimsAt("bank", "hotels")})
+	for range 2 {
+		kept.merge(lost.Directory, false)
+	}
+	if key := kept.Keys[0].Key; !key.EqualVT(&v1.Key{Name: "k", Scope: claimsAt("hotels"), ExpiresAtMs: 5}) {
+		t.Errorf("the key is %v", key)
+	}
+	if log := AuditLog(kept.Directory); len(log) != 3 || log[2].Actor != "day" || log[2].Id != 3 {
+		t.Errorf("the log is %v", log)
+	}
+}

@@ -1,0 +1,40 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+)
+
+func (a adminService) ListAudit(ctx context.Context, r *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
+	reply, err := a.s.command(ctx, readDirectory())
+	if err != nil {
+		return nil, err
+	}
+	req := requestOf(ctx)
+	response := &v1.ListAuditResponse{Records: slices.DeleteFunc(directory.AuditLog(reply.Directory), func(record *v1.AuditRecord) bool {
+		return record.Id <= r.AfterId || !req.who.sees(record.Namespace)
+	})}
+	return response, req.holdResult(response.SizeVT())
+}
+
+// nameActors gives each event the name of the key that caused it. A history stores only the key's id.
+func (k *keyring) nameActors(events []*v1.Event) {
+	for _, e := range events {
+		if e.KeyId != 0 && e.Actor == "" {
+			e.Actor = k.nameOf(e.KeyId)
+		}
+	}
+}
+
+// nameOf falls back on the id, as for a first key that has been replaced, or after a restore without keys.
+func (k *keyring) nameOf(id uint32) (name string) {
+	if k != nil {
+		name = k.indexed().names[id]
+	}
+	return cmp.Or(name, fmt.Sprintf("key %08x", id))
+}
