@@ -548,7 +548,7 @@ type Command_NarrowKey struct {
 }
 
 type Command_PutAudit struct {
-	PutAudit *v1.ListAuditResponse `protobuf:"bytes,128,opt,name=put_audit,json=putAudit,proto3,oneof"` // A backup's records.
+	PutAudit *v1.ListAuditResponse `protobuf:"bytes,128,opt,name=put_audit,json=putAudit,proto3,oneof"` // Of a backup, or of changes that partitions have made.
 }
 
 type Command_Init struct {
