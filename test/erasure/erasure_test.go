@@ -24,22 +24,25 @@ const (
 	kept   = "itinerary-to-keep"
 )
 
-// Payloads of these sizes go into Pebble's tables, into its blob files, and over a task's limit
-// for deleting records one by one.
+// The huge task gets an index, whose keys bring its steps' names into Pebble's tables.
 var secretTasks = map[string][]byte{
 	"small": []byte(secret),
 	"large": bytes.Repeat([]byte(secret), 100),
 	"huge":  bytes.Repeat([]byte(secret), 3000),
 }
 
-// startWithSecrets returns a cluster that has the secret in the log, tables and blob files of every
+// startWithSecrets returns a cluster that has the secret in the log, tables and history files of every
 // node, beside a task that must stay.
 func startWithSecrets(t *testing.T) *cluster {
 	t.Parallel()
 	c := start(t, within, localcluster.Options{Partitions: 4})
 	for task, payload := range secretTasks {
 		for step := range 1 + len(payload)/1000 {
-			_, err := c.book(t.Context(), task, fmt.Sprint("night-", step), payload)
+			name := fmt.Sprint("night-", step)
+			if step%8 == 2 {
+				name += secret
+			}
+			_, err := c.book(t.Context(), task, name, payload)
 			c.must(err)
 		}
 	}

@@ -53,6 +53,7 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n.Shard = n.set.Shards[Control]
 	n.startClock(uptime, wallMs)
 	n.upkeep.Config = upkeep.Config{Disk: n.Disk(), Log: c.Log, ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Whole: n.whole}
+	n.upkeep.MayUseFormat3 = func() bool { return n.dir != nil && n.level() >= wire.MoneyLevel }
 	n.lastVitals = make([]*tally.Vitals, len(c.Loops))
 	return n
 }

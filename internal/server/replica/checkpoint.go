@@ -98,6 +98,7 @@ func aheadIn(config *wire.Config) storage.Point {
 
 // commitCheckpoint takes a batch that holds the state as of the applied entry, or soon will.
 func (r *Replica) commitCheckpoint(batch *storage.Batch) {
+	batch.Reaches(max(r.applied.Index, r.ahead.Index))
 	r.unwritten = &markedBatch{batch, r.nextMark()}
 	r.writeCheckpointIfReady()
 }

@@ -16,6 +16,7 @@ type Batch struct {
 	parts   [][]byte // Of all values.
 	copies  []byte   // Room for the next key or small value.
 	size    int
+	reach   uint64 // 0 if it is not known.
 }
 
 type change struct {
@@ -75,6 +76,9 @@ func (b *Batch) Purge(r KeyRange) {
 		b.purges = append(b.purges, r.clone())
 	}
 }
+
+// Reaches says that no record of the group, with this batch, shows a later entry of its log than index.
+func (b *Batch) Reaches(index uint64) { b.reach = index }
 
 // Size returns the bytes of all keys and values so far.
 func (b *Batch) Size() int { return b.size }

@@ -42,6 +42,8 @@ type Options struct {
 	// SegmentSize is the size past which the next frame starts a new file. The default is a
 	// sixteenth of Retention.
 	SegmentSize int64
+	// HistoryFileSize is the size past which a group begins a new history file. The default is 32 MiB.
+	HistoryFileSize int64
 	// CacheBytes is the most memory for the state's blocks and unflushed writes. A small state takes
 	// less: see blockCache. The default is 128 MiB.
 	CacheBytes int64
@@ -52,6 +54,7 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	o.Retention = cmp.Or(o.Retention, 512<<20)
 	o.SegmentSize = min(cmp.Or(o.SegmentSize, o.Retention/16), maxSegmentSize)
+	o.HistoryFileSize = cmp.Or(o.HistoryFileSize, 32<<20)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 128<<20)
 	return o
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -16,23 +17,16 @@ const erasureKey = "e"
 // only hides a record. A round of erasure rewrites the state's files, and the caller does the same
 // for the log. The debt is durable with the deletion, and a round that a crash cuts short is redone.
 type Erasure struct {
+	state *State
 	kv    KV
 	nowMs atomic.Int64
+	// Round is the progress of the last one that began.
+	Round Progress
 
 	mu sync.Mutex // Never held across I/O.
 	// Since when the deletions have waited that the running round covers, and those that it does not.
 	// Each is 0 if there are none.
 	coveredMs, laterMs int64
-}
-
-// fileEraser is a KV that keeps deleted bytes in files.
-type fileEraser interface {
-	// eraseFiles returns at once, and closes done when no file holds what was deleted before the call.
-	// It rests between steps as far as it can and still finish within spread.
-	eraseFiles(spread time.Duration) (done <-chan struct{})
-	fileBytes() int64
-	// failure is why done will never be closed, or nil.
-	failure() error
 }
 
 // unknownTime dates a debt from before the first Advance, which gives it its own time.
@@ -74,10 +68,18 @@ func (e *Erasure) Plan() (int64, error) {
 	b := e.kv.NewBatch()
 	e.owe(b)
 	err := b.Commit()
-	if files, hasFiles := e.kv.(fileEraser); hasFiles {
-		return files.fileBytes(), err
+	if h := e.state.files; h != nil {
+		return h.files.bytes(), err
 	}
 	return 0, err
+}
+
+// OwedBytes is about how much a round would have to read if it began now. LANE.
+func (e *Erasure) OwedBytes() int64 {
+	if h := e.state.files; h != nil {
+		return h.owedBytes()
+	}
+	return 0
 }
 
 // Begin starts a round, which covers all that was deleted so far. The state's part runs in the
@@ -86,11 +88,12 @@ func (e *Erasure) Begin(spread time.Duration) (erased func() bool) {
 	e.mu.Lock()
 	e.coveredMs, e.laterMs = cmp.Or(e.coveredMs, e.laterMs), 0
 	e.mu.Unlock()
-	files, hasFiles := e.kv.(fileEraser)
-	if !hasFiles {
+	h, spared := e.state.files, e.state.spacesWithHoles()
+	if h == nil {
 		return func() bool { return true }
 	}
-	done := files.eraseFiles(spread)
+	e.Round.begin(h.owedBytes())
+	done := h.startRound(spread, &e.Round, func(r erasureRound) error { return h.eraseFiles(r, spared) })
 	return func() bool {
 		select {
 		case <-done:
@@ -103,8 +106,8 @@ func (e *Erasure) Begin(spread time.Duration) (erased func() bool) {
 
 // Failure is the error that has stopped the state's background work, if any. Otherwise only the next write would meet it.
 func (e *Erasure) Failure() error {
-	if files, hasFiles := e.kv.(fileEraser); hasFiles {
-		return files.failure()
+	if h := e.state.files; h != nil {
+		return context.Cause(h.failed)
 	}
 	return nil
 }
@@ -130,21 +133,35 @@ func (e *Erasure) Finish() error {
 // bytes leave the node's files in the next round of erasure.
 func (b *Batch) Erase(lo, hi []byte) { b.Mend(KeyRange{lo, hi}) }
 
-// deleteAll adds the deletion of a range of the KV to b. It names each of the first keys, because
-// many deleted ranges would slow every read. A range for the rest bounds the time that it takes.
+// deleteAll adds the deletion of a range of the KV to b.
 func deleteAll(kv Reader, b KVBatch, keys KeyRange) error {
-	const maxRecords, maxBytes = 4096, 2 << 20
 	if keys.Empty() {
 		return nil
 	}
-	records, size := 0, 0
-	return kv.Scan(keys.Lo, keys.Hi, false, func(key, value []byte) bool {
-		if records >= maxRecords || size >= maxBytes {
-			b.DeleteRange(key, keys.Hi)
-			return false
-		}
-		b.Delete(key)
-		records, size = records+1, size+len(value)
-		return true
-	})
+	if files, ok := b.(*historyBatch); ok {
+		files.add(stepDeleteAll, keys.Lo, keys.Hi)
+		return nil
+	}
+	deletion := namedDeletion{batch: b, hi: keys.Hi}
+	return kv.Scan(keys.Lo, keys.Hi, false, func(key, value []byte) bool { return deletion.add(key, len(value)) })
+}
+
+// A namedDeletion names each of the first keys of a range, because many deleted ranges would slow
+// every read. A range for the rest bounds the size of the batch.
+type namedDeletion struct {
+	batch         KVBatch
+	hi            []byte
+	records, size int
+}
+
+// add takes the next key. It is false once all the rest are deleted too.
+func (d *namedDeletion) add(key []byte, valueSize int) bool {
+	const maxRecords, maxBytes = 4096, 2 << 20
+	if d.records >= maxRecords || d.size >= maxBytes {
+		d.batch.DeleteRange(key, d.hi)
+		return false
+	}
+	d.batch.Delete(key)
+	d.records, d.size = d.records+1, d.size+valueSize
+	return true
 }

@@ -35,12 +35,17 @@ func Frame(salt uint64, offset uint32, prev uint64, records []byte) []byte {
 
 // CompactAll moves all of Pebble's tables to its last level.
 func (d *Disk) CompactAll() error {
-	p := d.State.kv.(*pebbleKV)
+	p := d.State.files.pebbleKV
 	return p.guard(func() error { return p.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
 }
 
 // CompactAll pushes all of a real state down to Pebble's last level.
 func CompactAll(d *Disk) error {
-	kv := d.State.kv.(*pebbleKV)
+	kv := d.State.files.pebbleKV
 	return kv.reclaimer.compact(kv, pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}})
+}
+
+// RewriteHistories is the part of an erasure that rewrites history files. It waits for no snapshot.
+func RewriteHistories(d *Disk) error {
+	return d.State.files.rewriteAll(d.State.files.allFiles(), &Progress{})
 }

@@ -20,7 +20,9 @@ import (
 // What a data folder holds. The format's version is in the name of an empty file, where no torn
 // write or flipped bit can make it look like another.
 const (
-	formatVersion = 2
+	formatVersion = 3
+	// A folder keeps format 2 until its cluster has no node of 0.6.0 left. Format 3 adds history files.
+	firstFormat   = 2
 	formatPrefix  = "intentledger-format-"
 	format1Marker = formatPrefix + "1"
 	logDir        = "log"
@@ -29,7 +31,7 @@ const (
 
 // These match the names that we and Pebble give to files and folders. No others are moved or removed.
 var (
-	ourFile = regexp.MustCompile(`^(\d{6,}\.(log|spare|sst|blob)|(MANIFEST|OPTIONS)-\d+|LOCK|LOSSES|any|probe|` +
+	ourFile = regexp.MustCompile(`^(\d{6,}\.(log|spare|sst|blob)|history-\d+-\d+-\d+\.blob|(MANIFEST|OPTIONS)-\d+|LOCK|LOSSES|any|probe|` +
 		`marker\.(manifest|format-version)\.\d+\..+|temporary\.\d+\.dbtmp)(\.(parity|suspect|new))*(~\d+)?$`)
 	ourFolder = regexp.MustCompile(`^(files|log|state|\d+)$`)
 )
@@ -129,14 +131,16 @@ func (f folder) claim() error {
 	}
 	switch {
 	case found > formatVersion:
-		return fmt.Errorf("it has format %d, and this intentledger knows only format %d: run a newer one", found, formatVersion)
+		return fmt.Errorf("it has format %d, and this intentledger knows only up to format %d: run a newer one", found, formatVersion)
 	case found > 0:
 		return nil
 	case len(names) > 0:
 		return fmt.Errorf("it holds %q but is not an intentledger data folder: choose an empty or a new folder", names[0])
 	}
-	return f.mark(formatPrefix + strconv.Itoa(formatVersion))
+	return f.mark(formatMarkerOf(firstFormat))
 }
+
+func formatMarkerOf(version int) string { return formatPrefix + strconv.Itoa(version) }
 
 // mark durably creates an empty file.
 func (f folder) mark(name string) error {
@@ -162,10 +166,15 @@ func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	hasHistories, err := f.hasHistories()
+	if err != nil {
+		return nil, err
+	}
 	var found []error
 	for try := 1; ; try++ {
-		kv := newPebble(f.sub(stateDir), found, o.withDefaults().CacheBytes)
-		kv.cacheFilled = o.CacheFilled
+		kv := newHistories(newPebble(f.sub(stateDir), found, o.withDefaults().CacheBytes), o)
+		kv.cacheFilled, kv.markFormat = o.CacheFilled, func() error { return f.mark(formatMarkerOf(formatVersion)) }
+		kv.enabled.Store(hasHistories)
 		d, err := f.mountWith(kv, witness, o, keptBefore)
 		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
 		if !repairable || try == maxTries {
@@ -175,12 +184,24 @@ func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 	}
 }
 
+// hasHistories puts the marker of format 3 back if it was lost.
+func (f folder) hasHistories() (bool, error) {
+	marker := formatMarkerOf(formatVersion)
+	if marked, err := f.has(marker); marked || err != nil {
+		return marked, err
+	}
+	if names, err := f.sub(stateDir).List(); !slices.ContainsFunc(names, isHistory) {
+		return false, err
+	}
+	return true, f.mark(marker)
+}
+
 func (f folder) prepare() error {
 	if err := checkFormat(f.sub(stateDir)); err != nil {
 		return err
 	}
 	// From here on the release that wrote format 1 refuses the folder.
-	current := formatPrefix + strconv.Itoa(formatVersion)
+	current := formatMarkerOf(firstFormat)
 	marked, err := f.has(current)
 	if err == nil && !marked {
 		err = f.mark(current)
@@ -194,7 +215,7 @@ func (f folder) prepare() error {
 	return err
 }
 
-func (f folder) mountWith(kv *pebbleKV, witness *Witness, o Options, keptBefore Kept) (*Disk, error) {
+func (f folder) mountWith(kv *histories, witness *Witness, o Options, keptBefore Kept) (*Disk, error) {
 	if err := kv.open(f.sub(damagedDir).sub(originalsDir)); err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
@@ -205,6 +226,9 @@ func (f folder) mountWith(kv *pebbleKV, witness *Witness, o Options, keptBefore 
 	d.folder = &f
 	if err = d.noteKept(keptBefore); err == nil {
 		d.hasFormat1, err = f.has(format1Marker)
+	}
+	if err == nil {
+		err = kv.removeUnlisted()
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())

@@ -64,8 +64,8 @@ func TestAFolderInUseIsRefused(t *testing.T) {
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	dir := usedDir(t, "a")
-	must(t, os.Rename(filepath.Join(dir, "intentledger-format-2"), filepath.Join(dir, "intentledger-format-3")))
-	wantRefused(t, dir, "format 3")
+	must(t, os.Rename(filepath.Join(dir, "intentledger-format-2"), filepath.Join(dir, "intentledger-format-4")))
+	wantRefused(t, dir, "format 4")
 }
 
 func TestAFolderOfFormat1HasBothMarkersUntilItIsMigrated(t *testing.T) {

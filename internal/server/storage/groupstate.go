@@ -49,7 +49,7 @@ func (g *GroupState) ScanBack(lo, hi []byte, visit func(key, value []byte) bool)
 	g.scan(g.state.kv, KeyRange{lo, hi}, true, visit)
 }
 
-// ScanKeys is Scan without the values, and so reads no blob file.
+// ScanKeys is Scan without the values, and so reads only tables.
 func (g *GroupState) ScanKeys(lo, hi []byte, visit func(key []byte) bool) {
 	g.scan(keysOnly{g.state.kv}, KeyRange{lo, hi}, false, func(key, _ []byte) bool { return visit(key) })
 }
@@ -107,6 +107,9 @@ func (g *GroupState) Write(b *Batch, m Mark) error {
 	v := storedVersion(b.space, m)
 	v.holes = g.Holes()
 	changes := g.state.kv.NewBatch()
+	if files, ok := changes.(*historyBatch); ok && b.reach > 0 {
+		files.reach = b.reach
+	}
 	if len(b.mends)+len(b.purges) > 0 {
 		if err := g.deleteRecords(changes, b); err != nil {
 			return fmt.Errorf("mend the state of group %d: %w", g.id, err)

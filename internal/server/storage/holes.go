@@ -52,6 +52,17 @@ func (s *State) Holes() int {
 	return count
 }
 
+func (s *State) spacesWithHoles() (spaces []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.groups {
+		if len(g.Holes()) > 0 {
+			spaces = append(spaces, g.space())
+		}
+	}
+	return spaces
+}
+
 // putHoles writes the difference between two sets of holes. A hole's value is its Hi, which is
 // empty only if there is no bound.
 func (g *GroupState) putHoles(b KVBatch, before, after rangeSet) {

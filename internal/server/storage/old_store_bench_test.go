@@ -78,7 +78,7 @@ func (s *oldStore) growTo(tasks int) {
 	s.ReportMetric(added/time.Since(began).Seconds(), "tasks/s")
 	s.ReportMetric(float64((cpu-cpuBefore).Microseconds())/added, "cpu-µs/task")
 	s.ReportMetric((written-writtenBefore)/float64(s.effects-effectsBefore), "written-B/effect")
-	s.ReportMetric(float64(s.disk.State.kv.(*pebbleKV).fileBytes())/float64(s.effects), "kept-B/effect")
+	s.ReportMetric(float64(s.disk.State.files.pebbleKV.files.bytes())/float64(s.effects), "kept-B/effect")
 	reportLatency(s.B, "write", s.writes)
 }
 

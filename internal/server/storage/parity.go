@@ -57,6 +57,13 @@ func (p *parity) add(data []byte) {
 	}
 }
 
+// clone returns a copy, to which nothing can be added.
+func (p *parity) clone() *parity {
+	c := &parity{size: p.size, width: p.width, hashes: slices.Clone(p.hashes)}
+	c.stripes = slices.Collect(slices.Chunk(slices.Concat(p.stripes...), sectorSize))
+	return c
+}
+
 func (p *parity) writeTo(w io.Writer) error {
 	header := le.AppendUint64(le.AppendUint64(nil, uint64(p.size)), uint64(p.width))
 	for _, hash := range p.hashes {

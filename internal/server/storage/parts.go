@@ -40,6 +40,8 @@ type KV interface {
 	Snapshot() (Snapshot, error)
 	Flush() error
 	Close() error
+	// UseHistoryFiles is State.UseHistoryFiles.
+	UseHistoryFiles() error
 
 	// Lost returns the keys that may be missing or stale because of damage that opening has cut
 	// out. Every opening reports them, until ForgetLost.

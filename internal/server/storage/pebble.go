@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,7 @@ import (
 // closePatience is how long Close waits for a Pebble that has failed.
 const closePatience = 5 * time.Second
 
-// pebbleKV is the real KV.
+// pebbleKV is the part of a real KV that Pebble holds.
 //
 // Left alone, Pebble exits the process when it finds corruption, and retries a failed flush for
 // ever while writers wait. Here its first failure is instead the result of every call that might
@@ -39,6 +40,8 @@ type pebbleKV struct {
 	dir        folder
 	options    *pebble.Options
 	files      *parityFS
+	guarded    *guardedFS
+	isGrowing  func(name string) bool // Of a history file.
 	scrubber   scrubber
 	found      []error // By the repair.
 	losses     losses
@@ -62,7 +65,7 @@ func newPebble(dir folder, found []error, cacheLimit int64) *pebbleKV {
 	o.CacheSize, o.MemTableSize = cacheLimit, uint64(baseCache(cacheLimit)/4) // Memtables start small, and count against the cache.
 	p.reclaimer.steer(o)
 	fs := &guardedFS{FS: p.files, pacer: &p.pacer, failed: p.failed, halt: p.halt, suspect: p.suspect}
-	o.FS, o.Logger = fs, pebbleLogger{p.halt}
+	o.FS, o.Logger, p.guarded = fs, pebbleLogger{p.halt}, fs
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			_ = p.suspect(filepath.Base(info.Path), damaged("%s: %w", info.Path, info.Details))
@@ -77,7 +80,7 @@ func newPebble(dir folder, found []error, cacheLimit int64) *pebbleKV {
 		BackgroundError: p.backgroundError,
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { p.pacer.writesStalled.Store(true) },
 		WriteStallEnd:   func() { p.pacer.writesStalled.Store(false) },
-		FlushBegin:      func(pebble.FlushInfo) { p.pacer.flushBegins() },
+		FlushBegin:      func(pebble.FlushInfo) { p.pacer.flushBegins(); fs.flushIsNew.Store(true) },
 		FlushEnd:        func(pebble.FlushInfo) { p.noteReshaped() },
 		CompactionEnd:   func(pebble.CompactionInfo) { p.noteReshaped() },
 	}
@@ -91,9 +94,8 @@ func newPebble(dir folder, found []error, cacheLimit int64) *pebbleKV {
 	return p
 }
 
-// open repairs the files, and then opens the store. It keeps the files that it replaces in originals.
-func (p *pebbleKV) open(originals folder) error {
-	r := &repair{dir: p.dir, originals: originals, options: p.options}
+// open repairs the files, and then opens the store.
+func (p *pebbleKV) open(r *repair) error {
 	err := p.await(p.halted, r.run)
 	if p.halted.Err() == nil { // Otherwise the repair may still be running.
 		p.found, p.losses, p.files.finished = append(p.found, r.found...), r.losses, r.files()
@@ -101,6 +103,7 @@ func (p *pebbleKV) open(originals folder) error {
 	if err != nil {
 		return err
 	}
+	sizeLevels(p.options, r.blobBytes())
 	if len(p.losses.Anchors) > 0 {
 		o := p.options.Clone()
 		o.DisableAutomaticCompactions, o.DisableTableStats = true, true
@@ -146,7 +149,7 @@ func (p *pebbleKV) noteReshaped() {
 func (p *pebbleKV) followShape(ctx context.Context, cache *blockCache) {
 	for ctx.Err() == nil {
 		m := p.db.Metrics()
-		cache.fit(m.Total().TablesSize)
+		p.finder.skipsLastFilters.Store(!cache.fit(m.Total().TablesSize))
 		if p.cacheFilled != nil {
 			p.cacheFilled(m.BlockCache.Size + int64(m.MemTable.Size+m.MemTable.ZombieSize))
 		}
@@ -187,7 +190,7 @@ func (p *pebbleKV) noticed(err error) error {
 var badBlockText = regexp.MustCompile(`pebble: file (\d+): block`)
 
 func (p *pebbleKV) backgroundError(err error) {
-	if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) {
+	if err != nil && !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errClosing) {
 		p.fail(p.noticed(classify(err)))
 	}
 }
@@ -246,8 +249,11 @@ func (p *pebbleKV) Flush() error {
 		return context.Cause(p.failed)
 	}
 	defer p.pacer.hurry()()
-	return p.guard(p.db.Flush)
+	return p.flushNow()
 }
+
+// flushNow is for work beside the lane. Flush would return at once while another caller's is under way.
+func (p *pebbleKV) flushNow() error { return p.guard(p.db.Flush) }
 
 // Close waits a while for a store that has failed, so that a damaged one can be replaced.
 func (p *pebbleKV) Close() error {
@@ -256,6 +262,8 @@ func (p *pebbleKV) Close() error {
 	defer cancel()
 	defer context.AfterFunc(p.failed, func() { time.AfterFunc(closePatience, cancel) })()
 	return p.await(until, func() error {
+		p.guarded.closing.Store(true)
+		defer p.guarded.closing.Store(false) // A repair opens the store twice.
 		p.reclaimer.stop()
 		p.scrubber.closeFile()
 		for s := range p.snapshots.Range {
@@ -324,6 +332,24 @@ func (r pebbleReader) ScanKeys(lo, hi []byte, visit func(key []byte) bool) (err 
 		ok = it.Next()
 	}
 	return nil
+}
+
+// scanSmall visits each key with the size of its value, and with the value too if that could be a pointer. It reads no blob file.
+func (r pebbleReader) scanSmall(keys KeyRange, visit func(key, small []byte, size int)) (err error) {
+	const longestPointer = 1 + 3*binary.MaxVarintLen64
+	it, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: keys.Lo, UpperBound: keys.Hi})
+	if err != nil {
+		return classify(err)
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		var small []byte
+		value := it.LazyValue()
+		if value.Len() <= longestPointer {
+			small, err = it.ValueAndErr()
+		}
+		visit(it.Key(), small, value.Len())
+	}
+	return r.kv.noticed(closeIterator(it, err))
 }
 
 func closeIterator(it *pebble.Iterator, err error) error {

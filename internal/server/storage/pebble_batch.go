@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -57,6 +58,8 @@ type reclaimer struct {
 
 	commits         sync.RWMutex // Locked to keep batches out while a key is read and written again.
 	allowsNoGarbage atomic.Bool  // Pebble is to rewrite any blob file that has some.
+	makesNoBlobs    *atomic.Bool // History files have taken their place. It may be nil.
+	manual          atomic.Bool  // One of its compactions is under way.
 }
 
 // steer lets erasure override how much garbage the options allow in blob files.
@@ -67,7 +70,17 @@ func (r *reclaimer) steer(o *pebble.Options) {
 		if r.allowsNoGarbage.Load() {
 			policy.TargetGarbageRatio = 0
 		}
+		if r.makesNoBlobs != nil && r.makesNoBlobs.Load() {
+			policy.MinimumSize = math.MaxInt32 // Switched off, it would move the old blob files' values into the tables.
+		}
 		return policy
+	}
+	// A compaction of all tables takes minutes, and those of new flushes must not wait for it.
+	o.CompactionConcurrencyRange = func() (lower, upper int) {
+		if r.manual.Load() {
+			return 2, 2
+		}
+		return 1, 1
 	}
 }
 
@@ -81,6 +94,8 @@ func (r *reclaimer) compact(kv *pebbleKV, keys pebble.KeyRange) error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
+	r.manual.Store(true)
+	defer r.manual.Store(false)
 	// Pebble v2.1 panics if a compaction is cancelled between being picked and being run.
 	err := kv.db.Compact(context.WithoutCancel(r.ctx), keys.Start, keys.End, false)
 	return errors.Join(err, kv.finder.outdate()) // A kept iterator holds the old files.

@@ -38,9 +38,10 @@ func newBlockCache(limit int64) *blockCache {
 	return c
 }
 
-// fit sizes the cache for tables of so many bytes in all.
-func (c *blockCache) fit(tableBytes int64) {
+// fit sizes the cache for tables of so many bytes in all. It reports whether all their filters have room.
+func (c *blockCache) fit(tableBytes int64) bool {
 	needed := baseCache(c.MaxSize()) + tableBytes/tableBytesPerCacheByte
 	c.unreserve()
 	c.unreserve = c.Reserve(int(max(0, c.MaxSize()-needed)))
+	return tableBytes/tableBytesPerCacheByte <= c.MaxSize()
 }

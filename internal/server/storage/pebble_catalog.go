@@ -77,6 +77,15 @@ func readCatalog(f folder, o *pebble.Options) (catalog, error) {
 	return c, db.Close()
 }
 
+func (c catalog) blobBytes() (total int64) {
+	for name, size := range c.sizes {
+		if isBlob(name) {
+			total += size
+		}
+	}
+	return total
+}
+
 // checkFormat comes before any repair, which could take a later release's files for damaged ones.
 func checkFormat(f folder) error {
 	value, err := atomicfs.ReadMarker(f.fs, f.path, formatMarker)

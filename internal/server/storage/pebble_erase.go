@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,32 +15,33 @@ import (
 // ever if a snapshot was open just then. It keeps it in a blob file until a fifth of all blob files
 // is garbage. A round of erasure removes both kinds. journal/erasure.md has what it costs.
 const (
-	// tablesPerStep sizes one manual compaction, in tables of the last level. While it runs no other
-	// compaction does, and Close waits. But each step merges the upper levels again.
-	tablesPerStep = 2
-	// blobStep is how long blob files are rewritten between two rests.
-	blobStep = time.Second
-	// restPerWork keeps a round that has time enough to a quarter of one core.
-	restPerWork = 3
-	erasePoll   = 20 * time.Millisecond
+	// blobStep is how long blob files are rewritten between two looks at whether any has been.
+	blobStep  = time.Second
+	erasePoll = 20 * time.Millisecond
 )
 
 // erasureRound is one run of eraseFiles.
 type erasureRound struct {
 	kv       *pebbleKV
 	ctx      context.Context // Ends when the store closes or fails.
-	deadline time.Time
+	progress *Progress
 }
 
-func (p *pebbleKV) eraseFiles(spread time.Duration) <-chan struct{} {
+// startRound returns at once, and closes done when work has succeeded. The work rests for the first half of spread.
+func (p *pebbleKV) startRound(spread time.Duration, progress *Progress, work func(erasureRound) error) <-chan struct{} {
 	// A snapshot that is opened later shows the deletions, and so keeps nothing that they hide.
 	var earlier []any
 	for s := range p.snapshots.Range {
 		earlier = append(earlier, s)
 	}
-	r, done := erasureRound{p, p.reclaimer.ctx, time.Now().Add(spread)}, make(chan struct{})
+	r, done := erasureRound{p, p.reclaimer.ctx, progress}, make(chan struct{})
+	p.pacer.hurryFrom.Store(new(time.Now().Add(spread / 2)))
 	p.reclaimer.running.Go(func() {
-		err := r.run(earlier)
+		err := r.outwait(earlier)
+		if err == nil {
+			err = work(r)
+		}
+		p.pacer.hurryFrom.Store(nil)
 		switch {
 		case err == nil:
 			close(done)
@@ -52,17 +52,26 @@ func (p *pebbleKV) eraseFiles(spread time.Duration) <-chan struct{} {
 	return done
 }
 
-func (p *pebbleKV) failure() error { return context.Cause(p.failed) }
-
-func (r erasureRound) run(snapshots []any) error {
+func (r erasureRound) outwait(snapshots []any) error {
 	isOpen := func(s any) bool { _, open := r.kv.snapshots.Load(s); return open }
 	for slices.ContainsFunc(snapshots, isOpen) {
 		if err := r.sleep(erasePoll); err != nil {
 			return err
 		}
 	}
-	defer r.kv.pacer.hurry()() // A round takes its own rests, to fit its deadline.
-	if err := r.rewriteTables(); err != nil {
+	return nil
+}
+
+// eraseTables pushes every deletion in a range down to the last level, in one compaction for each level. Smaller steps
+// would each merge the upper levels again, because every new flush spans all keys.
+func (r erasureRound) eraseTables(span KeyRange) error {
+	r.kv.pacer.written.Store(r.progress)
+	defer r.kv.pacer.written.Store(nil)
+	keys := pebble.KeyRange{Start: span.Lo, End: span.Hi}
+	if err := r.kv.reclaimer.compact(r.kv, keys); err != nil {
+		return err
+	}
+	if err := r.rewriteMovedTables(keys); err != nil {
 		return err
 	}
 	if err := r.rewriteBlobs(); err != nil {
@@ -77,40 +86,6 @@ func (r erasureRound) sleep(d time.Duration) error {
 	case <-r.ctx.Done():
 	}
 	return r.ctx.Err()
-}
-
-// rest follows a step. It uses at most half of the time that is left for each later one.
-func (r erasureRound) rest(began time.Time, stepsLeft int) error {
-	return r.sleep(min(restPerWork*time.Since(began), time.Until(r.deadline)/time.Duration(2*(stepsLeft+1))))
-}
-
-// rewriteTables pushes every deletion down to the last level, a range of keys at a time.
-func (r erasureRound) rewriteTables() error {
-	levels, err := r.kv.db.SSTables()
-	if err != nil {
-		return err
-	}
-	bounds := [][]byte{{0}}
-	for i, table := range levels[len(levels)-1] {
-		if i > 0 && i%tablesPerStep == 0 {
-			bounds = append(bounds, table.Smallest.UserKey)
-		}
-	}
-	bounds = append(bounds, []byte{0xff})
-	for i := 1; i < len(bounds); i++ {
-		began, keys := time.Now(), pebble.KeyRange{Start: bounds[i-1], End: bounds[i]}
-		if err := r.kv.reclaimer.compact(r.kv, keys); err != nil {
-			return err
-		}
-		if err := r.rewriteMovedTables(keys); err != nil {
-			return err
-		}
-		// The blob files usually take longer than the tables.
-		if err := r.rest(began, 2*(len(bounds)-i)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // rewriteMovedTables deals with the tables that hold dead keys although nothing lies above them.
@@ -164,11 +139,7 @@ func (r erasureRound) rewriteBlobs() error {
 	waiting := maps.Clone(live)
 	maps.DeleteFunc(waiting, func(_ string, hasGarbage bool) bool { return !hasGarbage })
 	for len(waiting) > 0 {
-		began, before := time.Now(), len(waiting)
 		if err := r.rewriteBlobsAWhile(waiting); err != nil {
-			return err
-		}
-		if err := r.rest(began, len(waiting)/max(before-len(waiting), 1)); err != nil {
 			return err
 		}
 	}
@@ -209,7 +180,7 @@ func (r erasureRound) awaitRemovals() error {
 		return err
 	}
 	waiting := slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix)
+		return !isTable(name) && !isBlob(name)
 	})
 	for {
 		live, liveErr := r.kv.liveFiles()
@@ -263,13 +234,20 @@ func (p *pebbleKV) liveFiles() (map[string]bool, error) {
 	return live, it.Close()
 }
 
-func (p *pebbleKV) fileBytes() int64 {
-	var size int64
-	names, _ := p.dir.List() // It is only an estimate.
-	for _, name := range names {
-		if info, err := p.dir.fs.Stat(p.dir.join(name)); err == nil {
-			size += info.Size()
-		}
+// bytesIn estimates the tables' bytes in a range. It is 0 for none, whose Lo is nil.
+func (p *pebbleKV) bytesIn(keys KeyRange) (size int64) {
+	if keys.Lo == nil {
+		return 0
+	}
+	var levels [][]pebble.SSTableInfo
+	if p.guard(func() (err error) {
+		levels, err = p.db.SSTables(pebble.WithKeyRangeFilter(keys.Lo, keys.Hi))
+		return err
+	}) != nil {
+		return 0
+	}
+	for _, table := range slices.Concat(levels...) {
+		size += int64(table.Size)
 	}
 	return size
 }

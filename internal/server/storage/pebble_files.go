@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
@@ -32,6 +33,10 @@ type guardedFS struct {
 	failed  context.Context // The store's.
 	halt    func(error)
 	suspect func(name string, damage error) error
+	// beforeFlush makes durable what the flushed keys point to. It may be nil.
+	beforeFlush func() error
+	flushIsNew  atomic.Bool // It has created no file yet.
+	closing     atomic.Bool
 
 	mu        sync.Mutex // Held while the file below is checked.
 	rewriting string     // A blob file that Pebble is about to rewrite, until it is found intact.
@@ -88,6 +93,12 @@ func (fs *guardedFS) setRewriting(name string) {
 // Create is where a rewrite's input is checked: the rewrite creates its output before it reads,
 // and holds none of Pebble's locks by then.
 func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory && fs.beforeFlush != nil && fs.flushIsNew.Load() {
+		if err := fs.beforeFlush(); err != nil {
+			return nil, err
+		}
+		fs.flushIsNew.Store(false)
+	}
 	if isBlob(name) {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
@@ -109,7 +120,7 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if isBlob(name) { // Pebble panics if it cannot finish one.
 		file = haltingFile{file, fs.halt}
 	} else if category == compactionWrites {
-		file = compactedTable{file, fs.failed}
+		file = compactedTable{file, fs}
 	}
 	return fs.pacer.paced(file), nil
 }
@@ -132,16 +143,19 @@ func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {
 	return haltingFile{dir, fs.halt}, nil
 }
 
-// compactedTable refuses writes once the store has failed. That is the only way to end a compaction,
-// which could otherwise keep a damaged store open for longer than Close waits.
+// compactedTable refuses writes once the store has failed, or is closing. That is the only way to end a compaction,
+// which could otherwise keep the store open for minutes.
 type compactedTable struct {
 	vfs.File
-	failed context.Context
+	fs *guardedFS
 }
 
 func (f compactedTable) Write(p []byte) (int, error) {
-	if err := f.failed.Err(); err != nil {
+	if err := f.fs.failed.Err(); err != nil {
 		return 0, err
+	}
+	if f.fs.closing.Load() {
+		return 0, errClosing
 	}
 	return f.File.Write(p)
 }

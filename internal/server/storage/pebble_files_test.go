@@ -22,7 +22,7 @@ func TestDamageEndsTheCompactionThatIsUnderWay(t *testing.T) {
 	}))
 	d, err := OpenOn(fs, "data", Options{})
 	check(t, err)
-	kv := d.State.kv.(*pebbleKV)
+	kv := d.State.files.pebbleKV
 	for round := range 2 { // Tables that overlap cannot just be moved.
 		batch := kv.NewBatch()
 		for i := range 20_000 {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,6 +12,8 @@ import (
 // it keeps its iterators until the store changes: as many as there have been lookups at once.
 type finder struct {
 	reader pebble.Reader
+	// A filter that is not in the cache is read whole, which costs fifty times as much as the block that it might spare.
+	skipsLastFilters atomic.Bool
 
 	mu      sync.Mutex // Never held across I/O.
 	spares  []*pebble.Iterator
@@ -20,7 +23,7 @@ type finder struct {
 func (f *finder) get(key []byte) (value []byte, err error) {
 	it, changes := f.takeSpare()
 	if it == nil {
-		if it, err = f.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+		if it, err = f.reader.NewIter(&pebble.IterOptions{UseL6Filters: !f.skipsLastFilters.Load()}); err != nil {
 			return nil, classify(err)
 		}
 	}

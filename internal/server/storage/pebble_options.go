@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// pebbleOptions suit keys in random order, most of whose bytes are in values of a few KB that are
+// pebbleOptions suit keys in random order. In format 2, most of the bytes are in values of a few KB that are
 // written once and do not compress. Such values go to blob files, where compactions leave them.
 // journal/log.md has the measurements.
 func pebbleOptions() *pebble.Options {
@@ -19,16 +19,13 @@ func pebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 2,
 
 		// Every flush overlaps every table, so merging keys is most of the work. Letting many
-		// flushes gather costs a read only a Bloom filter for each. Sizes include the blob values.
-		L0CompactionThreshold:      24,
-		L0StopWritesThreshold:      96,
-		LBaseMaxBytes:              512 << 20,
-		FlushSplitBytes:            1 << 30, // One table and one blob file for each flush.
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 1 },
-		MaxOpenFiles:               4096,
+		// flushes gather costs a read only a Bloom filter for each.
+		L0CompactionThreshold: 24,
+		L0StopWritesThreshold: 96,
+		FlushSplitBytes:       1 << 30, // One table and one blob file for each flush.
+		MaxOpenFiles:          4096,
 	}
 	for i := range o.Levels {
-		o.TargetFileSizes[i] = 256 << 20
 		o.Levels[i] = pebble.LevelOptions{
 			BlockSize:      8 << 10,
 			IndexBlockSize: 32 << 10,
@@ -49,4 +46,16 @@ func pebbleOptions() *pebble.Options {
 		}
 	}
 	return o
+}
+
+// sizeLevels aims at tables of about 32 MiB. Pebble counts the values in blob files as part of the table that names them.
+func sizeLevels(o *pebble.Options, blobBytes int64) {
+	table, firstLevel := int64(32<<20), int64(256<<20)
+	if blobBytes > 1<<30 {
+		table, firstLevel = 256<<20, 512<<20
+	}
+	o.LBaseMaxBytes = firstLevel
+	for i := range o.TargetFileSizes {
+		o.TargetFileSizes[i] = table
+	}
 }

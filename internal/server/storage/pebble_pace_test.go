@@ -29,7 +29,7 @@ func TestAFlushRestsOnlyWhileTheStoreKeepsUp(t *testing.T) {
 		} {
 			file, err := vfs.NewMem().Create("table", vfs.WriteCategoryUnspecified)
 			check(t, err)
-			paced := &pacedFile{File: file, pacer: &pacer{}}
+			paced := &pacedFile{File: file, stints: &stints{pacer: &pacer{}}}
 			c.prepare(paced.pacer)
 			began := time.Now()
 			_, err = paced.Write([]byte("block"))

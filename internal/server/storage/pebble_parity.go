@@ -3,6 +3,7 @@ package storage
 import (
 	"bufio"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -37,7 +38,11 @@ func isManifest(name string) bool {
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, tableSuffix) }
-func isBlob(name string) bool  { return strings.HasSuffix(name, blobSuffix) }
+
+// isBlob is true only of Pebble's own.
+func isBlob(path string) bool {
+	return strings.HasSuffix(path, blobSuffix) && !isHistory(filepath.Base(path))
+}
 
 func (fs *parityFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	name := filepath.Base(path)
@@ -73,6 +78,39 @@ func (fs *parityFS) finish(name string, p *parity) error {
 	defer fs.mu.Unlock()
 	fs.finished[name] = p.size
 	return fs.dir.writeParity(name, p)
+}
+
+// finishHistory is finish for a file that nothing can remove meanwhile, so that many can be synced at once.
+func (fs *parityFS) finishHistory(name string, p *parity) error {
+	if err := fs.dir.writeParity(name, p); err != nil {
+		return err
+	}
+	fs.list(name, p.size)
+	return nil
+}
+
+// list has a history file scrubbed.
+func (fs *parityFS) list(name string, size int64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.finished[name] = size
+}
+
+func (fs *parityFS) removeHistory(name string) error {
+	if err := fs.Remove(fs.dir.join(name)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// bytes is the size of the state, without its parities.
+func (fs *parityFS) bytes() (total int64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, size := range fs.finished {
+		total += size
+	}
+	return total
 }
 
 // ifStillThere does something about a file, unless Pebble has removed it meanwhile.

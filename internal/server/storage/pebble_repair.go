@@ -108,7 +108,7 @@ func (r *repair) keepUnlisted() error {
 	}
 	for _, name := range r.names {
 		_, listed := r.sizes[name]
-		if isManifest(name) || (isTable(name) || isBlob(name)) && !listed {
+		if isManifest(name) || isHistory(name) || (isTable(name) || isBlob(name)) && !listed {
 			if err := r.dir.keepIn(r.originals, name); err != nil {
 				return err
 			}
@@ -144,6 +144,10 @@ func (r *repair) examineSuspects() error {
 
 // examine mends a file from its parity if it needs it, and otherwise lists it as broken.
 func (r *repair) examine(name string) error {
+	return r.examineWith(name, func(data []byte) error { return verify(name, data, r.options) })
+}
+
+func (r *repair) examineWith(name string, verify func(data []byte) error) error {
 	if r.examined[name] {
 		return nil
 	}
@@ -152,7 +156,7 @@ func (r *repair) examine(name string) error {
 	if err != nil {
 		return err
 	}
-	damage := verify(name, data, r.options)
+	damage := verify(data)
 	if damage == nil {
 		if !r.suspects[name] {
 			return nil
@@ -170,7 +174,10 @@ func (r *repair) examine(name string) error {
 	}
 	if p != nil {
 		mended, wereBad, stillBad := p.mend(data)
-		if stillBad == 0 && verify(name, mended, r.options) == nil {
+		if isHistory(name) { // It may have grown since.
+			mended = append(mended, data[min(len(mended), len(data)):]...)
+		}
+		if stillBad == 0 && verify(mended) == nil {
 			r.noteMended(name, wereBad)
 			return r.rewrite(name, mended)
 		}
@@ -235,6 +242,17 @@ func (c catalog) tablesThatUse(blob string) (names []string) {
 // install puts a salvaged file in place. The losses must be durable first, or a crash could leave a
 // store that lacks records and does not know it.
 func (r *repair) install(name string, data []byte) error {
+	if err := r.recordLosses(name); err != nil {
+		return err
+	}
+	if err := r.dir.removeIfThere(name + paritySuffix); err != nil {
+		return err
+	}
+	return r.rewrite(name, data)
+}
+
+// recordLosses also keeps the file that is about to be replaced.
+func (r *repair) recordLosses(name string) error {
 	if len(union(r.losses.Ranges).overlapping(Vital)) > 0 {
 		return beyondRepair("%s held the marks of the state's groups", name)
 	}
@@ -246,10 +264,7 @@ func (r *repair) install(name string, data []byte) error {
 			return err
 		}
 	}
-	if err := r.dir.removeIfThere(name + paritySuffix); err != nil {
-		return err
-	}
-	return r.rewrite(name, data)
+	return nil
 }
 
 // removeLeftovers removes what has served, and what a crash left behind.
@@ -263,7 +278,7 @@ func (r *repair) removeLeftovers() error {
 		file, isParity := strings.CutSuffix(name, paritySuffix)
 		_, fileIsThere := slices.BinarySearch(names, file)
 		served := strings.HasSuffix(name, suspectSuffix) || strings.HasSuffix(name, temporarySuffix)
-		if (served || isParity && !fileIsThere) && ourFile.MatchString(name) {
+		if (served || isParity && !fileIsThere && !isHistory(file)) && ourFile.MatchString(name) {
 			if err := r.dir.Remove(name); err != nil {
 				return err
 			}

@@ -13,7 +13,7 @@ import (
 // Its cursor is the number of the last file that it finished. Only the lane uses it.
 type scrubber struct {
 	begun       bool
-	queue       []sizedFile
+	queue       []queuedFile
 	left, total int64
 
 	// Of the file at the head of the queue, once it is open.
@@ -27,6 +27,19 @@ type scrubber struct {
 type sizedFile struct {
 	name string
 	size int64
+}
+
+type queuedFile struct {
+	sizedFile
+	order uint64
+}
+
+// scrubOrder puts the history files above Pebble's.
+func scrubOrder(name string) uint64 {
+	if id, ok := parseHistoryName(name); ok {
+		return 1<<63 | uint64(id.space)<<32 | uint64(id.number)
+	}
+	return pebbleNumber(name)
 }
 
 func (p *pebbleKV) Scrub(cursor []byte, budget int64) (step ScrubStep, err error) {
@@ -43,7 +56,7 @@ func (p *pebbleKV) Scrub(cursor []byte, budget int64) (step ScrubStep, err error
 		if finished {
 			s.closeFile()
 			s.queue, s.left = s.queue[1:], s.left-head.size
-			step.Cursor = appendNumbers(nil, pebbleNumber(head.name))
+			step.Cursor = appendNumbers(nil, head.order)
 		}
 	}
 	step.Left, step.Total = max(0, s.left-s.seen.size), s.total
@@ -61,11 +74,11 @@ func (s *scrubber) begin(files *parityFS, cursor []byte) {
 	last := d.number()
 	for name, size := range sizes {
 		s.total += size
-		if last == 0 || pebbleNumber(name) < last {
-			s.queue, s.left = append(s.queue, sizedFile{name, size}), s.left+size
+		if order := scrubOrder(name); last == 0 || order < last {
+			s.queue, s.left = append(s.queue, queuedFile{sizedFile{name, size}, order}), s.left+size
 		}
 	}
-	slices.SortFunc(s.queue, func(a, b sizedFile) int { return cmp.Compare(pebbleNumber(b.name), pebbleNumber(a.name)) })
+	slices.SortFunc(s.queue, func(a, b queuedFile) int { return cmp.Compare(b.order, a.order) })
 }
 
 func (s *scrubber) closeFile() {
@@ -79,12 +92,15 @@ func (s *scrubber) closeFile() {
 func (p *pebbleKV) scrubChunk(name string, step *ScrubStep) (finished bool, err error) {
 	s := &p.scrubber
 	if s.file == nil {
-		// The parity is read first, as a manifest may grow meanwhile.
+		// The parity is read first, as a manifest or a history file may grow meanwhile.
 		if s.stored, err = p.dir.read(name + paritySuffix); err != nil {
 			return false, err
 		}
 		step.Bytes += int64(len(s.stored))
 		s.expected, s.seen = parseParity(s.stored), parity{width: usualWidth}
+		if s.expected != nil && isHistory(name) && s.expected.size < s.queue[0].size {
+			s.expected = nil // It is an old one, and would leave the rest unchecked.
+		}
 		if s.expected != nil {
 			s.seen.width = s.expected.width
 		}
@@ -103,7 +119,7 @@ func (p *pebbleKV) scrubChunk(name string, step *ScrubStep) (finished bool, err 
 		return true, p.judge(name, step)
 	case s.expected == nil:
 		s.whole = append(s.whole, chunk...)
-	case isManifest(name):
+	case isManifest(name) || isHistory(name):
 		chunk = chunk[:min(int64(len(chunk)), s.expected.size-s.seen.size)]
 	}
 	s.seen.add(chunk)
@@ -117,6 +133,9 @@ func (p *pebbleKV) judge(name string, step *ScrubStep) error {
 	switch {
 	case s.expected == nil && isManifest(name):
 		return nil // Nothing can vouch for it, and its next sync writes a parity.
+	case s.expected == nil && isHistory(name):
+		id, _ := parseHistoryName(name)
+		damage = id.verify(s.whole, s.queue[0].size)
 	case s.expected == nil:
 		damage = verify(name, s.whole, p.options)
 	case !slices.Equal(s.seen.hashes, s.expected.hashes):
@@ -124,12 +143,16 @@ func (p *pebbleKV) judge(name string, step *ScrubStep) error {
 	case slices.EqualFunc(s.seen.stripes, s.expected.stripes, bytes.Equal):
 		return nil
 	}
+	growing := damage == nil && isHistory(name) && p.isGrowing(name)
 	return p.files.ifStillThere(name, func() error {
 		if damage != nil {
 			return p.suspect(name, damage)
 		}
 		if len(s.stored) > 0 { // Format 1 had none.
 			step.Mended = append(step.Mended, damaged("the parity of %s was bad, and has been made again", name))
+		}
+		if growing || isHistory(name) && s.seen.size < p.files.finished[name] {
+			return nil // Its writer stores a later one.
 		}
 		return p.dir.writeParity(name, &s.seen)
 	})

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -43,7 +44,9 @@ func (r *Remains) ReadState(scratch string, visit func(FoundRecord) error) (map[
 		repair: &repair{dir: links, originals: links.sub(originalsDir), options: kv.options},
 		values: newBlobValues(links), visit: visit, vital: map[string]vitalRecord{},
 	}
+	reader.handles = historyHandles{dir: links, open: map[historyID]*historyHandle{}}
 	defer reader.values.close()
+	defer reader.handles.closeAll()
 	if err := kv.await(kv.halted, reader.readAll); err != nil {
 		return nil, err
 	}
@@ -68,6 +71,9 @@ type stateReader struct {
 	visit  func(FoundRecord) error
 	vital  map[string]vitalRecord // The newest version of each.
 	lost   []KeyRange             // Of the KV's keys.
+
+	handles  historyHandles
+	editions map[historyID][]historyID // Of each history file that is left, by its first.
 }
 
 type vitalRecord struct {
@@ -81,9 +87,21 @@ func (s *stateReader) readAll() error {
 		return err
 	}
 	s.lost = s.losses.Ranges
+	s.editions = map[historyID][]historyID{}
+	for _, name := range s.names {
+		if id, ok := parseHistoryName(strings.TrimSuffix(name, paritySuffix)); ok {
+			if _, known := s.sizes[id.name()]; !known {
+				first := historyID{space: id.space, number: id.number}
+				s.sizes[id.name()], s.editions[first] = 0, append(s.editions[first], id)
+			}
+		}
+	}
 	for name := range s.sizes {
 		if err := s.mendFromParity(name); err != nil {
 			return err
+		}
+		if info, err := s.dir.fs.Stat(s.dir.join(name)); err == nil {
+			s.sizes[name] = info.Size()
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.tables)) {
@@ -122,6 +140,11 @@ func (s *stateReader) take(record tableRecord) (err error) {
 			return err
 		}
 	}
+	if at, ok := parsePointer(key, found.Value); ok && !deleted {
+		if found.Value, found.Size, err = s.follow(key, at); err != nil {
+			return err
+		}
+	}
 	if err != nil || isPlaceholder(found.Value) {
 		found.Value = nil
 	}
@@ -136,6 +159,20 @@ func (s *stateReader) take(record tableRecord) (err error) {
 		}
 	}
 	return nil
+}
+
+// follow needs no catalog, which may be lost. It returns a nil value if no edition has the record.
+func (s *stateReader) follow(key []byte, at pointer) (value []byte, size int, err error) {
+	var buffer []byte
+	for _, id := range s.editions[historyID{space: spaceOf(key), number: at.number}] {
+		f := historyFile{historyID: id, size: s.sizes[id.name()]}
+		r, err := f.find(key[prefixSize:], at, func(offset, length int64) ([]byte, error) { return s.handles.read(id, offset, length, &buffer) })
+		if !errors.Is(classify(err), ErrDamaged) {
+			return r.value, len(r.value), err
+		}
+	}
+	empty := appendHistoryRecord(nil, at.offset, key[prefixSize:], nil)
+	return nil, max(int(at.length)-len(empty)-binary.MaxVarintLen32, 1), nil
 }
 
 func (s *stateReader) groups() (map[uint32]FoundGroup, error) {

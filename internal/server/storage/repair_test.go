@@ -30,12 +30,13 @@ type sample struct {
 	dir   string
 	want  [sampleGroups]map[string]string
 	files map[string]string // Of state/.
+	key   func(int) string
 }
 
 func sampleKey(i int) string { return fmt.Sprintf("task-%05d", i) }
 
 func newSample(t *testing.T) *sample {
-	s, rng := &sample{dir: realDir(t)}, newRand(1)
+	s, rng := &sample{dir: realDir(t), key: sampleKey}, newRand(1)
 	d := openReal(t, s.dir)
 	must(t, put(d.State.Group(storage.OwnGroup), 0, "id", strings.Repeat("7", 1000)))
 	for round := range uint64(5) {
@@ -173,7 +174,7 @@ func (s *sample) check(t *testing.T, d *storage.Disk) (inHoles int) {
 			g.Scan(from, nil, collect)
 		}
 		for i := range sampleKeys {
-			key := sampleKey(i)
+			key := s.key(i)
 			if !g.Whole(storage.OneKey([]byte(key))) {
 				inHoles++
 			} else if got[key] != want[key] || i%16 == 0 && string(g.Get([]byte(key))) != want[key] {

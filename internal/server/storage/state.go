@@ -13,7 +13,10 @@ import (
 // The state's keys in the KV, with numbers big-endian:
 //
 //	'c'                  the node's record of the time
+//	'd'                  the keys whose tables an erasure must rewrite
 //	'e'                  since when an erasure is owed
+//	'f' space            the entry after which its history files show every change
+//	'f' space  number    a historyFile
 //	'g' group            space, index, term, config
 //	'h' group  lo        the end of a hole
 //	'n' 0      key       a second copy of a record of OwnGroup
@@ -26,6 +29,8 @@ import (
 const (
 	ownerKey      = "o"
 	scrubKey      = "p"
+	tableDebtKey  = "d"
+	filePrefix    = 'f'
 	groupPrefix   = 'g'
 	holePrefix    = 'h'
 	ownCopyPrefix = 'n'
@@ -76,8 +81,9 @@ func parseVersion(b []byte) (*version, error) {
 
 // State holds every group's records, ordered by key.
 type State struct {
-	kv  KV
-	run uint64 // Random for each Open.
+	kv    KV
+	files *histories // The same, if it is that of a real folder.
+	run   uint64     // Random for each Open.
 
 	clockRecord []byte
 	scrubRecord ScrubRecord
@@ -89,7 +95,21 @@ type State struct {
 }
 
 func newState(p Parts) *State {
-	return &State{kv: p.KV, run: p.Random(), groups: map[uint32]*GroupState{}}
+	s := &State{kv: p.KV, run: p.Random(), groups: map[uint32]*GroupState{}}
+	s.files, _ = p.KV.(*histories)
+	s.Erasure.state = s
+	return s
+}
+
+// UseHistoryFiles gives the folder format 3, which 0.6.0 refuses. It moves no record. LANE.
+func (s *State) UseHistoryFiles() error { return s.kv.UseHistoryFiles() }
+
+// spacesWithFiles lists those that have history files, whether or not they have records.
+func (s *State) spacesWithFiles() []uint32 {
+	if s.files == nil {
+		return nil
+	}
+	return s.files.usedSpaces()
 }
 
 // lost returns the KV's keys that damage has taken since the last Open.
@@ -154,12 +174,20 @@ func (s *State) recover(lost rangeSet) error {
 
 // sweep removes the spaces that a crash left without a group.
 func (s *State) sweep(live map[uint32]bool) error {
+	for _, space := range s.spacesWithFiles() {
+		s.nextSpace = max(s.nextSpace, space+1) // Its files go in the background, so it cannot be used again yet.
+		if !live[space] {
+			if err := s.clear(space); err != nil {
+				return err
+			}
+		}
+	}
 	for space := uint32(0); ; space++ {
 		for live[space] {
 			space++
 		}
 		found := false
-		err := s.kv.Scan(spaceKey(space, nil), []byte{spacePrefix + 1}, false, func(key, _ []byte) bool {
+		err := s.kv.ScanKeys(spaceKey(space, nil), []byte{spacePrefix + 1}, func(key []byte) bool {
 			space, found = binary.BigEndian.Uint32(key[1:]), true
 			return false
 		})
@@ -173,8 +201,8 @@ func (s *State) sweep(live map[uint32]bool) error {
 }
 
 func (s *State) clear(space uint32) error {
-	used := false
-	if err := scanSpace(s.kv, space, nil, nil, false, func(_, _ []byte) bool { used = true; return false }); !used {
+	used := slices.Contains(s.spacesWithFiles(), space)
+	if err := s.kv.ScanKeys(spaceKey(space, nil), spaceKey(space+1, nil), func([]byte) bool { used = true; return false }); err != nil || !used {
 		return err
 	}
 	b := s.kv.NewBatch()

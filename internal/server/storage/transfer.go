@@ -15,7 +15,8 @@ var ErrBadPage = errors.New("bad snapshot page")
 //
 //	run, index, term, cursor bytes, { key bytes, value bytes }..., next bytes, CRC-32C in 4 bytes
 //
-// A cursor is empty at the start, and otherwise a byte and then the first key to send. The pages
+// A cursor is empty at the start. history_transfer.go has the others. The checksum is inverted if the sender has
+// history files, so that a release which would take their pointers for chunks refuses the page. The pages
 // of an import must chain by their cursors and share an origin, because replicas at the same index
 // may have laid out their records differently.
 type origin struct {
@@ -31,7 +32,10 @@ type page struct {
 
 func parsePage(data []byte) (page, error) {
 	end := len(data) - 4
-	if end < 0 || crc32.Checksum(data[:end], castagnoli) != le.Uint32(data[end:]) {
+	if end < 0 {
+		return page{}, fmt.Errorf("%w: too short", ErrBadPage)
+	}
+	if sum, want := crc32.Checksum(data[:end], castagnoli), le.Uint32(data[end:]); sum != want && ^sum != want {
 		return page{}, fmt.Errorf("%w: wrong checksum", ErrBadPage)
 	}
 	d := decoder{rest: data[:end]}
@@ -50,6 +54,9 @@ type Export struct {
 	snapshot Snapshot
 	version  *version
 	run      uint64
+
+	listed bool
+	files  *frozenFiles // Once listed. Nil if the group has none.
 }
 
 // Export freezes the group as of its last Write or Install. The view holds disk space until it,
@@ -99,21 +106,54 @@ func (e *Export) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
 // hole fails with ErrHole. LANE.
 func (e *Export) Page(cursor []byte, maxBytes int) (data, next []byte, err error) {
 	m := e.version.mark
-	data = appendBytes(appendNumbers(nil, e.run, m.Index, m.Term), cursor)
+	data = appendBytes(appendNumbers(make([]byte, 0, min(maxBytes, 1<<20)+1024), e.run, m.Index, m.Term), cursor)
+	if s, ok := e.snapshot.(historySnapshot); ok && !e.listed && e.version.stored {
+		e.files, err = s.catalogOf(e.version.space)
+		e.listed = err == nil
+	}
+	switch d := (decoder{rest: cursor[min(1, len(cursor)):]}); {
+	case err != nil:
+	case e.files == nil:
+		data, next, err = e.appendKeys(data, e.snapshot, d.rest, maxBytes)
+	case len(cursor) == 0:
+		next = []byte{atPreface}
+	case cursor[0] == atPreface:
+		data, next = e.files.appendPreface(data), []byte{atKeys}
+	case cursor[0] == atKeys:
+		if data, next, err = e.appendKeys(data, e.files.raw, d.rest, min(maxBytes, mostKeyPageBytes)); next == nil {
+			next = fileCursor{}.appendTo([]byte{atFiles})
+		}
+	default:
+		data, next, err = e.files.appendPiece(data, d.fileCursor(), maxBytes)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("read a snapshot page: %w", err)
+	}
+	data = appendBytes(data, next)
+	sum := crc32.Checksum(data, castagnoli)
+	if e.files != nil {
+		sum = ^sum
+	}
+	return le.AppendUint32(data, sum), next, nil
+}
+
+// mostKeyPageBytes of pointers are about 4,000 keys, which hold the receiver's lane for 2 ms.
+const mostKeyPageBytes = 256 << 10
+
+func (e *Export) appendKeys(data []byte, from Reader, first []byte, maxBytes int) (_, next []byte, err error) {
+	if !e.version.stored {
+		return data, nil, nil
+	}
 	start := len(data)
-	err = e.Scan(cursor[min(1, len(cursor)):], nil, func(key, value []byte) bool {
+	err = e.version.scan(from, KeyRange{Lo: first}, false, func(key, value []byte) bool {
 		if len(data) > start && len(data)+len(key)+len(value) > maxBytes {
-			next = append([]byte{1}, key...)
+			next = append([]byte{atKeys}, key...)
 			return false
 		}
 		data = appendBytes(appendBytes(data, key), value)
 		return true
 	})
-	if err != nil {
-		return nil, nil, fmt.Errorf("read a snapshot page: %w", err)
-	}
-	data = appendBytes(data, next)
-	return le.AppendUint32(data, crc32.Checksum(data, castagnoli)), next, nil
+	return data, next, err
 }
 
 // Close releases the view. LANE.
@@ -128,10 +168,14 @@ type Import struct {
 	origin origin
 	next   []byte // Empty once the last page is in.
 	ended  bool   // Installed or abandoned.
+	files  fileImport
 }
 
 // Import begins to receive a state. What a crash leaves of it is removed at Open.
-func (g *GroupState) Import() *Import { return &Import{group: g, space: g.state.newSpace()} }
+func (g *GroupState) Import() *Import {
+	space := g.state.newSpace()
+	return &Import{group: g, space: space, files: fileImport{histories: g.state.files, into: space}}
+}
 
 // Add stores the next page of an Export. An error that wraps ErrBadPage is not fatal. LANE.
 func (im *Import) Add(data []byte) error {
@@ -144,17 +188,43 @@ func (im *Import) Add(data []byte) error {
 	case im.ended || im.begun && len(im.next) == 0 || !bytes.Equal(p.cursor, im.next):
 		return fmt.Errorf("%w: it is not the next one", ErrBadPage)
 	}
-	b := &Batch{space: im.space}
-	for i := 0; i < len(p.records); i += 2 {
-		b.PutLasting(p.records[i], p.records[i+1:i+2])
-	}
-	changes := im.group.state.kv.NewBatch()
-	b.addTo(changes, spacePrefix, im.space)
-	if err := changes.Commit(); err != nil {
+	if err := im.store(p); err != nil {
 		return fmt.Errorf("store a snapshot page of group %d: %w", im.group.id, err)
 	}
 	im.begun, im.origin, im.next = true, p.origin, bytes.Clone(p.next)
 	return nil
+}
+
+func (im *Import) store(p page) error {
+	state := im.group.state
+	switch {
+	case len(p.records) == 0:
+		return nil
+	case len(p.cursor) == 0 || p.cursor[0] == atKeys:
+		return im.storeKeys(p.records)
+	case p.cursor[0] == atPreface:
+		return im.files.addPreface(p.records[1])
+	}
+	hasDead, err := im.files.addPiece(p.records[0], p.records[1])
+	if err != nil || !hasDead {
+		return err
+	}
+	b := state.kv.NewBatch()
+	state.Erasure.owe(b)
+	return b.Commit()
+}
+
+func (im *Import) storeKeys(records [][]byte) error {
+	changes := im.group.state.kv.NewBatch()
+	if files, ok := changes.(*historyBatch); ok {
+		files.imports, files.reach = true, 0 // Any chunk is from before the sender's files.
+	}
+	var key []byte
+	for i := 0; i < len(records); i += 2 {
+		key = appendKey(key[:0], spacePrefix, im.space, records[i])
+		changes.Put(key, records[i+1])
+	}
+	return changes.Commit()
 }
 
 // Install replaces the group's state, atomically and durably. If pages were added, they must be
@@ -165,6 +235,9 @@ func (im *Import) Install(m Mark) error {
 		return fmt.Errorf("%w: the import does not hold a whole state at index %d", ErrBadPage, m.Index)
 	}
 	im.ended = true
+	if err := im.files.discard(); err != nil {
+		return err
+	}
 	return im.group.replace(storedVersion(im.space, m))
 }
 
@@ -174,5 +247,5 @@ func (im *Import) Abandon() error {
 		return nil
 	}
 	im.ended = true
-	return im.group.state.clear(im.space)
+	return errors.Join(im.files.discard(), im.group.state.clear(im.space))
 }

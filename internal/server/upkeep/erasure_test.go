@@ -76,6 +76,7 @@ func TestDamageThatARoundMeetsEndsAnIdleNodesRun(t *testing.T) {
 
 	env := &inline{}
 	u := &Upkeep{Config: Config{Disk: lanes.New(disk).NewUser(env, &loop.Clock{}), Log: slog.New(slog.DiscardHandler), EraseWithin: time.Second}}
+	u.MayUseFormat3 = func() bool { return true }
 	for end := time.Now().Add(time.Minute); env.err == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		u.now += tickErasureEvery
 		u.unixMs = 1000 + u.now.Milliseconds()

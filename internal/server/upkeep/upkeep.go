@@ -17,6 +17,8 @@ type Config struct {
 	ScrubEvery, EraseWithin time.Duration
 	// Whole reports whether the node holds all the replicas that it should, in groups that work.
 	Whole func() bool
+	// MayUseFormat3 reports that no node of the cluster can go back to 0.6.0.
+	MayUseFormat3 func() bool
 }
 
 // Upkeep runs on the loop that its Disk belongs to.
@@ -28,11 +30,17 @@ type Upkeep struct {
 	scrub   scrub
 	erasure erasure
 	kept    kept
+
+	hasFormat3 bool
 }
 
 // Tick starts whatever is due.
 func (u *Upkeep) Tick(now time.Duration, unixMs int64) {
 	u.now, u.unixMs = now, unixMs
+	if !u.hasFormat3 && u.MayUseFormat3() {
+		u.hasFormat3 = true
+		u.Disk.Work(u.Disk.State.UseHistoryFiles, func() {})
+	}
 	u.tickKept()
 	u.tickScrub()
 	u.tickErasure()

@@ -31,6 +31,8 @@ type store struct {
 	unflushed [][]change
 	lost      []storage.KeyRange
 	found     []error // By the last open.
+	// writesOnce holds chunks to the rule of real history files.
+	writesOnce bool
 }
 
 func newStore() store {
@@ -226,6 +228,11 @@ func (o openStore) Snapshot() (storage.Snapshot, error) {
 	return view{o.process, o.disk.store.now.Copy()}, o.alive()
 }
 
+func (o openStore) UseHistoryFiles() error {
+	o.disk.store.writesOnce = true
+	return nil
+}
+
 func (o openStore) Flush() error {
 	s := &o.disk.store
 	return o.do(func() { s.flushed, s.unflushed = s.now.Copy(), nil })
@@ -261,7 +268,20 @@ func (b *batch) DeleteRange(lo, hi []byte) {
 func (b *batch) Commit() error {
 	s := &b.disk.store
 	return b.do(func() {
-		apply(s.now, b.changes)
+		for i, c := range b.changes {
+			s.checkFirstWrite(c)
+			apply(s.now, b.changes[i:i+1])
+		}
 		s.unflushed = append(s.unflushed, b.changes)
 	})
+}
+
+func (s *store) checkFirstWrite(c change) {
+	const spaceBytes = 5
+	if !s.writesOnce || c.record == nil || len(c.lo) <= spaceBytes || !storage.IsChunk([]byte(c.lo[spaceBytes:])) {
+		return
+	}
+	if _, there := s.now.Get(c.lo); there {
+		panic(fmt.Sprintf("memdisk: chunk %q is written twice, so a real erasure would miss its first copy", c.lo))
+	}
 }
