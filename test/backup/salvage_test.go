@@ -134,6 +134,10 @@ func TestASalvageHasEveryAcknowledgedWriteOfAKilledCluster(t *testing.T) {
 
 	_, done = salvage(t, old.Nodes[2].Data)
 	done.want(0, "Partition 4 may lack its last writes")
+	copied := t.TempDir()
+	must(t, os.CopyFS(copied, os.DirFS(old.Nodes[2].Data)))
+	_, done = salvage(t, old.Nodes[2].Data, copied)
+	done.want(0, "Partition 4 may lack its last writes")
 	other := newSite(t, oneNode)
 	other.onAll((*localcluster.Node).Terminate)
 	_, done = salvage(t, old.Nodes[0].Data, other.Nodes[0].Data)

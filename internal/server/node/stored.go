@@ -27,6 +27,15 @@ var (
 	backingKey  = []byte("backing")  // It is there while such a node backs another's bid.
 )
 
+// MemberIn returns the member id that a stored record holds, or 0 if it is any other record.
+func MemberIn(key, value []byte) uint64 {
+	if !slices.Equal(key, idKey) {
+		return 0
+	}
+	id, _ := binary.Uvarint(value)
+	return id
+}
+
 // recover enters the cluster that the disk belongs to, if there is one. No loop runs yet.
 func (n *control) recover() error {
 	disk, self := n.config.Disk, n.config.Self

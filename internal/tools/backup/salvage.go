@@ -17,6 +17,7 @@ import (
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
+	servernode "intentledger/internal/server/node"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -56,6 +57,7 @@ type source struct {
 	closeLog  func() error
 	lastWrite time.Time
 	directory *wire.Directory
+	member    uint64 // 0 if the record of it is lost.
 
 	unreadable []error
 	pieces     pieceBuffer
@@ -152,6 +154,7 @@ func (from *source) take(record storage.FoundRecord) error {
 	key := format1.NewKey(record.Key)
 	task, ofTask := ledger.TaskAround(key)
 	if !ofTask {
+		from.member = max(from.member, servernode.MemberIn(key, record.Value))
 		if d := directory.FromRecord(key, record.Value); d.GetVersion() > from.directory.GetVersion() {
 			from.directory = d
 		}

@@ -24,13 +24,14 @@ func (s *salvager) doubtOf(p Partition, logs *partitionLogs, replicas int) (_ Do
 	if p.Last == allTasks.Last {
 		all.Hi = []byte{ledger.TaskTag + 1}
 	}
-	unknown, withLog := []storage.KeyRange{all}, map[string]bool{}
+	unknown, withLog := []storage.KeyRange{all}, map[uint64]bool{}
 	for _, from := range s.sources {
 		if group := from.groups[p.ID]; group.Mark.Index > 0 && group.Mark.Index >= logs.lastMissing {
 			unknown = storage.Subtract(unknown, storage.Subtract([]storage.KeyRange{all}, format1.NewRanges(group.Unknown)))
 		}
-		if from.log != nil && from.log.Group(p.ID).Last().Index > 0 {
-			withLog[from.Folder] = true
+		// Two copies of one node's folder are one replica, and a folder that names no member may be such a copy.
+		if from.member != 0 && from.log != nil && from.log.Group(p.ID).Last().Index > 0 {
+			withLog[from.member] = true
 		}
 	}
 	doubt := Doubt{Partition: p.ID, Minority: len(withLog) <= replicas/2}

@@ -1,0 +1,12 @@
+# QA8: salvage counts one node twice
+
+Status: fixed.
+
+An independent tester (a model) gave `salvage` a node's folder and an older copy of it. That node had missed 20 acknowledged bookings, and `salvage` gave no warning.
+
+**Cause.** It counted folders to see whether it had a majority of a partition's logs.
+
+**Fix and cost.** It counts members, by the id in each folder. A folder whose id cannot be read counts for none, so it may bring a needless warning.
+Old copies of two different nodes still pass for a majority, since nothing in them shows that the cluster went on.
+
+**Test.** `TestASalvageHasEveryAcknowledgedWriteOfAKilledCluster`.
