@@ -19,12 +19,13 @@ type graph struct {
 	notedAsStopped map[string][]offset           // The claims that have had each name as their stoppedStep.
 	chargeKinds    []string                      // See basis.go.
 	unownedOfKind  map[string][]offset           // See unowned.go.
+	amenders       map[offset][]offset           // By base, every claim that was granted to amend it, committed or not. It is not stored.
 
 	beganAtLevelOne *bool // Nil until it is asked. See oldneeds.go.
 }
 
 func newGraph() *graph {
-	return &graph{nodes: map[offset]*node{}, vacancies: vacancies{vacatedBy: map[string][]offset{}}}
+	return &graph{nodes: map[offset]*node{}, amenders: map[offset][]offset{}, vacancies: vacancies{vacatedBy: map[string][]offset{}}}
 }
 
 type node struct {
@@ -95,6 +96,12 @@ func (g *graph) addDependent(base, dependent offset) {
 	n.dependents = withOffset(n.dependents, dependent)
 }
 
+func (g *graph) trackAmender(claim offset) {
+	if n := g.at(claim); n.how == relAmends {
+		g.amenders[n.follows] = withOffset(g.amenders[n.follows], claim)
+	}
+}
+
 // takeChanges is safe on a nil graph.
 func (g *graph) takeChanges() (changed []offset) {
 	if g == nil {
@@ -126,6 +133,7 @@ func (t folder) foldRelated(f *fact) {
 	case relReplaces, relSwaps, relAmends:
 		n.follows, n.how, g.edit(f.other).successor = f.other, f.relation, f.claim
 		g.join(f.claim)
+		g.trackAmender(f.claim)
 		t.creditAmendment(t.claimAt(f.other))
 		t.reviseShare(f.other)
 	case relVacated:

@@ -146,6 +146,7 @@ func (t archivist) loadNodes() (vacated []offset) {
 		g.trackWants(at, +1)
 		g.trackUnowned(at, +1)
 		g.loadLineage(at)
+		g.trackAmender(at)
 		if n.vacated {
 			vacated = append(vacated, at)
 		}

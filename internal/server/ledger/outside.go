@@ -70,6 +70,22 @@ func (t rulebook) partReported(sale *claim, r *v1.ReportRequest) *claim {
 			return part
 		}
 	}
+	return t.droppedPartWithID(sale, r.Terms.Key)
+}
+
+// droppedPartWithID finds a follow-up that was made, but ended before any step had adopted it. Such a claim never joined its sale.
+func (t rulebook) droppedPartWithID(sale *claim, id string) *claim {
+	if t.graph == nil {
+		return nil
+	}
+	for _, base := range t.partsOf(sale) {
+		for _, at := range t.graph.amenders[base.at] {
+			c := t.claimAt(at)
+			if c.commitSeq == 0 && !c.state.holds() && c.purpose() != purposeAdd && id != "" && string(idIn(t.payload(c.receipt))) == id {
+				return c
+			}
+		}
+	}
 	return nil
 }
 
