@@ -19,6 +19,9 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 	if known := x.partReported(sale, r); known != nil {
 		return known, nil
 	}
+	if dropped := x.droppedPartWithID(sale, r.Terms.Key); dropped != nil {
+		return nil, x.reported(dropped)
+	}
 	inTheWay := sale
 	if next := x.openSuccessor(sale); next != nil {
 		inTheWay = next
@@ -70,7 +73,7 @@ func (t rulebook) partReported(sale *claim, r *v1.ReportRequest) *claim {
 			return part
 		}
 	}
-	return t.droppedPartWithID(sale, r.Terms.Key)
+	return nil
 }
 
 // droppedPartWithID finds a follow-up that was made, but ended before any step had adopted it. Such a claim never joined its sale.
@@ -81,7 +84,7 @@ func (t rulebook) droppedPartWithID(sale *claim, id string) *claim {
 	for _, base := range t.partsOf(sale) {
 		for _, at := range t.graph.amenders[base.at] {
 			c := t.claimAt(at)
-			if c.commitSeq == 0 && !c.state.holds() && c.purpose() != purposeAdd && id != "" && string(idIn(t.payload(c.receipt))) == id {
+			if c.commitSeq == 0 && c.state == compensated && c.purpose() != purposeAdd && id != "" && string(idIn(t.payload(c.receipt))) == id {
 				return c
 			}
 		}
