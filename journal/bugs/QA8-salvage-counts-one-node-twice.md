@@ -6,7 +6,7 @@ An independent tester (a model) gave `salvage` a node's folder and an older copy
 
 **Cause.** It counted folders to see whether it had a majority of a partition's logs.
 
-**Fix and cost.** It counts members, by the id in each folder. A folder whose id cannot be read counts for none, so it may bring a needless warning.
+**Fix and cost.** It counts the partition's members, by the id in each folder. A folder whose id cannot be read counts for none, so it may bring a needless warning.
 Old copies of two different nodes still pass for a majority, since nothing in them shows that the cluster went on.
 
 **Test.** `TestASalvageHasEveryAcknowledgedWriteOfAKilledCluster`.

@@ -112,6 +112,11 @@ func TestHowSoonAQuietNeighbourIsSuspected(t *testing.T) {
 			w.own.Load = leastLoad
 			w.talk(shortestHistory, Health{})
 		}},
+		"just restarted": {130 * ms, func(w *watched) {
+			w.talk(shortestHistory, loaded)
+			w.Refused(w.now)
+			w.talk(3*time.Second, loaded)
+		}},
 		"just back from an outage": {40 * ms, func(w *watched) {
 			w.talk(shortestHistory, loaded)
 			w.hush(2 * longestStutter)

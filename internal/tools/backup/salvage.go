@@ -252,7 +252,7 @@ func (s *salvager) salvagePartition(f *Folder, p Partition, route *v1.Route) ([]
 	if err != nil {
 		return nil, err
 	}
-	if doubt, inDoubt := s.doubtOf(p, logs, len(route.Replicas)); inDoubt {
+	if doubt, inDoubt := s.doubtOf(p, logs, route.Replicas); inDoubt {
 		s.result.Doubts = append(s.result.Doubts, doubt)
 	}
 	return s.writeTasks(f, p.Range, slices.Concat(s.pieces, logged))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
@@ -19,7 +20,7 @@ type Doubt struct {
 	Minority bool
 }
 
-func (s *salvager) doubtOf(p Partition, logs *partitionLogs, replicas int) (_ Doubt, inDoubt bool) {
+func (s *salvager) doubtOf(p Partition, logs *partitionLogs, replicas []uint64) (_ Doubt, inDoubt bool) {
 	all := storage.KeyRange{Lo: keyAt(uint64(p.First)), Hi: keyAt(uint64(p.Last) + 1)}
 	if p.Last == allTasks.Last {
 		all.Hi = []byte{ledger.TaskTag + 1}
@@ -30,11 +31,11 @@ func (s *salvager) doubtOf(p Partition, logs *partitionLogs, replicas int) (_ Do
 			unknown = storage.Subtract(unknown, storage.Subtract([]storage.KeyRange{all}, format1.NewRanges(group.Unknown)))
 		}
 		// Two copies of one node's folder are one replica, and a folder that names no member may be such a copy.
-		if from.member != 0 && from.log != nil && from.log.Group(p.ID).Last().Index > 0 {
+		if slices.Contains(replicas, from.member) && from.log != nil && from.log.Group(p.ID).Last().Index > 0 {
 			withLog[from.member] = true
 		}
 	}
-	doubt := Doubt{Partition: p.ID, Minority: len(withLog) <= replicas/2}
+	doubt := Doubt{Partition: p.ID, Minority: len(withLog) <= len(replicas)/2}
 	for _, keys := range unknown {
 		doubt.Share += (hashAt(keys.Hi) - hashAt(keys.Lo) + 1) / (float64(p.Last-p.First) + 1)
 	}
