@@ -73,6 +73,9 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 	if r.Amount == 0 && !r.AmountIsZero && !v.unpriced && (r.Terms.Purpose == purposeCapture || r.Terms.Purpose == purposeRefund) {
 		return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{sale}, "a %s needs an amount", nameOf(r.Terms.Purpose))
 	}
+	if ruling := t.ruleOnNeedsOfHold(sale, r, v); ruling != claimGranted {
+		return ruling
+	}
 	v.stated, v.atGrant = t.followUpOf(sale, r.Terms, r.Amount)
 	v.follows = &v1.Follows{Token: sale.tokenText(), How: v1.Succession_SUCCESSION_AMEND}
 	v.request.Follows, v.request.Budget = v.follows, cmp.Or(r.Budget, sale.budget)

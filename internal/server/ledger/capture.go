@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// ruleOnNeedsOfHold judges a capture that names no needs as if it named its hold's. So it takes no money for a room that has
+// ended, nor on an approval from before the room changed. Its grant still has the hold's needs, and clears no listing.
+func (t rulebook) ruleOnNeedsOfHold(hold *claim, r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	if r.Terms.Purpose != purposeCapture || len(r.Needs) > 0 || hold.state != committed {
+		return claimGranted
+	}
+	var needs []*v1.Need
+	for _, wanted := range t.graph.at(hold.at).wants {
+		needs = append(needs, &v1.Need{Intent: wanted.intent()})
+	}
+	if len(needs) == 0 && hold.ends.has(endBaseLost) { // It named them by token.
+		return v.misstated(v1.Reason_REASON_UNMET, []*claim{hold}, "an effect that the hold needs has gone; release the hold, or name what the capture needs")
+	}
+	bases, unmet := t.findNeedsAfter(&v.dry, needs, nil)
+	if v.unmet = unmet; unmet != nil {
+		return claimUnmet
+	}
+	needs = append(needs, &v1.Need{Intent: v.slot.intent()}) // The hold may be another than the caller has seen.
+	if v.objection = t.needsOutdated(v.step, r.Seen, needs, bases); v.objection != nil {
+		return claimObjected
+	}
+	return claimGranted
+}
