@@ -33,7 +33,8 @@ func (m *record) repeatedBy(p *plea) *claim {
 	}
 	for _, c := range m.unrepeated(p.by) {
 		stands := m.latest(c)
-		if c.how != amend && m.sameCall(c, p) && c.intent().EqualVT(p.Intent) && !m.unfounded(stands) && !m.namesOthers(p.Needs, stands) {
+		same := m.sameCall(c, p) && !m.unfounded(stands) && !m.namesOthers(p.Needs, stands)
+		if c.how != amend && c.intent().EqualVT(p.Intent) && (same || m.isPricedOnLaterWork(p, c)) {
 			moved := !stands.intent().EqualVT(p.Intent)
 			if (p.base == nil || c.base != nil || p.base == stands) && (!moved || m.filling(p.Intent) == nil && slices.Contains(m.owed(p.by), stands)) {
 				return c
@@ -41,6 +42,15 @@ func (m *record) repeatedBy(p *plea) *claim {
 		}
 	}
 	return nil
+}
+
+// isPricedOnLaterWork reports whether a retry has priced a call on something that its step made only after c, and that it has yet to come to.
+func (m *record) isPricedOnLaterWork(p *plea, c *claim) bool {
+	bases, met := m.meetNeeds(p.Needs, nil)
+	otherCall := string(c.asked.Request) != string(p.Request) && p.Amount == c.amount
+	return met && p.PricedOn != nil && p.Follows == nil && !otherCall && slices.ContainsFunc(bases, func(b *claim) bool {
+		return slices.Contains(m.unrepeated(p.by), b) && p.by.firstOwed(b).n > c.n
+	})
 }
 
 // mayRepeat reports whether an attempt's next equal amendment would repeat a part.
@@ -124,7 +134,7 @@ func (m *record) hand(p *plea, part *claim, differs bool) answer {
 	if !stands.in(committed) || stands.disputed {
 		return m.refuseOver(p, "CONFLICT", "the effect is disputed, or has gone", []*claim{stands})
 	}
-	if !differs && a.mayRepeat(part) && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend) {
+	if !differs && a.mayRepeat(part) && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend || p.PricedOn != nil && (m.unfounded(stands) || !m.sameCall(stands, p))) {
 		a.repeats[p.ClaimId], a.keptUnasked[part] = part, false
 	}
 	if p.IfDiffers == clientDecides {

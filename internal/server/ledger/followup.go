@@ -38,18 +38,25 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 	if v.dry.overlaps(&v.slot) {
 		return claimGranted // An earlier call of the turn opens or changes the sale, so this one is judged when it is made.
 	}
+	v.request = r.CloneVT()
+	v.request.IfDiffers = v1.IfDiffers_IF_DIFFERS_REFUSE
 	sale, ruling := t.saleOf(r, v)
+	if (ruling == claimUnmet || sale != nil && sale.state == compensated) && t.repeatsPartOfCancelled(sale, r, v) {
+		return claimExists
+	}
 	if sale == nil {
 		return ruling
 	}
 	if r.Terms.Purpose != purposeAdd || r.Terms.Of == "" {
 		v.slot = sale.heldSlot()
 	}
-	v.request = r.CloneVT()
-	v.request.IfDiffers = v1.IfDiffers_IF_DIFFERS_REFUSE
 	if sale.state == compensated && r.Terms.Purpose == purposeRelease && t.onlyHeld(sale) {
 		v.claim, v.repeated, v.others = sale, sale, nil // Nothing is held any more, which is what was asked.
 		return claimExists
+	}
+	if part := t.repeatedFollowUp(sale, v); part != nil {
+		v.claim, v.repeated, v.others = sale, part, []*claim{sale}
+		return t.ruleOnHanding(v)
 	}
 	if part := t.partWithKey(sale, r.Terms); part != nil && !part.failed() && sale.state == committed {
 		if !v.unpriced && !part.wasAskedFor(r) {
@@ -58,6 +65,10 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 		}
 		v.claim, v.repeated, v.others = sale, part, []*claim{sale}
 		return t.ruleOnHanding(v)
+	}
+	if t.mayMeanReplacedSale(sale, v) {
+		v.others = []*claim{sale}
+		return claimDrifts
 	}
 	if next := t.openSuccessor(sale); next != nil {
 		v.others = []*claim{next}
@@ -145,7 +156,7 @@ func (t rulebook) partWithKey(sale *claim, terms *v1.Terms) *claim {
 	for n := 0; n < salesSearched; n++ {
 		parts := t.partsOf(sale)
 		for _, part := range slices.Backward(parts[1:]) {
-			if part.purpose() == terms.Purpose && part.stated.key == terms.Key && (n == 0 || t.refundedOf(part) <= honoured) {
+			if part.hasKey(terms) && (n == 0 || t.refundedOf(part) <= honoured) {
 				return part
 			}
 		}
@@ -160,6 +171,10 @@ func (t rulebook) partWithKey(sale *claim, terms *v1.Terms) *claim {
 		sale = t.claimAt(earlier)
 	}
 	return nil
+}
+
+func (c *claim) hasKey(followUp *v1.Terms) bool {
+	return c.purpose() == followUp.Purpose && c.stated.key == followUp.Key
 }
 
 // wasAskedFor reports whether a stated part has the amount and the currency of a request.
@@ -187,12 +202,24 @@ func (t rulebook) whyNotFollowUp(sale *claim, terms *v1.Terms, amount int64) str
 	return ""
 }
 
-// netCapture takes the refunds of earlier sales off the first capture of a hold that has needs.
+// netCapture takes the refunds of earlier sales off a hold's captures, until all are taken. With 80 refunded, captures of 50 and 400 become 0 and 370.
 func (t rulebook) netCapture(hold *claim, terms *v1.Terms, amount int64) int64 {
-	if terms.Net || !t.onlyHeld(hold) {
+	left := t.refundedOf(t.firstPart(hold))
+	if terms.Net || left == 0 {
 		return amount
 	}
-	return plus(amount, -t.refundedOf(t.firstPart(hold)))
+	for _, part := range t.partsOf(hold) {
+		switch {
+		case part.purpose() != purposeCapture || part.failed():
+		case part.stated.net:
+			return amount
+		default:
+			var granted fact
+			t.readKind(part.at, factGranted, &granted)
+			left = plus(left, granted.status.details().own-part.stated.asked)
+		}
+	}
+	return plus(amount, -left)
 }
 
 // followUpOf returns the terms and the first status of a sale's next part.
@@ -233,7 +260,7 @@ func (x *call) endIfReleased(c *claim) {
 
 // repeatRelease follows the handing out of a hold that has gone. If its step released it, the retry too does without it.
 func (x *call) repeatRelease(s *step, hold *claim) {
-	if hold = x.claimAt(hold.at); hold.state == compensated && x.cancellerOf(hold) == s.name {
+	if hold = x.claimAt(hold.at); hold.state == compensated && x.onlyHeld(hold) && x.cancellerOf(hold) == s.name {
 		x.askToDoWithout(s, hold, &v1.ResolveRequest{})
 	}
 }

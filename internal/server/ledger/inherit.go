@@ -29,7 +29,7 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inher
 		x.noteChargeKind(c)
 	}
 	n := x.graph.at(c.at)
-	if len(needs) == 0 && n.follows == 0 {
+	if len(needs) == 0 && n.follows == 0 && c.purpose() != purposeHold { // A hold may leave its needs to its capture.
 		return in
 	}
 	base, amends := x.baseOf(c), n.how == relAmends
@@ -51,6 +51,11 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inher
 	if amends {
 		if c.purpose() == unstated {
 			in.fall = x.guessFall(c, base, len(needs) > 0)
+		} else if c.purpose() == purposeRefund && base.unfounded() && len(needs) > 0 { // It may only give back the price of what has gone.
+			in.fall = fallIsUnclear
+		}
+		if x.mayLowerTwice(c) {
+			in.flags |= flagRefundUnclear
 		}
 		guessed := *c
 		guessed.fall = in.fall
@@ -74,7 +79,7 @@ func (x *call) carryRefundsOn(c, base *claim) (doubts flags) {
 		return 0
 	}
 	x.setRefunded(c, x.refundsHonoured(c, earlier))
-	if earlier.flags.has(flagRefundUnclear) || x.restsOnUnclearRefund(c, earlier) {
+	if earlier.flags.has(flagRefundUnclear) || x.restsOnUnclearRefund(c, earlier) || x.mergesOrSplitsRefunds(c, earlier) {
 		doubts |= flagRefundUnclear
 	}
 	if x.hasFailedRefund(earlier) {

@@ -111,7 +111,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 		return "A capture, an addition or a refund of it has failed at " + p + ". Its totals no longer count that call.",
 			"Have a step make the call again, with the same key. To do without it, settle this as KEPT."
 	case v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR:
-		return "This charge was priced on the refunds of the one before it. Those have changed since, or one was guessed from a lower total, and may have been a capture or a new price.",
+		return "This charge may count a refund twice, or not at all. The refunds of the charges before it have changed, were split or merged, or may have been a capture or a new price.",
 			"If its amount is wrong, have a step add or refund the difference. Then settle it as KEPT."
 	case v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN:
 		return "Nobody has said what it cost, so no step can amend it or need it.",

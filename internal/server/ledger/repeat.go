@@ -130,7 +130,7 @@ func (t rulebook) repeatedBefore(s *step, wanted *slot, r *v1.ClaimRequest) *cla
 			continue
 		}
 		part := t.claimAt(earlier.part)
-		if payload, amount := t.sameRequest(part, r); payload && (amends(r) || amount && part.heldSlot() == *wanted) {
+		if payload, amount := t.sameRequest(part, r); payload && (amends(r) || amount && part.heldSlot() == *wanted) || len(r.PricedOn) > 0 {
 			return part
 		}
 	}
@@ -162,7 +162,11 @@ func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 		wasChange := t.graph.at(original.at).follows != 0 || r.Follows.GetToken() == effect.tokenText() && len(r.Request) > 0
 		fits := original.heldSlot() == v.slot && (r.Follows == nil || wasChange) && !v.dry.cancels(effect)
 		fits = fits && original.state != compensated // It went while its amendment was under way.
-		if fits && s.awaitsRepeat(original) && !t.outOfDate(effect, r, v) && t.sameCall(original, r) {
+		if !fits || !s.awaitsRepeat(original) {
+			continue
+		}
+		mereHold := original.purpose() == purposeHold && len(r.Needs) == 0 // The needs that have changed are its capture's.
+		if (mereHold || !t.outOfDate(effect, r, v)) && t.sameCall(original, r) || t.pricedAhead(original, r, v) {
 			return original
 		}
 	}
@@ -373,7 +377,8 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 	part := v.repeated
 	x.countOnPart(s, part)
-	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r)
+	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r) || followsUp(r) ||
+		len(r.PricedOn) > 0 && x.differs(effect, r)
 	usesUp := part != nil && s.awaitsRepeat(part) && !decidesItself(r) // A client that decides for itself may have repeated it, and left it open.
 	if part != nil && couldPassForNew && (usesUp || s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})

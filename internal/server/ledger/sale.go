@@ -120,7 +120,7 @@ func (t rulebook) ruleOnSumOfNeeds(amount int64, currency string, v *claimVerdic
 // priceSale takes earlier refunds off a stated charge.
 func (t rulebook) priceSale(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	amount := r.Amount
-	if earlier := t.refundsComeFrom(v.base, &v.slot); earlier != nil && t.refundedOf(earlier) > 0 && len(r.Needs) > 0 {
+	if earlier := t.refundsComeFrom(v.base, &v.slot); earlier != nil && t.refundedOf(earlier) > 0 && (len(r.Needs) > 0 || r.Terms.Purpose == purposeHold) {
 		v.stated.refundsFrom = earlier.at
 		refunded := t.refundedOf(earlier)
 		switch {

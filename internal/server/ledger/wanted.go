@@ -143,12 +143,17 @@ func (t rulebook) wantedIn(s *slot) []*claim {
 			if ch.amends || t.graph.at(ch.claim).refunded == 0 {
 				continue
 			}
-			if c := t.changedEffect(ch); c != nil && c.state == compensated && c.want != notWanted && c.overlaps(s) {
+			if c := t.changedEffect(ch); c != nil && c.state == compensated && c.overlaps(s) && (c.want != notWanted || t.leftRefundsUntaken(c)) {
 				wanted = append(wanted, c)
 			}
 		}
 	}
 	return wanted
+}
+
+// leftRefundsUntaken reports whether a hold with no needs went before any capture took off the refunds that it carried, and nothing has followed it.
+func (t rulebook) leftRefundsUntaken(gone *claim) bool {
+	return t.onlyHeld(gone) && len(t.graph.at(gone.at).wants) == 0 && !t.placeIsTaken(gone)
 }
 
 // cancelledWhileFound returns the wanted claims that have left a slot since its last committed effect did. No claim continues their lineages.
@@ -177,7 +182,7 @@ func (t rulebook) cancelledWhileFound(s *slot) (gone []offset) {
 func (t rulebook) placesTakenBy(c *claim) (gone []offset) {
 	held, n := c.heldSlot(), t.graph.at(c.at)
 	inItsSlot := t.lostIn
-	if t.hasNeeds(c) && n.how != relAmends {
+	if (t.hasNeeds(c) || n.refunded > 0) && n.how != relAmends {
 		inItsSlot, gone = t.wantedIn, t.cancelledWhileFound(&held)
 	}
 	for _, old := range inItsSlot(&held) {

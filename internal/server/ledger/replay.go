@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A retry runs from the start, but finds the task as its step left it. So its early calls meet its own later work:
+//
+//	first attempt                 retry
+//	book a room of 300            is handed that
+//	charge the rooms' total, 300  works out 400, and must be handed the charge of 300
+//	add a night of 100            is handed that
+//	(dies)                        adds 100 to the charge
+
+// pricedAhead reports whether a call that was priced from its needs repeats an earlier attempt's, and has another price only
+// because the step went on to change those needs. Once the retry has repeated or kept that change, the new price is meant.
+func (t rulebook) pricedAhead(part *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	s := v.step
+	if len(r.PricedOn) == 0 && !v.unpriced || r.Follows != nil || !s.awaitsRepeat(part) {
+		return false
+	}
+	// The request may hold the price, so it can differ if that does.
+	payload, _ := t.sameRequest(part, r)
+	if part.provider != r.Provider || !part.sameTool(r) || part.statesOtherwise(r.Terms) || !payload && r.Amount == part.saidAmount() {
+		return false
+	}
+	needs, _ := t.findNeeds(r.Needs, nil)
+	return slices.ContainsFunc(needs, func(c *claim) bool {
+		return s.awaitsRepeat(c) && !v.dry.accountsFor(c) && part.at < t.owedSince(s, c)
+	})
+}
+
+// repeatedFollowUp returns the part that a retry's follow-up repeats, if its key alone would not find that, or nil. The part may
+// have another price, or belong to a sale that the step has replaced with this one, until the retry has repeated that replacement.
+func (t rulebook) repeatedFollowUp(sale *claim, v *claimVerdict) *claim {
+	s, r := v.step, v.request
+	if len(s.claims) == 0 || s.claims[0].at > s.began || sale.state != committed {
+		return nil
+	}
+	for _, earlier := range s.repeats {
+		if r.Dry == nil && earlier.claimID == hashClaimID(r) {
+			return t.claimAt(earlier.part)
+		}
+	}
+	for _, part := range append(t.carriedAmendments(sale, r, v), t.partsOf(sale)[1:]...) {
+		if part.hasKey(r.Terms) && s.entry(part.at) != nil && !part.failed() && (part.wasAskedFor(r) || t.pricedAhead(part, r, v)) {
+			return part
+		}
+	}
+	return nil
+}
+
+// repeatsPartOfCancelled hands a follow-up the part that has its key in a sale which an earlier attempt went on to cancel, if there is one.
+// named is the sale that the request names, or nil.
+func (t rulebook) repeatsPartOfCancelled(named *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	for _, sale := range t.cancelledBy(v.step, MaxListedCancelled, v.step.began) {
+		if sale.state != compensated || named == nil && !sale.overlaps(&v.slot) || named != nil && named.at != sale.at {
+			continue
+		}
+		if part := t.partWithKey(sale, r.Terms); part != nil && !part.failed() && (v.unpriced || part.wasAskedFor(r)) {
+			v.claim, v.repeated, v.others, v.unmet = sale, part, nil, nil
+			return true
+		}
+	}
+	return false
+}
+
+// mayMeanReplacedSale reports whether another step has made a follow-up on a sale which this step has replaced, and its retry has yet
+// to repeat or keep the new one. The first attempt may have been handed that part, so the retry must say which sale it means.
+func (t rulebook) mayMeanReplacedSale(sale *claim, v *claimVerdict) bool {
+	r := v.request
+	return t.owes(v.step, sale) && slices.ContainsFunc(t.carriedAmendments(sale, r, v), func(part *claim) bool {
+		return part.hasKey(r.Terms) && !part.failed() && (len(r.PricedOn) > 0 || part.wasAskedFor(r))
+	})
+}
+
+// mayLowerTwice reports whether a new part lowers a charge below the price of its needs, which its retry has already priced
+// anew after the step's own cancellation. A retry need not repeat a cancel, so nothing shows which of the two its caller meant.
+func (t rulebook) mayLowerTwice(c *claim) bool {
+	if c.purpose() != purposeAdd || c.stated.asked >= 0 {
+		return false
+	}
+	s, first := c.step, t.firstPart(c)
+	replaced := t.graph.original(t.graph.at(first.at).predecessor())
+	cancelledSince := func(ch *change) bool { return replaced < ch.at && ch.at < s.began }
+	return first.at > s.began && replaced != 0 && slices.ContainsFunc(t.cancellationsOf(s), cancelledSince) && c.amount < t.priceAfter(c, first)
+}
