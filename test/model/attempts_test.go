@@ -118,7 +118,7 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 	}
 	m.fence(a)
 	wasRefused := func(o *attempt) bool { return o.refusedAsUndone && o.beganAt >= a.step.rank }
-	overtaken := slices.ContainsFunc(a.step.attempts, wasRefused) || slices.ContainsFunc(m.changes, func(ch *change) bool {
+	overtaken := slices.ContainsFunc(a.step.attempts, wasRefused) || m.undoing(a.step) != nil || slices.ContainsFunc(m.changes, func(ch *change) bool {
 		return ch.by != nil && !ch.isByStep(ch.effect.by.step) && ch.rank > a.step.rank
 	})
 	m.listUndoneBy(a.step)

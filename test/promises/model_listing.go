@@ -51,7 +51,7 @@ func (t *task) listUndoneBy(step string) {
 // listGivenUp is for a step that was released. Its caller knows all but how its unresolved calls ended.
 // One that has been overtaken, or refused as UNDONE, may never be retried, so its release counts as a death.
 func (t *task) listGivenUp(step string) {
-	if s := t.step(step); t.overtaken(step) || s.refusedAsUndone {
+	if s := t.step(step); t.overtaken(step) || s.refusedAsUndone || t.undoneAs(step) != ok {
 		t.listAsDead(step)
 		return
 	}

@@ -80,7 +80,7 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
 	if why != causeExpired && why != causeFenced && why != causeReleased {
 		return
 	}
-	left := stop{claimsLeft: len(s.claims), died: why != causeReleased || x.overtaken(s) || x.stopOf(s).refusedAsUndone != 0}
+	left := stop{claimsLeft: len(s.claims), died: why != causeReleased || x.mayBeDropped(s)}
 	var requires []*v1.Intent
 	if !left.died && !s.pausedBy(attempt) && len(x.missing(x.requiredBy(attempt))) > 0 {
 		left.died = true
@@ -99,6 +99,11 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
 		requires = nil
 	}
 	x.noteStop(s, left, requires)
+}
+
+// mayBeDropped reports whether a step was refused as UNDONE, or its retry may be.
+func (t rulebook) mayBeDropped(s *step) bool {
+	return t.stopOf(s).refusedAsUndone != 0 || t.overtaken(s) || t.undoneBy(s) != nil
 }
 
 // pausedBy reports whether an attempt has asked a person for an approval. Its release is then no failure.
