@@ -51,7 +51,7 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inher
 	if amends {
 		if c.purpose() == unstated {
 			in.fall = x.guessFall(c, base, len(needs) > 0)
-		} else if c.purpose() == purposeRefund && base.unfounded() && len(needs) > 0 { // It may only give back the price of what has gone.
+		} else if x.mayFollowPrice(c, base, len(needs) > 0) {
 			in.fall = fallIsUnclear
 		}
 		if x.mayLowerTwice(c) {

@@ -48,6 +48,15 @@ func (t rulebook) refundsComeFrom(base *claim, s *slot) *claim {
 	return base
 }
 
+// mayFollowPrice reports whether a stated refund may only pass on a fall in the price of its sale's needs. The next charge would then be lowered twice.
+func (t rulebook) mayFollowPrice(c, base *claim, namesNeeds bool) bool {
+	if c.purpose() != purposeRefund || !base.unfounded() {
+		return false
+	}
+	price := t.priceAfter(c, base)
+	return price < base.totals().paid && (namesNeeds || c.totals().paid <= price)
+}
+
 // mergesOrSplitsRefunds reports whether a new sale is not the one heir of one refunded sale. It may take the place of several, and carries
 // on only one's refunds. Or another sale, which is under way beside it, may carry on the same ones.
 func (t rulebook) mergesOrSplitsRefunds(c, earlier *claim) bool {
