@@ -32,6 +32,7 @@ type waits struct {
 	P99, Worst time.Duration
 	CalmP99    time.Duration // Just before the case.
 	OwnDelay   time.Duration // The latest that an effect was started. If it is high, the machine is too busy to judge.
+	BySecond   []int64       // The worst, in ms, of the effects that were due in each second.
 	Failed     int
 	Failure    string
 }
@@ -120,7 +121,7 @@ func offer(ledger *client.Client, prefix string, end <-chan time.Time) (w waits)
 		all     []time.Duration
 		running sync.WaitGroup
 	)
-	receipt := randomBytes(bystanderBytes)
+	receipt, began := randomBytes(bystanderBytes), time.Now()
 	perform := func(task string, due time.Time) {
 		delay := time.Since(due)
 		ctx, cancel := context.WithTimeout(context.Background(), bystanderPatience)
@@ -131,13 +132,15 @@ func offer(ledger *client.Client, prefix string, end <-chan time.Time) (w waits)
 		mu.Lock()
 		defer mu.Unlock()
 		all = append(all, time.Since(due))
+		second := int(due.Sub(began) / time.Second)
+		w.BySecond = append(w.BySecond, make([]int64, max(second+1-len(w.BySecond), 0))...)
+		w.BySecond[second] = max(w.BySecond[second], time.Since(due).Milliseconds())
 		w.OwnDelay = max(w.OwnDelay, delay)
 		if err != nil {
 			w.Failed++
 			w.Failure = err.Error()
 		}
 	}
-	began := time.Now()
 	for i := 0; ; i++ {
 		due := began.Add(time.Duration(i) * bystanderGap)
 		time.Sleep(time.Until(due))

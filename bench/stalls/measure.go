@@ -83,6 +83,9 @@ func measure(ctx context.Context, r *rig, c benchCase, n int, out *outcome) erro
 		return err
 	}
 	out.note("bystanders p99 %s worst %s (calm p99 %s, own delay %s)", ms(waits.P99), ms(waits.Worst), ms(waits.CalmP99), ms(waits.OwnDelay))
+	if waits.Worst > worstLimit {
+		out.note("worst by second %v", waits.BySecond)
+	}
 	if waits.Failed > 0 {
 		out.miss(fmt.Errorf("%d bystanders failed: %s", waits.Failed, waits.Failure))
 	}

@@ -12,12 +12,6 @@ import (
 )
 
 const (
-	// leastGarbage may gather between two collections. A node keeps little and allocates much, and
-	// with the runtime's own allowance would collect many times a second.
-	leastGarbage = 192 * mib
-	// Requests wait longer during a collection, which takes over 100 ms on a busy node. So more
-	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
-	collectEvery = 15 * time.Second
 	// A node that is short of memory sheds, makes little garbage, and would not learn that it has room again.
 	recheckEvery = 5 * time.Second
 
@@ -45,7 +39,7 @@ const (
 type Governor struct {
 	budget Budget
 	log    *slog.Logger
-	runway runway
+	pacer  pacer
 	short  atomic.Bool
 	growth atomic.Int64
 	cached atomic.Int64
@@ -57,7 +51,8 @@ func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 	g := &Governor{budget: b, log: log}
 	starts := adviseHugePages(min(b.Heap, mostHugeBytes))
 	// The runtime does not count what is touched, so near its limit that could take the process past it.
-	g.runway = runway{starts: starts[:len(starts)/2], touch: touchPiece}
+	starts = starts[:min(len(starts), int(b.RoomyHeap/pieceBytes))]
+	g.pacer = pacer{roomyHeap: b.RoomyHeap, runway: runway{starts: starts, touch: touchPiece}, measured: readHeap()}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.Heap)
 	}
@@ -92,17 +87,14 @@ func (g *Governor) owedToCache() int64 {
 func (g *Governor) follow(ctx context.Context) {
 	paced := os.Getenv("GOGC") == ""
 	collected := readHeap()
-	g.runway.held = int64(collected.held)
 	for ; ctx.Err() == nil; time.Sleep(lookEvery) {
 		h := readHeap()
-		g.runway.keepAhead(int64(h.held), int64(h.goal))
+		if paced {
+			g.pacer.pace(h)
+		}
 		switch since := h.at.Sub(collected.at); {
 		case h.cycles != collected.cycles:
 			g.judge(h.live + h.stacks)
-			if paced {
-				wanted := float64(h.allocated-collected.allocated) * float64(collectEvery) / float64(since)
-				debug.SetGCPercent(gcPercent(float64(h.live), wanted, float64(g.budget.RoomyHeap)))
-			}
 			collected = h
 		case g.Short() && since > recheckEvery:
 			runtime.GC()
@@ -122,14 +114,6 @@ func (g *Governor) judge(inUse uint64) {
 		g.short.Store(false)
 		g.log.Info("no longer short of memory", "live_mib", inUse/mib)
 	}
-}
-
-// gcPercent allows the garbage that is wanted, within roomyHeap. That gives way to two thirds of what is
-// live, or a node with more work would collect ever more often.
-func gcPercent(live, wanted, roomyHeap float64) int {
-	garbage := min(max(wanted, live+leastGarbage), max(roomyHeap-live, live*2/3))
-	// The runtime's smallest heap is 4 MiB times the percentage, however little is live.
-	return int(100 * garbage / max(live, 4*mib))
 }
 
 type heap struct {

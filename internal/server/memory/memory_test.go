@@ -47,12 +47,13 @@ func TestRoomGrowsWithCoresWhereMemoryAllows(t *testing.T) {
 
 func TestGarbageIsAllowedForFewCollectionsButAtMostDoublesALargeHeap(t *testing.T) {
 	for _, c := range []struct{ liveMiB, wantedMiB, percent int }{
-		{liveMiB: 64, wantedMiB: 1, percent: 400},
+		{liveMiB: 8, wantedMiB: 1, percent: 400},
+		{liveMiB: 64, wantedMiB: 1, percent: 100},
 		{liveMiB: 100, wantedMiB: 400, percent: 400},
 		{liveMiB: 160, wantedMiB: 5000, percent: 300},
 		{liveMiB: 2000, wantedMiB: 5000, percent: 66},
 	} {
-		if got := gcPercent(float64(c.liveMiB*mib), float64(c.wantedMiB*mib), 640*mib); got != c.percent {
+		if got := int(100*allowedGarbage(float64(c.liveMiB*mib), float64(c.wantedMiB*mib), 640*mib)) / (c.liveMiB * mib); got != c.percent {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}

@@ -1,39 +1,46 @@
 package memory
 
-const (
-	pieceBytes = 16 * mib
-	// A heap that gains less than this between two looks can touch its own pages.
-	briskGrowth = mib / 2
-	// The runway is as long as the heap would need for this many looks, and one piece more.
-	looksAhead = 4
-	// Touching is slow, and the governor does nothing else meanwhile. After a long look the heap would
-	// seem to have grown fast, and would be given a still longer runway.
-	mostPiecesPerLook = 2
+import (
+	"math"
+	"time"
 )
 
-// A runway touches memory just before a growing heap reaches it. The kernel clears each page on its
-// first use, which would otherwise stop a shard for up to a millisecond at a time, just when load rises.
-// The runtime takes the lowest free addresses first, so the heap's size says where it will grow.
+const (
+	pieceBytes = 16 * mib
+	// Touching takes up to a third of a core.
+	restsPerTouch = 2
+)
+
+// A runway touches memory before the heap grows into it. The kernel clears each page on its first use, and a
+// virtual machine's host may have to find it first: 2 MiB took 14 ms. A shard that met those waits would stall,
+// just when load rises. The runtime takes the lowest free addresses first, so the heap's size says where it will grow.
 type runway struct {
-	starts  []uintptr // of the pieces, which all lie within the heap's budget
-	touch   func(start uintptr)
-	held    int64 // the heap's size at the last look
-	touched int   // pieces
+	starts    []uintptr // of the pieces, which all lie within the heap's budget
+	touch     func(start uintptr)
+	held      int64 // the heap's size at the last look
+	touched   int   // pieces
+	restUntil time.Time
 }
 
-// keepAhead takes the heap's size, and the one at which the next collection will stop its growth.
-func (r *runway) keepAhead(held, goal int64) {
-	growth, reached := held-r.held, int(held/pieceBytes)
-	r.held = held
-	if growth < 0 || r.touched < reached { // What the runtime gives back must be touched again.
-		r.touched = reached
+// extend takes the heap's size, and the one that it should be free to reach.
+func (r *runway) extend(held, wanted int64) {
+	if reached := int(held / pieceBytes); held < r.held-pieceBytes || r.touched < reached {
+		r.touched, r.held = reached, held // What the runtime gives back must be touched again.
 	}
-	if growth < briskGrowth {
+	r.held = max(r.held, held)
+	began := time.Now()
+	if r.end() >= wanted || began.Before(r.restUntil) {
 		return
 	}
-	foreseen := min(held+looksAhead*growth, max(held, goal))
-	wanted := min(int(foreseen/pieceBytes)+2, r.touched+mostPiecesPerLook, len(r.starts))
-	for ; r.touched < wanted; r.touched++ {
-		r.touch(r.starts[r.touched])
+	r.touch(r.starts[r.touched])
+	r.touched++
+	r.restUntil = time.Now().Add(restsPerTouch * time.Since(began))
+}
+
+// end is the size to which the heap can grow without touching anything. Past the last piece there is nothing to wait for.
+func (r *runway) end() int64 {
+	if r.touched >= len(r.starts) {
+		return math.MaxInt64
 	}
+	return int64(r.touched) * pieceBytes
 }

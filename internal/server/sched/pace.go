@@ -15,6 +15,9 @@ import (
 const (
 	// At full speed, larger writes would keep the cores and the disk busy, and make each small one ten times slower.
 	largeBytes, largeBytesPerS = 32 << 10, 28 << 20
+	// Small writes share the log with them. So each large one that takes largeSlack longer than the fastest
+	// commit halves that rate, down to a part of it. Each tick raises it again.
+	largeSlack, mostLargeSlowdown, fasterLarge = 50 * time.Millisecond, 8, 1.02
 	// grownPerCall is about what a claim or an attempt adds to a task's memory, besides its own bytes.
 	grownPerCall = 1 << 10
 	// An attempt that ends frees about this much. What mostEnded have freed can be saved up.
@@ -43,6 +46,8 @@ type paces struct {
 	share   [laneCount]float64 // what a queue that has always waited may have spent
 	sharers [laneCount]int     // queues with a flow in the lane
 
+	largeSlowdown float64 // See largeSlack.
+
 	retriesPerS float64
 	growthPerS  float64       // 0 while memory is plentiful
 	ended       int           // attempts, since it was not
@@ -70,7 +75,7 @@ func (p *paces) rate(l lane) float64 {
 	case l == growth && p.growthPerS > 0:
 		return p.growthPerS
 	}
-	return largeBytesPerS
+	return largeBytesPerS / max(p.largeSlowdown, 1)
 }
 
 func (p *paces) advancePaces(elapsed time.Duration) {
@@ -117,6 +122,9 @@ func (q *Queue) pay(r *call.Request, l lane) {
 		s.retries++
 	case large, growth:
 		price = r.Size + grownPerCall
+		if l == large {
+			q.throughLarge = q.uncommitted + 1
+		}
 	case ongoing, nextStep, newTask:
 		s.delayed = s.delayed || s.now-r.Place.Since > promptWait
 	}
@@ -130,6 +138,14 @@ func (q *Queue) pay(r *call.Request, l lane) {
 		s.credit[l] -= float64(price)
 		q.spent[l] = max(q.spent[l], s.share[l]-s.mostSaved(l)) + float64(price)
 	}
+}
+
+// steerLarge follows the commit of an entry.
+func (q *Queue) steerLarge(writes int, took time.Duration) {
+	if s := q.scheduler; q.throughLarge > 0 && took > s.fastest[1]*3/2+largeSlack {
+		s.largeSlowdown = min(2*max(s.largeSlowdown, 1), mostLargeSlowdown)
+	}
+	q.throughLarge = max(q.throughLarge-writes, 0)
 }
 
 // steerRetries finds the node's spare capacity. Retries speed up for as long as fresh work is not

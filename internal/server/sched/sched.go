@@ -62,6 +62,7 @@ func (s *Scheduler) Advance(now time.Duration) {
 func (s *Scheduler) Tick() {
 	s.shedOverdue()
 	s.steerRetries()
+	s.largeSlowdown = max(s.largeSlowdown/fasterLarge, 1)
 	s.forgetDelays(s.now)
 	if s.now >= s.secondEndAt {
 		s.writesPerS, s.writes, s.secondEndAt = s.writes, 0, s.now+time.Second

@@ -112,6 +112,33 @@ func TestALargeWriteThatCannotCommitDelaysNoOtherPartitions(t *testing.T) {
 	}
 }
 
+func TestLargeWritesSlowDownWhileTheyCommitSlowly(t *testing.T) {
+	s := New(Tuning{})
+	q := s.NewQueue(func(*call.Request) bool { return true })
+	land := func(size int, took time.Duration) {
+		q.Push(&call.Request{Size: size})
+		s.Advance(s.now + time.Second)
+		q.Pull()
+		q.Proposed(1)
+		q.Landed(1, took)
+	}
+	land(100, ms)
+	land(1<<20, 20*ms)
+	land(100, 200*ms)
+	if s.rate(large) != largeBytesPerS {
+		t.Fatalf("no large write was slow, and the rate is %v", s.rate(large))
+	}
+	if land(1<<20, 200*ms); s.rate(large) != largeBytesPerS/2 {
+		t.Fatalf("after a slow one the rate is %v", s.rate(large))
+	}
+	for range 50 {
+		s.Tick()
+	}
+	if s.rate(large) != largeBytesPerS {
+		t.Errorf("half a second later the rate is %v", s.rate(large))
+	}
+}
+
 func TestNamespacesShareByCostHoweverManyCallersTheyHave(t *testing.T) {
 	for name, dear := range map[string]request{"in bytes": {bytes: 3 * unitBytes}, "in time": {costs: 3 * time.Second / capacityPerS}} {
 		m := newModel()

@@ -63,6 +63,8 @@ func (s *Scheduler) mostHeld() int {
 type window struct {
 	uncommitted int
 	limit       float64
+	// throughLarge counts the uncommitted writes up to the last large one.
+	throughLarge int
 }
 
 // HasRoom reports whether the leader may pull another write.
@@ -89,6 +91,7 @@ func (q *Queue) Landed(writes int, took time.Duration) {
 		s.fastest[i] = min(cmp.Or(fastest, took), took)
 	}
 	s.delayed = s.delayed || took > s.fastest[1]*3/2+promptWait
+	q.steerLarge(writes, took)
 
 	// The limit reaches the fitting size after about one round trip, and at most doubles in one.
 	_, allowed := s.windowBounds()

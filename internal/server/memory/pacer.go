@@ -1,0 +1,54 @@
+package memory
+
+import (
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// leastGarbage may gather between two collections, even in memory that is untouched.
+	leastGarbage = 32 * mib
+	// Requests wait longer during a collection, which takes over 100 ms on a busy node. So more
+	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
+	collectEvery = 15 * time.Second
+	// The rate of garbage is measured over this long.
+	measureFor = time.Second
+)
+
+// A pacer sets the size of the heap at which the runtime collects. Until the runway is long enough
+// it collects sooner, since that costs requests less than new memory would.
+type pacer struct {
+	roomyHeap int64
+	runway    runway
+	measured  heap
+	wanted    float64 // The garbage of collectEvery, at the highest rate since the last collection.
+	cycles    uint64
+	percent   int
+}
+
+func (p *pacer) pace(h heap) {
+	if since := h.at.Sub(p.measured.at); since >= measureFor {
+		if h.cycles != p.measured.cycles {
+			p.wanted = 0
+		}
+		p.wanted = max(p.wanted, float64(h.allocated-p.measured.allocated)*float64(collectEvery)/float64(since))
+		p.measured = h
+	}
+	live := float64(h.live)
+	p.runway.extend(int64(h.held), int64(live+allowedGarbage(live, p.wanted, float64(p.roomyHeap))))
+	garbage := allowedGarbage(live, p.wanted, float64(min(p.roomyHeap, p.runway.end())))
+	// The runtime's smallest heap is 4 MiB times the percentage, however little is live.
+	percent := int(100 * garbage / max(live, 4*mib))
+	// A change stops the world for a moment, so small ones wait for the next collection.
+	if h.cycles != p.cycles && percent != p.percent || percent > p.percent*9/8 {
+		debug.SetGCPercent(percent)
+		p.percent = percent
+	}
+	p.cycles = h.cycles
+}
+
+// allowedGarbage is what is wanted, within a size of the heap. That gives way to two thirds of what is
+// live, or a node with more work would collect ever more often.
+func allowedGarbage(live, wanted, heapBytes float64) float64 {
+	return max(min(max(wanted, live), heapBytes-live), live*2/3, leastGarbage)
+}
