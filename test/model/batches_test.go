@@ -20,7 +20,7 @@ func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
 		counts := maps.Clone(s.counts)
 		goesFirst := s.live != nil && trial.repeatedBy(&plea{ClaimRequest: member, by: s.live}) != nil
 		for _, other := range filter(r.Claims, func(o *v1.ClaimRequest) bool { return o != member }) {
-			isNew := m.filling(other.Intent) == nil
+			isNew := m.filling(other.Intent) == nil && (s.live == nil || trial.repeatedBy(&plea{ClaimRequest: other, by: s.live}) == nil)
 			if isNew {
 				p.beside += other.Amount
 				p.needsItsGroup = p.needsItsGroup || slices.ContainsFunc(member.Needs, func(n *v1.Need) bool { return n.Intent != nil && overlap(n.Intent, other.Intent) })

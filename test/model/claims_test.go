@@ -60,7 +60,7 @@ func (m *record) claim(p *plea) answer {
 		return refusal
 	}
 	if c := m.repeatedBy(p); c != nil {
-		if shut := append(m.where(m.holdsUp(a.step)), m.atGate(p)...); shut != nil {
+		if shut := m.atGate(&plea{ClaimRequest: r, by: a}); shut != nil { // A repeat replaces nothing.
 			return m.refuse("UNRESOLVED", "the gate", shut...)
 		}
 		return m.handRepeat(p, c)

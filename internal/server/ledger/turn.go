@@ -67,11 +67,11 @@ func goTogether(a, b *turnCall) bool {
 // attempt's effects come first, or the drift guard would refuse the others. And a claim comes after those that it needs.
 func (u *turn) inOrder() (ordered []*turnCall) {
 	var rest []*turnCall
-	cancels := false
+	cancels, owes := false, !u.owesNothing(u.step)
 	for i := range u.calls {
 		c := &u.calls[i]
 		cancels = cancels || c.Cancel != ""
-		if u.step.owed > 0 && (c.Keep != "" || !cancels && u.onlyAccounts(c)) {
+		if owes && (c.Keep != "" || !cancels && u.onlyAccounts(c)) {
 			ordered = append(ordered, c)
 		} else {
 			rest = append(rest, c)
