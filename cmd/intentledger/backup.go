@@ -14,7 +14,8 @@ const backupHelp = `Usage: intentledger backup --addr ADDR --to DIR [--follow]
 
 Copies a serving cluster into DIR: every namespace's tasks, its providers and its keys. It needs
 an operator of the whole cluster. The backup has all that was acknowledged before it began. Run
-again on the same folder, it adds only what is new. It may be stopped at any moment.
+again on the same folder, it adds only what is new. It may be stopped at any moment. With --ca,
+the backup is signed.
 
 With --follow it keeps the folder within seconds of the cluster, through any outage, until it
 is stopped.
@@ -48,6 +49,7 @@ func runBackup(ctx context.Context, args []string) error {
 	node := addPatientFlags(f)
 	to := f.String("to", "", "`DIR` of the backup: a new or empty one, or this cluster's last")
 	follow := f.Bool("follow", false, "go on copying until stopped")
+	signedBy := addSignedBy(f, node)
 	if err := f.parse(args, "to"); err != nil {
 		return err
 	}
@@ -58,6 +60,9 @@ func runBackup(ctx context.Context, args []string) error {
 	defer folder.Close()
 	var added int64
 	err = node.withOptions(ctx, func(o backup.Options) error {
+		if err := startSigning(ctx, folder, o, signedBy()); err != nil {
+			return err
+		}
 		report := &backupReport{folder: folder, progress: o.Progress, follow: *follow}
 		err := withProgress(func() error { return folder.Copy(ctx, o, *follow) }, report.line)
 		added = o.Progress.Bytes.Load()

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 )
 
 const certsHelp = `Usage: intentledger certs --dir DIR HOST[,HOST...]...
+       intentledger certs --dir DIR --revoke HOST
 
 Makes what a cluster needs to leave loopback: a certificate authority, a first operator key,
 and a folder for each node to start with (node --certs). Each argument is one node, with
@@ -17,6 +19,9 @@ every host name and IP address at which it is reached.
 
 Run it again on the same DIR to add a node, or to renew one's certificate. A running node
 takes up the files in its folder when they change.
+
+--revoke shuts out every certificate that a node has had, once the other nodes have their
+folders again. To revoke one certificate alone, give the path of a copy of it.
 
 Examples:
   intentledger certs --dir certs 10.0.0.1 10.0.0.2 10.0.0.3
@@ -26,11 +31,13 @@ func runCerts(_ context.Context, args []string) error {
 	f := newFlags("certs", certsHelp)
 	dir := f.String("dir", "", "`DIR` of the authority: empty or absent the first time")
 	newFirst := f.Bool("new-first-key", false, "replace the first key, after losing every operator's key")
+	var revoked list
+	f.Var(&revoked, "revoke", "the first `HOST` of a node whose certificate was stolen, or the path of that certificate")
 	operands, err := f.parseOperands(args, "dir")
 	if err != nil {
 		return err
 	}
-	if len(operands) == 0 && !*newFirst {
+	if len(operands) == 0 && !*newFirst && len(revoked) == 0 {
 		return f.mistake("name the nodes' hosts")
 	}
 	var nodes [][]string
@@ -44,6 +51,9 @@ func runCerts(_ context.Context, args []string) error {
 		nodes = append(nodes, hosts)
 	}
 
+	if _, err := os.Stat(filepath.Join(*dir, certs.CAKeyFile)); err != nil && len(revoked) > 0 {
+		return fmt.Errorf("--revoke needs the authority's folder: %w", err)
+	}
 	authority, err := certs.OpenAuthority(*dir)
 	if err != nil {
 		return err
@@ -60,6 +70,12 @@ func runCerts(_ context.Context, args []string) error {
 			return err
 		}
 		fmt.Fprintf(w, "%s\tSecret: the new first key. Copy the nodes' folders again, and restart the nodes.\n", firstKey)
+	}
+	for _, stolen := range revoked {
+		if err := authority.Revoke(stolen); err != nil {
+			return err
+		}
+		fmt.Fprintf(w, "%s\tRevoked. Copy every other node's folder to it again; none needs a restart.\n", stolen)
 	}
 	for _, hosts := range nodes {
 		nodeDir, err := authority.IssueNode(hosts...)

@@ -47,11 +47,13 @@ func addNamespacedFlags(f flags, timeout time.Duration) *clientFlags {
 	return c
 }
 
+func (c *clientFlags) caFile() string { return cmp.Or(c.ca, os.Getenv("INTENTLEDGER_CA")) }
+
 // with runs do with a client, within the timeout.
 func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apiclient.Client) error) error {
 	creds := apiclient.Credentials{
 		Key:    strings.TrimSpace(cmp.Or(c.key, os.Getenv("INTENTLEDGER_KEY"))),
-		CAFile: cmp.Or(c.ca, os.Getenv("INTENTLEDGER_CA")),
+		CAFile: c.caFile(),
 	}
 	if c.keyFile != "" {
 		if c.key != "" {

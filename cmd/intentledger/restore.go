@@ -15,6 +15,7 @@ const restoreHelp = `Usage: intentledger restore --from DIR --addr ADDR [--parti
 Creates the cluster from a backup, in place of init. The nodes must have empty data folders, and
 may be more or fewer than the old cluster's. It first reads the whole backup, and exits with 1 if
 a file is damaged or missing, or if the cluster is in use. If it is interrupted, run it again.
+With --ca, the backup must have been signed under that authority.
 
 The new cluster is held: it grants no claim until you run intentledger release-hold.
 The backup's API keys are suspended until you confirm them, here or with intentledger key confirm.
@@ -38,6 +39,8 @@ func runRestore(ctx context.Context, args []string) error {
 	shape := addShapeFlags(f)
 	from := f.String("from", "", "`DIR` of the backup")
 	onlyCheck := f.Bool("check", false, "only check the backup; this needs no cluster")
+	signedBy := addSignedBy(f, node)
+	unsigned := f.Bool("unsigned", false, "trust the backup whatever its signature, or without one")
 	var confirmed list
 	f.Var(&confirmed, "confirm-keys", "`NAMES` of API keys that have not been revoked since the backup, and are to work at once")
 	if err := f.parse(args, "from"); err != nil {
@@ -52,6 +55,11 @@ func runRestore(ctx context.Context, args []string) error {
 		return err
 	}
 	defer folder.Close()
+	if !*unsigned {
+		if err := checkSignature(folder, signedBy()); err != nil {
+			return err
+		}
+	}
 	m, total := folder.Manifest(), &backup.Progress{}
 	err = withProgress(func() error { return folder.Check(ctx, total) }, func() string {
 		return fmt.Sprintf("Checked %s of about %s.", byteSize(total.Bytes.Load()), byteSize(m.Size()))

@@ -1,13 +1,11 @@
 # J22: Any agent key can free another agent's booking
 
-Status: open.
+Status: fixed.
 
-The project's own manual admitted this, and a model that read it listed it. One role covers steps, chores and reports. So a leaked or misled agent can report
-ENDED for any effect of its namespace, and a retry then books beside it. It can also fence any attempt, and state any finding.
+One role covered steps, chores and reports. So a leaked or misled agent could report ENDED for any effect of its namespace, and a retry then booked beside it.
+It could also refund a payment, raise its own budget, and have its task cancelled through a deadline.
 
-**No fix keeps today's programs working.** The manual has a webhook's handler send `Report` with any agent key, from a process that has booked nothing and serves no provider. That is the very request that
-the script wants refused. Trusting only keys that have polled would stop those handlers and no attacker, who can poll, or cancel the effect and answer its chore. A fix needs keys that are bound to
-providers, which is a new feature. Agents that do not trust each other belong in different namespaces.
+A key now has rights by provider and by action, and a cancelling deadline needs an operator. [Scoped keys](../scoped-keys.md) has the design.
+A key with no scope still has all the rights of its role. Webhook handlers of 0.6.0 send this very report with such a key, and must keep working.
 
-[any_agent_frees_anothers_booking.py](../../test/known/finds/admitted/any_agent_frees_anothers_booking.py) shows it on real nodes. It sends the report, and passes with a
-reader's key.
+`TestAHotelAgentCannotTouchAPayment` in test/api sends the report, and 28 other requests, through every node.

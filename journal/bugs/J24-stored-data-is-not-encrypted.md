@@ -1,11 +1,9 @@
 # J24: Folders and backups are readable, and one certificate cannot be revoked
 
-Status: open.
+Status: fixed, but for encryption, which is a stated limit.
 
-The project's own journal or manual admitted this, and a model that read them listed it. Data folders and backups hold requests as they were sent, and whoever can write
-to a backup can forge it. A node's certificate gives all the data, and only a new authority shuts it out.
+Whoever could write to a backup could forge it, and only a new authority shut out a stolen node certificate. Backups are now signed, and one certificate
+can be revoked. [Signatures and revocation](../signatures.md) has the design. The tests are in test/api/signed_test.go and internal/tools/backup/signature_test.go.
 
-No fix was tried. Keys for stored data and a list of revoked certificates would both be new features.
-
-[backup_and_folders_hold_plain_payloads.py](../../test/known/finds/admitted/backup_and_folders_hold_plain_payloads.py) shows it on real nodes. It finds a request in both
-places, and has no control. The forgery and the stolen certificate were not staged.
+Data folders and backups still hold requests as they were sent. A node starts unattended, so a key for its data would lie beside the data, or need a key service.
+An encrypted volume does that job, and covers swap and core dumps too.

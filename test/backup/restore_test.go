@@ -302,7 +302,8 @@ func TestAKeyThatIsMadeBeforeTheBackupsKeysArriveStopsNoRestore(t *testing.T) {
 	_, err = fresh.api.Init(t.Context(), &v1.InitRequest{Partitions: 2, Replicas: 1, Restore: name}) // All that a restore has done in its first moment.
 	must(t, err)
 	newKey := read(t, fresh.api.Admin.CreateKey, workers).Secret
-	fresh.start("restore", "--from", dir, "--replicas", "1", "--confirm-keys", "workers").want(0, "Finished restoring", `the backup's key of that name is now "workers.restored-`)
+	fresh.start("restore", "--from", dir, "--replicas", "1", "--confirm-keys", "workers", "--signed-by", old.Credentials.CAFile).
+		want(0, "Finished restoring", `the backup's key of that name is now "workers.restored-`)
 	for _, key := range []string{oldKey, newKey} {
 		fresh.as(key).wantBookings([]booking{booked})
 	}

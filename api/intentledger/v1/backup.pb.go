@@ -35,6 +35,7 @@ type Catalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Providers     []*CatalogProvider     `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"`
 	Keys          []*CatalogKey          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Audit         []*AuditRecord         `protobuf:"bytes,125,rep,name=audit,proto3" json:"audit,omitempty"` // Oldest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +80,13 @@ func (x *Catalog) GetProviders() []*CatalogProvider {
 func (x *Catalog) GetKeys() []*CatalogKey {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Catalog) GetAudit() []*AuditRecord {
+	if x != nil {
+		return x.Audit
 	}
 	return nil
 }
@@ -969,17 +977,113 @@ func (x *ReportLossResponse) GetKnown() bool {
 	return false
 }
 
+type EndorseSignerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // An Ed25519 public key.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndorseSignerRequest) Reset() {
+	*x = EndorseSignerRequest{}
+	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndorseSignerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndorseSignerRequest) ProtoMessage() {}
+
+func (x *EndorseSignerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndorseSignerRequest.ProtoReflect.Descriptor instead.
+func (*EndorseSignerRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EndorseSignerRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type EndorseSignerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"` // The node's, in DER.
+	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`             // Its signature of the cluster's id and the key.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndorseSignerResponse) Reset() {
+	*x = EndorseSignerResponse{}
+	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndorseSignerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndorseSignerResponse) ProtoMessage() {}
+
+func (x *EndorseSignerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndorseSignerResponse.ProtoReflect.Descriptor instead.
+func (*EndorseSignerResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EndorseSignerResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *EndorseSignerResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type RestoreCatalogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Catalog       *Catalog               `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"` // At most 100 providers and keys.
+	Catalog       *Catalog               `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"` // At most 100 providers, keys and records.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreCatalogRequest) Reset() {
 	*x = RestoreCatalogRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1095,7 @@ func (x *RestoreCatalogRequest) String() string {
 func (*RestoreCatalogRequest) ProtoMessage() {}
 
 func (x *RestoreCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1108,7 @@ func (x *RestoreCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestoreCatalogRequest) GetCluster() string {
@@ -1030,7 +1134,7 @@ type RestoreCatalogResponse struct {
 
 func (x *RestoreCatalogResponse) Reset() {
 	*x = RestoreCatalogResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1146,7 @@ func (x *RestoreCatalogResponse) String() string {
 func (*RestoreCatalogResponse) ProtoMessage() {}
 
 func (x *RestoreCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1159,7 @@ func (x *RestoreCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RestoreCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreCatalogResponse) GetKeysSkipped() uint32 {
@@ -1079,7 +1183,7 @@ type RestoreTasksRequest struct {
 
 func (x *RestoreTasksRequest) Reset() {
 	*x = RestoreTasksRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1195,7 @@ func (x *RestoreTasksRequest) String() string {
 func (*RestoreTasksRequest) ProtoMessage() {}
 
 func (x *RestoreTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1208,7 @@ func (x *RestoreTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTasksRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTasksRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreTasksRequest) GetCluster() string {
@@ -1153,7 +1257,7 @@ type RestoreTasksResponse struct {
 
 func (x *RestoreTasksResponse) Reset() {
 	*x = RestoreTasksResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1269,7 @@ func (x *RestoreTasksResponse) String() string {
 func (*RestoreTasksResponse) ProtoMessage() {}
 
 func (x *RestoreTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1282,7 @@ func (x *RestoreTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTasksResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTasksResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreTasksResponse) GetServedBy() uint64 {
@@ -1206,10 +1310,11 @@ var File_intentledger_v1_backup_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/stream.proto\"z\n" +
+	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xae\x01\n" +
 	"\aCatalog\x12>\n" +
 	"\tproviders\x18\x01 \x03(\v2 .intentledger.v1.CatalogProviderR\tproviders\x12/\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.v1.CatalogKeyR\x04keys\"p\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.v1.CatalogKeyR\x04keys\x122\n" +
+	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\"p\n" +
 	"\x0fCatalogProvider\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12?\n" +
 	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\"H\n" +
@@ -1278,7 +1383,12 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\x06copied\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x06copied\x12\x19\n" +
 	"\bonly_ask\x18\x04 \x01(\bR\aonlyAsk\"*\n" +
 	"\x12ReportLossResponse\x12\x14\n" +
-	"\x05known\x18\x01 \x01(\bR\x05known\"e\n" +
+	"\x05known\x18\x01 \x01(\bR\x05known\"(\n" +
+	"\x14EndorseSignerRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"O\n" +
+	"\x15EndorseSignerResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"e\n" +
 	"\x15RestoreCatalogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\";\n" +
@@ -1293,13 +1403,14 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\x14RestoreTasksResponse\x12\x1b\n" +
 	"\tserved_by\x18\x01 \x01(\x04R\bservedBy\x12#\n" +
 	"\runsaved_bytes\x18\x02 \x01(\x04R\funsavedBytes\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x06R\x05stamp2\x9b\x04\n" +
+	"\x05stamp\x18\x03 \x01(\x06R\x05stamp2\xfb\x04\n" +
 	"\x06Backup\x12X\n" +
 	"\vReadCatalog\x12#.intentledger.v1.ReadCatalogRequest\x1a$.intentledger.v1.ReadCatalogResponse\x12R\n" +
 	"\tReadTasks\x12!.intentledger.v1.ReadTasksRequest\x1a\".intentledger.v1.ReadTasksResponse\x12L\n" +
 	"\aReadLog\x12\x1f.intentledger.v1.ReadLogRequest\x1a .intentledger.v1.ReadLogResponse\x12U\n" +
 	"\n" +
-	"ReportLoss\x12\".intentledger.v1.ReportLossRequest\x1a#.intentledger.v1.ReportLossResponse\x12a\n" +
+	"ReportLoss\x12\".intentledger.v1.ReportLossRequest\x1a#.intentledger.v1.ReportLossResponse\x12^\n" +
+	"\rEndorseSigner\x12%.intentledger.v1.EndorseSignerRequest\x1a&.intentledger.v1.EndorseSignerResponse\x12a\n" +
 	"\x0eRestoreCatalog\x12&.intentledger.v1.RestoreCatalogRequest\x1a'.intentledger.v1.RestoreCatalogResponse\x12[\n" +
 	"\fRestoreTasks\x12$.intentledger.v1.RestoreTasksRequest\x1a%.intentledger.v1.RestoreTasksResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
@@ -1315,7 +1426,7 @@ func file_intentledger_v1_backup_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_backup_proto_rawDescData
 }
 
-var file_intentledger_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_intentledger_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*Catalog)(nil),                // 0: intentledger.v1.Catalog
 	(*CatalogProvider)(nil),        // 1: intentledger.v1.CatalogProvider
@@ -1331,46 +1442,52 @@ var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*ReadLogResponse)(nil),        // 11: intentledger.v1.ReadLogResponse
 	(*ReportLossRequest)(nil),      // 12: intentledger.v1.ReportLossRequest
 	(*ReportLossResponse)(nil),     // 13: intentledger.v1.ReportLossResponse
-	(*RestoreCatalogRequest)(nil),  // 14: intentledger.v1.RestoreCatalogRequest
-	(*RestoreCatalogResponse)(nil), // 15: intentledger.v1.RestoreCatalogResponse
-	(*RestoreTasksRequest)(nil),    // 16: intentledger.v1.RestoreTasksRequest
-	(*RestoreTasksResponse)(nil),   // 17: intentledger.v1.RestoreTasksResponse
-	(*SetProviderRequest)(nil),     // 18: intentledger.v1.SetProviderRequest
-	(*Key)(nil),                    // 19: intentledger.v1.Key
-	(*GetRoutesResponse)(nil),      // 20: intentledger.v1.GetRoutesResponse
+	(*EndorseSignerRequest)(nil),   // 14: intentledger.v1.EndorseSignerRequest
+	(*EndorseSignerResponse)(nil),  // 15: intentledger.v1.EndorseSignerResponse
+	(*RestoreCatalogRequest)(nil),  // 16: intentledger.v1.RestoreCatalogRequest
+	(*RestoreCatalogResponse)(nil), // 17: intentledger.v1.RestoreCatalogResponse
+	(*RestoreTasksRequest)(nil),    // 18: intentledger.v1.RestoreTasksRequest
+	(*RestoreTasksResponse)(nil),   // 19: intentledger.v1.RestoreTasksResponse
+	(*AuditRecord)(nil),            // 20: intentledger.v1.AuditRecord
+	(*SetProviderRequest)(nil),     // 21: intentledger.v1.SetProviderRequest
+	(*Key)(nil),                    // 22: intentledger.v1.Key
+	(*GetRoutesResponse)(nil),      // 23: intentledger.v1.GetRoutesResponse
 }
 var file_intentledger_v1_backup_proto_depIdxs = []int32{
 	1,  // 0: intentledger.v1.Catalog.providers:type_name -> intentledger.v1.CatalogProvider
 	2,  // 1: intentledger.v1.Catalog.keys:type_name -> intentledger.v1.CatalogKey
-	18, // 2: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
-	19, // 3: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
-	0,  // 4: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
-	20, // 5: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
-	6,  // 6: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
-	7,  // 7: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
-	6,  // 8: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
-	5,  // 9: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
-	5,  // 10: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
-	5,  // 11: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
-	5,  // 12: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
-	0,  // 13: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
-	3,  // 14: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
-	8,  // 15: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
-	10, // 16: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
-	12, // 17: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
-	14, // 18: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
-	16, // 19: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
-	4,  // 20: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
-	9,  // 21: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
-	11, // 22: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
-	13, // 23: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
-	15, // 24: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
-	17, // 25: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
-	20, // [20:26] is the sub-list for method output_type
-	14, // [14:20] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 2: intentledger.v1.Catalog.audit:type_name -> intentledger.v1.AuditRecord
+	21, // 3: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
+	22, // 4: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
+	0,  // 5: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
+	23, // 6: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
+	6,  // 7: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
+	7,  // 8: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
+	6,  // 9: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
+	5,  // 10: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
+	5,  // 11: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
+	5,  // 12: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
+	5,  // 13: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
+	0,  // 14: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
+	3,  // 15: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
+	8,  // 16: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
+	10, // 17: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
+	12, // 18: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
+	14, // 19: intentledger.v1.Backup.EndorseSigner:input_type -> intentledger.v1.EndorseSignerRequest
+	16, // 20: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
+	18, // 21: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
+	4,  // 22: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
+	9,  // 23: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
+	11, // 24: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
+	13, // 25: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
+	15, // 26: intentledger.v1.Backup.EndorseSigner:output_type -> intentledger.v1.EndorseSignerResponse
+	17, // 27: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
+	19, // 28: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_backup_proto_init() }
@@ -1380,6 +1497,7 @@ func file_intentledger_v1_backup_proto_init() {
 	}
 	file_intentledger_v1_admin_proto_init()
 	file_intentledger_v1_ledger_proto_init()
+	file_intentledger_v1_rights_proto_init()
 	file_intentledger_v1_stream_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1387,7 +1505,7 @@ func file_intentledger_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_backup_proto_rawDesc), len(file_intentledger_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

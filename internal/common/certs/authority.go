@@ -58,7 +58,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 func (a *Authority) create() error {
 	err := issue(a.dir, CAFile, CAKeyFile, nil, authorityLife, &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "intentledger " + rand.Text()},
-		KeyUsage:              x509.KeyUsageCertSign,
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
 		MaxPathLenZero:        true,
@@ -79,13 +79,17 @@ func (a *Authority) NewFirstKey() error {
 	if err != nil {
 		return err
 	}
+	return a.eachNode(func(nodeDir string) error { return a.share(nodeDir, firstHashFile) })
+}
+
+func (a *Authority) eachNode(update func(nodeDir string) error) error {
 	nodes, err := os.ReadDir(filepath.Join(a.dir, nodesFolder))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, node := range nodes {
 		if node.IsDir() {
-			err = errors.Join(err, a.share(NodeDir(a.dir, node.Name()), firstHashFile))
+			err = errors.Join(err, update(NodeDir(a.dir, node.Name())))
 		}
 	}
 	return err
@@ -125,11 +129,14 @@ func (a *Authority) IssueNode(hosts ...string) (string, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
+	if err := a.keepReplaced(hosts[0]); err != nil {
+		return "", err
+	}
 	dir := NodeDir(a.dir, hosts[0])
 	if err := issue(dir, nodeCertFile, nodeKeyFile, &a.signer, nodeLife, template); err != nil {
 		return "", err
 	}
-	return dir, errors.Join(a.share(dir, CAFile), a.share(dir, firstHashFile))
+	return dir, errors.Join(a.share(dir, CAFile), a.share(dir, firstHashFile), a.shareList(dir))
 }
 
 // share copies one of the authority's public files to a node's folder.

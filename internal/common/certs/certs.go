@@ -4,6 +4,8 @@
 //	DIR/ca.key                  signs nodes' certificates; no node needs it
 //	DIR/first.key               the first operator key; no node needs it
 //	DIR/first.sha256            its hash
+//	DIR/revoked.crl             the revoked certificates, if there are any
+//	DIR/replaced/HOST/          a node's earlier certificates
 //	DIR/nodes/HOST/             all that one node needs:
 //	    ca.crt  node.crt  node.key  first.sha256
 //
@@ -24,13 +26,15 @@ import (
 
 // The names of the files.
 const (
-	CAFile        = "ca.crt"
-	CAKeyFile     = "ca.key"
-	FirstKeyFile  = "first.key"
-	firstHashFile = "first.sha256"
-	nodeCertFile  = "node.crt"
-	nodeKeyFile   = "node.key"
-	nodesFolder   = "nodes"
+	CAFile         = "ca.crt"
+	CAKeyFile      = "ca.key"
+	FirstKeyFile   = "first.key"
+	RevokedFile    = "revoked.crl"
+	replacedFolder = "replaced"
+	firstHashFile  = "first.sha256"
+	nodeCertFile   = "node.crt"
+	nodeKeyFile    = "node.key"
+	nodesFolder    = "nodes"
 )
 
 // LoadPool reads a file of certificate authorities.

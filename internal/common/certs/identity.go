@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -28,6 +29,7 @@ type identity struct {
 	issuer      *x509.Certificate
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
+	revoked     revocations
 }
 
 // parseIdentity checks that a node with these files would be accepted by one that trusts the
@@ -40,6 +42,10 @@ func parseIdentity(source files, hosts []string) (*identity, error) {
 	authorities, err := parseAuthorities(source.ca)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CAFile, err)
+	}
+	revoked, err := parseRevocations(source.cert)
+	if err = cmp.Or(err, revoked.check(pair.Leaf)); err != nil {
+		return nil, fmt.Errorf("%s: %w", nodeCertFile, err)
 	}
 	pool := x509.NewCertPool()
 	for _, authority := range authorities {
@@ -55,7 +61,7 @@ func parseIdentity(source files, hosts []string) (*identity, error) {
 		return nil, fmt.Errorf("%s, for calling other nodes: %w", nodeCertFile, err)
 	}
 	chain := chains[0]
-	return &identity{source: source, pair: pair, issuer: chain[len(chain)-1], authorities: authorities, pool: pool}, nil
+	return &identity{source: source, pair: pair, issuer: chain[len(chain)-1], authorities: authorities, pool: pool, revoked: revoked}, nil
 }
 
 // parseAuthorities is stricter than x509.CertPool, which skips what it cannot read. A file that
@@ -85,8 +91,8 @@ func parseAuthorities(text string) ([]*x509.Certificate, error) {
 }
 
 // trusts ignores dates, so that a certificate that has expired can still be renewed.
-func (id *identity) trusts(other *identity) bool {
-	return slices.ContainsFunc(id.authorities, func(authority *x509.Certificate) bool {
-		return other.pair.Leaf.CheckSignatureFrom(authority) == nil
-	})
+func (id *identity) trusts(other *identity) bool { return signedByAny(other.pair.Leaf, id.authorities) }
+
+func signedByAny(cert *x509.Certificate, authorities []*x509.Certificate) bool {
+	return slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool { return cert.CheckSignatureFrom(authority) == nil })
 }

@@ -65,6 +65,8 @@ func (n *Node) PeerTLS() *tls.Config {
 		RootCAs:      id.pool,
 		ClientCAs:    id.pool,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
+		// This follows reloads, so it can be asked again of a connection that is open.
+		VerifyConnection: func(s tls.ConnectionState) error { return n.inUse.Load().revoked.check(s.PeerCertificates[0]) },
 	}
 }
 
@@ -127,7 +129,9 @@ func (w *watcher) takeUp(source files) error {
 	if !old.trusts(next) || !next.trusts(old) {
 		return errNewAuthority
 	}
+	listed := len(next.revoked)
+	next.revoked = append(next.revoked, old.revoked...) // An old folder that is copied in by mistake lets no thief back.
 	w.node.inUse.Store(next)
-	w.log.Info("reloaded the certificates", "expires", next.pair.Leaf.NotAfter, "authorities", len(next.authorities))
+	w.log.Info("reloaded the certificates", "expires", next.pair.Leaf.NotAfter, "authorities", len(next.authorities), "revoked", listed)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/wire"
 )
 
 func (a adminService) ListAudit(ctx context.Context, r *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
@@ -20,6 +21,15 @@ func (a adminService) ListAudit(ctx context.Context, r *v1.ListAuditRequest) (*v
 		return record.Id <= r.AfterId || !req.who.sees(record.Namespace)
 	})}
 	return response, req.holdResult(response.SizeVT())
+}
+
+// audit adds records of changes that were made outside the directory. One that the log has already, whatever its id, is passed over.
+func (s *Server) audit(ctx context.Context, records ...*v1.AuditRecord) error {
+	if len(records) == 0 {
+		return nil
+	}
+	_, err := s.command(ctx, &wire.Command{Kind: &wire.Command_PutAudit{PutAudit: &v1.ListAuditResponse{Records: records}}})
+	return err
 }
 
 // nameActors gives each event the name of the key that caused it. A history stores only the key's id.

@@ -57,6 +57,7 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 	for _, p := range r.Catalog.GetProviders() {
 		commands.Go(func() error { return b.restoreProvider(ctx, p) })
 	}
+	commands.Go(func() error { return b.s.audit(ctx, r.Catalog.GetAudit()...) })
 	for _, k := range r.Catalog.GetKeys() {
 		if b.s.keys == nil { // As in allKeys.
 			response.KeysSkipped++
@@ -82,8 +83,8 @@ func (b backupService) restoreProvider(ctx context.Context, p *v1.CatalogProvide
 }
 
 func checkCatalog(c *v1.Catalog) error {
-	if count := len(c.GetProviders()) + len(c.GetKeys()); count > maxRestoredAtOnce {
-		return fmt.Errorf("it has %d providers and keys; the limit is %d", count, maxRestoredAtOnce)
+	if count := len(c.GetProviders()) + len(c.GetKeys()) + len(c.GetAudit()); count > maxRestoredAtOnce {
+		return fmt.Errorf("it has %d providers, keys and records; the limit is %d", count, maxRestoredAtOnce)
 	}
 	for _, p := range c.GetProviders() {
 		if p.Settings == nil || !plainName.MatchString(p.Namespace) {

@@ -64,6 +64,7 @@ type Server struct {
 	host    Host
 	log     *slog.Logger
 	tls     *tls.Config
+	certs   *certs.Node
 	keys    *keyring // Nil if keyless.
 	limits  limits
 	metrics *metrics.Metrics
@@ -92,6 +93,7 @@ func newServer(c Config, l limits) *Server {
 	s := &Server{
 		host:        c.Host,
 		log:         c.Log,
+		certs:       c.Certs,
 		limits:      l,
 		connections: newConnections(l.connections),
 		requests:    budget.NewCount("node", l.requests, "open requests"),

@@ -89,6 +89,7 @@ func (t *Transport) handshake(l *link, addr string) (stream io.Reader, err error
 		if err := secure.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}
+		go t.keepChecking(recheckOf(config, secure), addr, l.ended, l.close)
 		l.Start(secure)
 		stream = secure
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,13 +36,20 @@ const (
 
 type blockEntry struct{ FirstHash, Size, Checksum uint64 }
 
+func encodeIndex(blocks []blockEntry) []byte {
+	index, _ := binary.Append(nil, binary.LittleEndian, blocks) // It fails only for a type of no fixed size.
+	return binary.LittleEndian.AppendUint64(index, uint64(len(blocks)))
+}
+
 // A fileWriter writes one file of facts.
 type fileWriter struct {
-	file   *os.File
-	listed File
-	index  []blockEntry
-	block  facts.Entry
-	data   []byte // The facts of the block's changes.
+	file    *os.File
+	listed  File
+	signer  *signer
+	digests blockDigests
+	index   []blockEntry
+	block   facts.Entry
+	data    []byte // The facts of the block's changes.
 }
 
 // add copies a change, which must not sort before the last.
@@ -80,6 +88,7 @@ func (w *fileWriter) writeBlock() error {
 	w.block.Level = release.Level
 	block := w.block.Encode()
 	w.index = append(w.index, blockEntry{hashOf(w.block.Changes[0].Task), uint64(len(block)), xxhash.Sum64(block)})
+	w.digests.add(w.signer.digest(block))
 	w.block.Changes, w.data = w.block.Changes[:0], w.data[:0]
 	return w.write(block)
 }
@@ -98,13 +107,10 @@ func (w *fileWriter) finish() ([]File, error) {
 	if len(w.index) == 0 {
 		return nil, nil
 	}
-	index, err := binary.Append(nil, binary.LittleEndian, w.index)
-	if err != nil {
-		return nil, err
-	}
-	index = binary.LittleEndian.AppendUint64(index, uint64(len(w.index)))
-	w.listed.Checksum = number(xxhash.Sum64(index))
-	if err := w.write(index); err != nil {
+	index := encodeIndex(w.index)
+	tail := slices.Concat(w.digests, index)
+	w.listed.Checksum, w.listed.Digest = number(xxhash.Sum64(index)), w.signer.digest(tail)
+	if err := w.write(tail); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
@@ -129,7 +135,8 @@ type fileReader struct {
 	name    string
 	within  Range
 	blocks  []blockEntry // Those that are still to be read.
-	offset  int64        // Of the first of them.
+	digests blockDigests
+	offset  int64 // Of the first of them.
 	changes []facts.Change
 }
 
@@ -140,6 +147,9 @@ func openFile(path string, listed File, within Range) (*fileReader, error) {
 	}
 	r := &fileReader{file: file, name: listed.Name, within: within}
 	index, err := r.readIndex(listed)
+	if err == nil {
+		r.digests, err = r.readDigests(listed, index)
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -151,6 +161,7 @@ func openFile(path string, listed File, within Range) (*fileReader, error) {
 		r.offset += int64(skipped.Size)
 	}
 	r.blocks = index[first:end]
+	r.digests.skip(first)
 	return r, nil
 }
 
@@ -202,6 +213,9 @@ func (r *fileReader) readBlock() error {
 	}
 	if xxhash.Sum64(block) != r.blocks[0].Checksum {
 		return damaged(r.name, "the block at byte %d has a wrong checksum", r.offset)
+	}
+	if err := checkDigest(r.name, block, r.digests.next()); err != nil {
+		return err
 	}
 	r.blocks, r.offset = r.blocks[1:], r.offset+int64(len(block))
 	var err error

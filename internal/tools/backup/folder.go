@@ -47,6 +47,7 @@ var numberedName = regexp.MustCompile(`^(\d{12})\.(facts|catalog|catalog\.new)$`
 type Folder struct {
 	dir        *os.File
 	lastNumber atomic.Uint64
+	signer     *signer // Nil unless what it writes is signed.
 
 	// mu is held while the manifest is replaced, and while files that it lists are opened. An open
 	// file stays readable after a merge has removed it.
@@ -197,6 +198,10 @@ func (f *Folder) update(edit func(*Manifest)) error {
 }
 
 func (f *Folder) writeManifest(m Manifest) error {
+	m, err := f.signer.sign(m)
+	if err != nil {
+		return err
+	}
 	data, err := m.encode()
 	if err != nil {
 		return err
@@ -223,7 +228,7 @@ func (f *Folder) newFile(tasks Range) (*fileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &fileWriter{file: file, listed: File{Name: name, Range: tasks}}, nil
+	return &fileWriter{file: file, signer: f.signer, listed: File{Name: name, Range: tasks}}, nil
 }
 
 // writeSorted sorts changes, and writes them to a new file if there are any.
@@ -265,7 +270,7 @@ func (f *Folder) writeCatalog(data []byte) (File, error) {
 	if present := f.Manifest().Catalog; present.Checksum == checksum {
 		return present, nil
 	}
-	listed := File{Name: f.newName("catalog"), Size: int64(len(data)), Checksum: checksum}
+	listed := File{Name: f.newName("catalog"), Size: int64(len(data)), Checksum: checksum, Digest: f.signer.digest(data)}
 	return listed, durable.WriteFile(f.path(listed.Name), data, private)
 }
 
@@ -287,6 +292,9 @@ func (f *Folder) readCatalog() (*v1.Catalog, error) {
 	}
 	if number(xxhash.Sum64(data)) != listed.Checksum {
 		return nil, damaged(listed.Name, "it has a wrong checksum")
+	}
+	if err := checkDigest(listed.Name, data, listed.Digest); err != nil {
+		return nil, err
 	}
 	return catalog, catalog.UnmarshalVT(data)
 }

@@ -29,6 +29,7 @@ type Manifest struct {
 	CatalogVersion uint64      `json:"catalog_version"`
 	Partitions     []Partition `json:"partitions"`
 	Files          []File      `json:"files"`
+	Signature      *Signature  `json:"signature,omitempty"`
 	Checksum       number      `json:"checksum"` // XXH64 of this file with 0 in its place.
 }
 
@@ -51,6 +52,7 @@ type File struct {
 	Name     string `json:"name"`
 	Size     int64  `json:"size"`
 	Checksum number `json:"checksum"`
+	Digest   digest `json:"digest,omitzero"` // In a signed backup. See digests.go.
 	Range           // It holds no other tasks.
 }
 

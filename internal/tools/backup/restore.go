@@ -206,6 +206,9 @@ func (r *restorer) loadCatalog(ctx context.Context, catalog *v1.Catalog) error {
 	for keys := range slices.Chunk(catalog.Keys, catalogPart) {
 		parts = append(parts, &v1.Catalog{Keys: keys})
 	}
+	for records := range slices.Chunk(catalog.Audit, catalogPart) {
+		parts = append(parts, &v1.Catalog{Audit: records})
+	}
 	var skipped uint32
 	for _, part := range parts {
 		response, err := r.sendCatalog(ctx, part)

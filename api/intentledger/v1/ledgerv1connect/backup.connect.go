@@ -41,6 +41,8 @@ const (
 	BackupReadLogProcedure = "/intentledger.v1.Backup/ReadLog"
 	// BackupReportLossProcedure is the procedure name of the Backup's ReportLoss RPC.
 	BackupReportLossProcedure = "/intentledger.v1.Backup/ReportLoss"
+	// BackupEndorseSignerProcedure is the procedure name of the Backup's EndorseSigner RPC.
+	BackupEndorseSignerProcedure = "/intentledger.v1.Backup/EndorseSigner"
 	// BackupRestoreCatalogProcedure is the procedure name of the Backup's RestoreCatalog RPC.
 	BackupRestoreCatalogProcedure = "/intentledger.v1.Backup/RestoreCatalog"
 	// BackupRestoreTasksProcedure is the procedure name of the Backup's RestoreTasks RPC.
@@ -76,6 +78,13 @@ var (
 			Procedure:  BackupReportLossProcedure,
 		}
 	})
+	backupEndorseSignerSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_backup_proto.Services().ByName("Backup").Methods().ByName("EndorseSigner"),
+			Procedure:  BackupEndorseSignerProcedure,
+		}
+	})
 	backupRestoreCatalogSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -102,6 +111,8 @@ type BackupClient interface {
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
 	// Says that the cluster has lost writes which a backup holds. The partition is then held.
 	ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error)
+	// Has the node vouch for the key that signs a backup. It is unimplemented without --certs, and below level 5.
+	EndorseSigner(context.Context, *v1.EndorseSignerRequest) (*v1.EndorseSignerResponse, error)
 	// These two are for a cluster that Init made to take a backup. A repeat changes nothing.
 	RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error)
 	RestoreTasks(context.Context, *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error)
@@ -123,6 +134,8 @@ type BackupHandler interface {
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
 	// Says that the cluster has lost writes which a backup holds. The partition is then held.
 	ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error)
+	// Has the node vouch for the key that signs a backup. It is unimplemented without --certs, and below level 5.
+	EndorseSigner(context.Context, *v1.EndorseSignerRequest) (*v1.EndorseSignerResponse, error)
 	// These two are for a cluster that Init made to take a backup. A repeat changes nothing.
 	RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error)
 	RestoreTasks(context.Context, *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error)
@@ -136,6 +149,7 @@ func RegisterBackupHandler(server *connect.Server, svc BackupHandler) {
 		connect.Method{Spec: backupReadTasksSpec(), Handler: adapter.readTasks},
 		connect.Method{Spec: backupReadLogSpec(), Handler: adapter.readLog},
 		connect.Method{Spec: backupReportLossSpec(), Handler: adapter.reportLoss},
+		connect.Method{Spec: backupEndorseSignerSpec(), Handler: adapter.endorseSigner},
 		connect.Method{Spec: backupRestoreCatalogSpec(), Handler: adapter.restoreCatalog},
 		connect.Method{Spec: backupRestoreTasksSpec(), Handler: adapter.restoreTasks},
 	)
@@ -158,6 +172,10 @@ func (UnimplementedBackupHandler) ReadLog(context.Context, *v1.ReadLogRequest) (
 
 func (UnimplementedBackupHandler) ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Backup.ReportLoss is not implemented")
+}
+
+func (UnimplementedBackupHandler) EndorseSigner(context.Context, *v1.EndorseSignerRequest) (*v1.EndorseSignerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Backup.EndorseSigner is not implemented")
 }
 
 func (UnimplementedBackupHandler) RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error) {
@@ -199,6 +217,14 @@ func (c *backupClient) ReadLog(ctx context.Context, req *v1.ReadLogRequest) (*v1
 func (c *backupClient) ReportLoss(ctx context.Context, req *v1.ReportLossRequest) (*v1.ReportLossResponse, error) {
 	var res v1.ReportLossResponse
 	if err := c.client.CallUnary(ctx, backupReportLossSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *backupClient) EndorseSigner(ctx context.Context, req *v1.EndorseSignerRequest) (*v1.EndorseSignerResponse, error) {
+	var res v1.EndorseSignerResponse
+	if err := c.client.CallUnary(ctx, backupEndorseSignerSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -264,6 +290,18 @@ func (h backupHandler) reportLoss(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.ReportLoss(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h backupHandler) endorseSigner(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.EndorseSignerRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.EndorseSigner(ctx, &req)
 	if err != nil {
 		return err
 	}

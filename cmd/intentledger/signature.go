@@ -1,0 +1,52 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"intentledger/internal/common/certs"
+	"intentledger/internal/tools/backup"
+)
+
+// addSignedBy returns a function for the file of the authority that must have signed a backup. That is empty without TLS.
+func addSignedBy(f flags, node *clientFlags) func() string {
+	other := f.String("signed-by", "", "`FILE` of the authority under which the backup was signed, if that is not --ca")
+	return func() string { return cmp.Or(*other, node.caFile()) }
+}
+
+func startSigning(ctx context.Context, folder *backup.Folder, o backup.Options, caFile string) error {
+	if caFile == "" {
+		return nil
+	}
+	err := folder.StartSigning(ctx, o, caFile)
+	if errors.Is(err, backup.ErrUnsigned) {
+		fmt.Fprintln(os.Stderr, "Warning: this backup is not signed, so a restore will need --unsigned. For a signed one, back up to a new folder once the cluster is at level 5.")
+		return nil
+	}
+	return adviseOnSignature(err)
+}
+
+func checkSignature(folder *backup.Folder, caFile string) error {
+	if caFile == "" {
+		if folder.Manifest().Signature != nil {
+			fmt.Fprintln(os.Stderr, "Warning: the backup's signature was not checked. That needs --ca.")
+		}
+		return nil
+	}
+	return adviseOnSignature(folder.Verify(caFile))
+}
+
+func adviseOnSignature(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, backup.ErrUnsigned):
+		return fmt.Errorf("the backup: %w. If it is from a salvage, a keyless cluster or a level below 5, and nobody else could write to it, give --unsigned", err)
+	case errors.Is(err, certs.ErrOtherAuthority):
+		return fmt.Errorf("the backup: %w. If the cluster has new certificates, give the old ca.crt as --signed-by", err)
+	}
+	return fmt.Errorf("the backup: %w", err)
+}
