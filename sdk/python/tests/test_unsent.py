@@ -333,3 +333,31 @@ def test_a_resent_commit_that_finished_a_step_since_undone_says_so(ledger, task,
     monkeypatch.setattr(Cluster, "do", send_twice)
     with pytest.raises(il.Undone):
         ledger.begin(task, "book").perform(il.Intent("lodging"), hotel.book, provider=hotel.provider, finish=True)
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+def test_the_event_loop_runs_on_while_a_tool_awaits_its_marks(task, bank, monkeypatch):
+    do, held = Cluster.do, []
+
+    async def hold_marks(self, request, response, **options):
+        if type(request).__name__ == "MarkRequest":
+            held.append(let_go := threading.Event())
+            assert await asyncio.to_thread(let_go.wait, 30)
+        return await do(self, request, response, **options)
+
+    async def charge(grant):
+        await grant.set_charged(25)
+        return bank.charge(await grant.read_token(), grant.charged) and grant.token
+
+    async def main():
+        async with il.AsyncLedger() as client, await client.begin(task, "pay") as attempt:
+            paying = asyncio.create_task(attempt.perform(PAYMENT, charge, provider=bank.provider, amount=20))
+            while not paying.done():
+                await asyncio.sleep(0.001)
+                for let_go in held:
+                    let_go.set()
+            return await paying
+
+    monkeypatch.setattr(Cluster, "do", hold_marks)
+    paid = asyncio.run(main())
+    assert (len(held), paid.claim.amount, bank.charges) == (2, 25, {paid.receipt: 25})

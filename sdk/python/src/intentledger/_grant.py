@@ -1,10 +1,12 @@
 """What a tool is given for its provider call."""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, get_args
 
 from ._core.latch import Latch
+from ._core.write import Write
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import whole
 from ._model import Amended, Claim
@@ -24,12 +26,12 @@ class Grant(HasPart):
         self._pid = os.getpid()
         self._first: dict[str, str] = {}
         """Its "was" is "read" or "sealed", whichever came first. `setdefault` decides atomically, for copies too."""
-        self._record_read: Callable[[], None] = lambda: None
+        self._record_read: Callable[[], Write | None] = lambda: None
         self._exposed: set[str] = set()
         """The tokens of this call that have been read, at any kind of provider. Copies share it."""
         self._charged: int | None = None
         self._bad_amount: Exception | None = None
-        self._record_amount: Callable[[int, bool], None] = lambda amount, before_call: None
+        self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._claim: Claim | None = None
@@ -92,18 +94,30 @@ class Grant(HasPart):
         """Set this to the actual amount, if it is not the one that was claimed.
 
         It is written to the ledger at once, so that it survives a crash. If the call is still to come, setting
-        it waits for that write, also in a coroutine, and raises OverBudget if the amount does not fit.
+        it waits for that write, and raises OverBudget if the amount does not fit. A coroutine awaits `set_charged`.
         """
         return self._charged
 
     @charged.setter
     def charged(self, amount: int | None) -> None:
+        with self._charging(amount) as write:
+            if write is not None:
+                write.block("grant.charged", "await grant.set_charged(amount)")
+
+    async def set_charged(self, amount: int | None) -> None:
+        """Sets `charged`, and leaves the event loop free meanwhile."""
+        with self._charging(amount) as write:
+            if write is not None:
+                await write.done()
+
+    @contextmanager
+    def _charging(self, amount: int | None) -> Iterator[Write | None]:
         # A provider that takes no token may have been called already, unless the claim was left to be priced here.
         unpriced = self._claim is None or self._claim._amount == 0
         try:
             self._charged = None if amount is None else whole("grant.charged", amount)
-            if amount is not None and self._pid == os.getpid():
-                self._record_amount(amount, not self._exposed and (self._needs_token or unpriced))
+            before_call = not self._exposed and (self._needs_token or unpriced)
+            yield None if amount is None or self._pid != os.getpid() else self._record_amount(amount, before_call)
         except (Invalid, OverBudget) as error:
             self._bad_amount = error
             raise
@@ -112,9 +126,16 @@ class Grant(HasPart):
     def token(self) -> str:
         """Raises if the claim was given up or fenced while the token was unread.
 
-        At an idempotent or fencing provider the first read waits for a write to the ledger, also in a coroutine.
+        The first read may wait for a write to the ledger, so a coroutine awaits `read_token` in its place.
         """
         self._read()
+        return self._token
+
+    async def read_token(self) -> str:
+        """Gives `token`, and leaves the event loop free meanwhile. After this, `token` and `fence` never wait."""
+        if (write := self._start_read()) is not None:
+            await write.done()
+        self._end_read()
         return self._token
 
     @property
@@ -136,16 +157,25 @@ class Grant(HasPart):
         self._stop.listen(lambda _: stop())
 
     def _read(self) -> None:
+        if (write := self._start_read()) is not None:
+            write.block("grant.token", "await grant.read_token()")
+        self._end_read()
+
+    def _start_read(self) -> Write | None:
+        """Returns what to wait for. Until the ledger knows of the read, it would void a call that went out."""
         self._exposed.add(self._token)
         if not self._needs_token or self._first.get("was") == "read":
-            return
+            return None
         # The parent would not see this read, and could decline a call that was made.
         if self._pid != os.getpid():
             raise Ended("read grant.token before the fork, and give the child its value")
-        if "was" not in self._first:
-            self._first["asked"] = "yes"
-            self._record_read()  # Until the ledger knows of the read, it would void the claim of a call that went out.
-        if self._decide("read") != "read":
+        if "was" in self._first:
+            return None
+        self._first["asked"] = "yes"
+        return self._record_read()
+
+    def _end_read(self) -> None:
+        if self._needs_token and self._decide("read") != "read":
             raise Ended("the claim was given up before its token was read, so no call may be made under it")
 
     def _decide(self, fate: str) -> str:

@@ -6,9 +6,6 @@
 """
 
 import asyncio
-import queue
-import threading
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -16,10 +13,8 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from ..errors import Ended
 from .attempt import AttemptState
 from .call import Call
-from .inbox import soon
-from .scope import GRACE, Scope, spawn
-
-_Marking = Callable[[], Awaitable[None]]
+from .scope import GRACE, Scope
+from .write import Write
 
 
 class Marks:
@@ -27,12 +22,12 @@ class Marks:
 
     def __init__(self, a: AttemptState, call: Call) -> None:
         self._a, self._tokens = a, [grant._token for grant in call.grants]
-        self._loop, self._core = asyncio.get_running_loop(), threading.get_ident()
+        self._loop = asyncio.get_running_loop()
         self._scopes: list[Scope] = []
         self._over: Ended | None = None
         self._sending_amount = asyncio.Lock()
         for grant in call.grants:
-            grant._record_read = partial(self._wait_for, self._mark_tokens)
+            grant._record_read = partial(Write, self._loop, self._mark_tokens, needed=True)
             grant._record_amount = partial(self._record_amount, grant._token)
 
     async def close(self) -> None:
@@ -45,49 +40,10 @@ class Marks:
         for scope in self._scopes:
             scope.cancel(self._over)
 
-    def _record_amount(self, token: str, amount: int, before_call: bool) -> None:
+    def _record_amount(self, token: str, amount: int, before_call: bool) -> Write:
         """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""
         request = pb.MarkRequest(attempt=self._a.ref, token=token, amount=amount, read=not before_call)
-        marking = partial(self._mark_amount, request)
-        if before_call:
-            self._wait_for(marking)
-            return
-        ended = self._start(marking)
-        if asyncio._get_running_loop() is None and not self._loop.is_closed():  # An event loop is not held up for it.
-            with suppress(queue.Empty):
-                ended.get(timeout=GRACE)
-
-    def _start(self, marking: _Marking) -> queue.SimpleQueue[Exception | None]:
-        """The queue gets its failure, or None. A signal handler that raises could leave a Future's lock held."""
-
-        async def run() -> None:
-            failure: Exception | None = Ended("the client is closed")
-            try:
-                await marking()
-                failure = None
-            except Exception as error:
-                failure = error
-            finally:
-                ended.put(failure)
-
-        ended: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
-        soon(self._loop, lambda: spawn(run()))
-        return ended
-
-    def _wait_for(self, marking: _Marking) -> None:
-        """On the tool's thread, which it blocks."""
-        if threading.get_ident() == self._core:
-            raise Ended("an on_cancel function cannot set the amount, or read the token for the first time")
-        ended = self._start(marking)
-        while not self._loop.is_closed():
-            try:
-                failure = ended.get(timeout=GRACE)
-            except queue.Empty:
-                continue
-            if failure is not None:
-                raise failure
-            return
-        raise Ended("the client is closed")
+        return Write(self._loop, partial(self._mark_amount, request), needed=before_call)
 
     async def _mark_tokens(self) -> None:
         await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=True) for token in self._tokens])

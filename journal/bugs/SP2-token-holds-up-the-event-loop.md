@@ -1,0 +1,18 @@
+# SP2: reading a token holds up Python's event loop
+
+Status: fixed for code that awaits. Code that does not is warned.
+
+At an idempotent provider, `grant.token` waits until its read is on record ([P1](../unwanted-chores.md)). In a coroutine that stopped every other task of the loop
+for one write, or for a whole outage. Setting `grant.charged` before the call did the same.
+
+**Fix.** `await grant.read_token()` and `await grant.set_charged(amount)` suspend only their task. The plain forms still work, and give a `RuntimeWarning` when they hold up a loop.
+
+**Why the plain forms cannot be mended.** A property cannot await.
+
+| Option | Why not |
+| --- | --- |
+| Record the read before an async tool starts | A tool that then waits, or refuses, and is killed would have its call made by the check. That is P1. |
+| Suspend the task from within the property, with greenlets | Other tasks would run in the middle of a line such as `rooms[grant.token] = len(rooms)`, or while the tool holds a `threading.Lock`. |
+| Raise, as TypeScript's `grant.token` does | Every async tool written for 0.6.0 at such a provider would stop working. |
+
+**Test.** `test_the_event_loop_runs_on_while_a_tool_awaits_its_marks` lets each Mark go only from the tool's own loop.
