@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"intentledger/internal/rigs/wayfarer"
 )
 
 const usage = `wayfarer is a simulated travel firm that loads and audits an intentledger cluster.
@@ -30,6 +32,8 @@ var commands = map[string]func(ctx context.Context, args []string) error{
 	"merge":     mergeCommand,
 	"plot":      plotCommand,
 	"providers": providersCommand,
+
+	wayfarer.AssistCommand: func(ctx context.Context, _ []string) error { return wayfarer.Assist(ctx, os.Stdin, os.Stdout) },
 }
 
 // usageError is a mistake on the command line.

@@ -55,6 +55,13 @@ func parseRun(args []string) (*runOptions, error) {
 		o.Addrs = strings.Split(text, ",")
 		return nil
 	})
+	o.Processes = wayfarer.AsManyAsNeeded
+	f.Func("processes", "spread the workers over `N` processes (default: as many as their connections need)", func(text string) (err error) {
+		if o.Processes, err = strconv.Atoi(text); err != nil || o.Processes < 1 {
+			return errors.New("want a whole number above 0")
+		}
+		return nil
+	})
 	o.addShardFlags(f)
 
 	f.BoolVar(&o.Firm.Unprotected, "unprotected", false, "run the same agents with no ledger, only request hashes as idempotency keys")
@@ -124,6 +131,8 @@ func (o *runOptions) checkRanges() error {
 		return usagef("--scale is %v: want a number above 0", o.scale)
 	case o.Shard.Of > 0 && (o.Addrs == nil || o.StartAt.IsZero()):
 		return usagef("--shard needs --addr and --start-at, the same for every generator")
+	case o.Processes > 1 && (o.Shard.Of > 0 || o.history != ""):
+		return usagef("--shard and --history are for one process, so they cannot go with --processes %d", o.Processes)
 	case c.Nodes < 1 || c.Racks < 1:
 		return usagef("--nodes is %d and --racks is %d: want at least 1 of each", c.Nodes, c.Racks)
 	case o.NodeCPUs < 0 || c.Partitions < 0 || o.RandomFaults < 0:

@@ -36,8 +36,8 @@ type collector struct {
 	planned time.Duration // When to collect whatever the garbage. Not if it is 0 or less.
 }
 
-// newCollector turns the runtime's collections off, and makes the room's memory ready.
-func newCollector(w *workload.Workload) *collector {
+// newCollector turns the runtime's collections off, and makes the room's memory ready. The shards may share a machine.
+func newCollector(w *workload.Workload, shards int) *collector {
 	from, length := w.Warmup, w.Duration-w.Warmup
 	if len(w.Events) > 0 {
 		from = max(from, w.Events[0].At-report.WindowLength)
@@ -46,7 +46,7 @@ func newCollector(w *workload.Workload) *collector {
 	if w.ClosedTrips == 0 {
 		foreseen += uint64(min(w.EffectsPerS*(length+collectAhead).Seconds()*garbagePerEffect, mostRoom))
 	}
-	limit := max(leastRoom, min(mostRoom, machineMemory()/4))
+	limit := max(leastRoom, min(mostRoom, machineMemory()/4/uint64(shards)))
 	c := &collector{room: min(max(foreseen, leastRoom), limit), limit: limit, planned: from - collectAhead}
 	debug.SetGCPercent(-1)
 	c.clearRoom(c.room)

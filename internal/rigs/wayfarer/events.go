@@ -98,6 +98,8 @@ func (r *run) carryOut(ctx context.Context, e workload.Event, snapshot string) {
 		r.firm.Orphan(e.Count, e.How, out)
 	case e.Do == workload.Outage:
 		r.firm.Outage(e.Provider, e.For)
+	case e.Do == workload.Disconnect:
+		out.Connections = r.firm.Disconnect()
 	case r.cluster == nil:
 		if out.Nodes = e.Nodes; r.prober != nil {
 			out.Service = r.prober.watchUnannounced(ctx, e.For)

@@ -33,11 +33,18 @@ type Config struct {
 	RandomFaults time.Duration
 	// OwnsCollector lets the run decide when this process collects garbage.
 	OwnsCollector bool
-	Progress      io.Writer
+	Progress      io.Writer `json:"-"`
+	// Processes is how many share the workers, or AsManyAsNeeded. With more than one, the program must know AssistCommand.
+	Processes int
 	// Shard is this generator's part, if several share the run. They all start at StartAt.
 	Shard   report.Shard
 	StartAt time.Time
+	// connected, if set, is called once the workers have connected, and returns StartAt.
+	connected func() (time.Time, error)
 }
+
+// AsManyAsNeeded has the run count its Processes.
+const AsManyAsNeeded = -1
 
 const (
 	connectTimeout = 30 * time.Second
@@ -55,6 +62,8 @@ type run struct {
 	prober    *prober
 	collector *collector // nil unless OwnsCollector
 
+	assistants []*assistant
+
 	report    report.Report
 	nodeCores float64 // in use, between warm-up and the end
 
@@ -64,9 +73,15 @@ type run struct {
 
 // Run returns an error if there is no run to report on. The report says whether it passed.
 func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, error) {
+	processes, err := c.countProcesses(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	if processes > 1 {
+		c.Shard = report.Shard{Of: processes}
+	}
 	r := &run{Config: c, w: shareOf(w, c.Shard), report: report.Report{
-		Shard: c.Shard, StartedAt: c.StartAt,
-		Seed: w.Seed, Unprotected: c.Firm.Unprotected, WarmupS: w.Warmup.Seconds(), DurationS: w.Duration.Seconds(),
+		Shard: c.Shard, Seed: w.Seed, Unprotected: c.Firm.Unprotected, WarmupS: w.Warmup.Seconds(), DurationS: w.Duration.Seconds(),
 		Failures: []string{}, Notes: []string{}, Violations: []string{},
 	}}
 	ctx, abort := context.WithCancelCause(ctx)
@@ -76,7 +91,7 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	}
 	nodes.GrowFileTable(r.w.Workers * filesPerWorker)
 	if c.OwnsCollector {
-		r.collector = newCollector(r.w)
+		r.collector = newCollector(r.w, max(c.Shard.Of, 1))
 	}
 	options, prefix := client.Options{Addrs: c.Addrs}, ""
 	if r.ownsNodes() {
@@ -89,6 +104,13 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	} else if len(c.Addrs) > 0 {
 		prefix = strings.ToLower(rand.Text()[:10]) + "."
 		r.note("this run's tasks and providers are named %s*; the nodes' CPU and memory are not measured", prefix)
+	}
+	if processes > 1 {
+		defer r.stopAssistants()
+		if err := r.startAssistants(ctx, w, options); err != nil {
+			return nil, err
+		}
+		r.connected = r.agreeOnStart
 	}
 	r.firm = firm.New(r.w, c.Firm, prefix, abort)
 	defer r.firm.Close()
@@ -106,6 +128,9 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	r.play(ctx)
 	if ctx.Err() != nil {
 		return nil, errors.Join(context.Cause(ctx), r.failures())
+	}
+	if processes > 1 {
+		return r.mergeAssistants(r.conclude())
 	}
 	return r.conclude(), nil
 }

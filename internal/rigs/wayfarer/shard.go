@@ -29,12 +29,16 @@ func shareOf(whole *workload.Workload, s report.Shard) *workload.Workload {
 }
 
 // awaitStart holds the generators of one run to the same clock.
-func (r *run) awaitStart(ctx context.Context) error {
-	if r.StartAt.IsZero() {
-		return nil
+func (r *run) awaitStart(ctx context.Context) (err error) {
+	if r.connected != nil {
+		r.StartAt, err = r.connected()
 	}
+	if r.StartAt.IsZero() || err != nil {
+		return err
+	}
+	r.report.StartedAt = r.StartAt
 	wait := time.Until(r.StartAt)
-	if wait < 0 {
+	if wait < 0 && r.connected == nil {
 		return fmt.Errorf("the generator was ready %v after the time to start", -wait.Round(time.Millisecond))
 	}
 	select {

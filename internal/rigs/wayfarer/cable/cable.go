@@ -66,6 +66,22 @@ func (c *Cable) Reset() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.dead = true
+	c.resetSockets()
+}
+
+// Interrupt breaks every connection of a live client, as a load balancer does that restarts, and returns
+// their number. The client may dial again.
+func (c *Cable) Interrupt() (broken int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dead {
+		return 0
+	}
+	defer c.resetSockets()
+	return len(c.sockets)
+}
+
+func (c *Cable) resetSockets() {
 	for socket := range c.sockets {
 		_ = socket.SetLinger(0) // These fail only for a socket that has already gone.
 		_ = socket.Close()

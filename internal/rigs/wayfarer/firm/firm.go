@@ -31,9 +31,9 @@ type Options struct {
 	LateCallBound   *time.Duration
 	StormControlOff bool
 	HideCapacity    bool
-	History         io.Writer
+	History         io.Writer `json:"-"`
 	// Witness, if set, is shown the events of each task that is still whole at the end.
-	Witness func(task string, events []audit.Event)
+	Witness func(task string, events []audit.Event) `json:"-"`
 }
 
 // wholeTasks is how many ended tasks keep their stories, at about 2 KiB each.
@@ -116,7 +116,7 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 // Connect makes the clients, and tells the ledger of the providers and the shared tasks.
 func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 	o.Trace = f.observe
-	if err := f.fleet.start(f.w.Workers, o, f.fail); err != nil {
+	if err := f.fleet.start(ctx, f.w.Workers, o, f.fail); err != nil {
 		return err
 	}
 	if f.others, err = client.New(o); err != nil {
@@ -187,6 +187,14 @@ func (f *Firm) Now() time.Duration { return time.Since(f.origin) }
 
 // Outage fails a provider's requests for a while.
 func (f *Firm) Outage(provider int, d time.Duration) { f.providers[provider].Outage(d) }
+
+// Disconnect resets every connection of every live worker, and returns their number.
+func (f *Firm) Disconnect() (reset int) {
+	for place := range f.fleet.places {
+		reset += f.fleet.places[place].Load().cable.Interrupt()
+	}
+	return reset
+}
 
 // Gauges returns the commits so far, and the attempts and orphaned claims of the moment.
 func (f *Firm) Gauges() (commits, live, orphans int64) {

@@ -1,6 +1,7 @@
 package firm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"intentledger/client"
 	"intentledger/internal/rigs/wayfarer/cable"
 	"intentledger/internal/rigs/wayfarer/dice"
@@ -20,6 +23,9 @@ import (
 
 // replaceAfter is how long the firm takes to start a worker in the place of a dead one.
 const replaceAfter = 5 * time.Second
+
+// The first workers are rolled out, so many at a time.
+const startAtOnce = 64
 
 // handshakesAtOnce leaves the generator cores for the workers that are connected.
 const handshakesAtOnce = 3
@@ -48,22 +54,36 @@ type worker struct {
 	attempts map[*attempt]struct{} // Kept only if the workload kills workers.
 }
 
-func (fl *fleet) start(workers int, o client.Options, fail func(error)) error {
+// start returns once all workers have connected.
+func (fl *fleet) start(ctx context.Context, workers int, o client.Options, fail func(error)) error {
 	fl.options, fl.fail, fl.places = o, fail, make([]atomic.Pointer[worker], workers)
 	fl.handshakes = cable.NewHandshakes(handshakesAtOnce)
-	for place := range workers {
-		if err := fl.startWorker(place); err != nil {
-			return err
-		}
+	starting, ctx := errgroup.WithContext(ctx)
+	starting.SetLimit(startAtOnce)
+	for place := 0; place < workers && ctx.Err() == nil; place++ {
+		starting.Go(func() error { return fl.fill(ctx, place) })
 	}
-	return nil
+	cutShort := context.Cause(ctx)
+	return cmp.Or(starting.Wait(), cutShort)
 }
 
-func (fl *fleet) startWorker(place int) (err error) {
+// fill starts a worker, which takes work once it has connected, as the SDK's guide says.
+func (fl *fleet) fill(ctx context.Context, place int) error {
+	w, err := fl.startWorker()
+	if err == nil {
+		err = w.Connect(ctx)
+	}
+	if err == nil {
+		fl.employ(place, w)
+	}
+	return err
+}
+
+func (fl *fleet) startWorker() (_ *worker, err error) {
 	fl.mu.Lock()
 	defer fl.mu.Unlock()
 	if fl.closed {
-		return nil
+		return nil, client.ErrClosed
 	}
 	w, o := &worker{attempts: map[*attempt]struct{}{}}, fl.options
 	o.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -72,7 +92,7 @@ func (fl *fleet) startWorker(place int) (err error) {
 		// A lone client that opens so many has only itself to blame.
 		exhausted := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
 		if exhausted && len(fl.places) > 1 {
-			fl.fail(fmt.Errorf("%d workers need more connections than this generator can open; spread them over more with --shard: %w", len(fl.places), err))
+			fl.fail(fmt.Errorf("%d workers need more connections than this generator can open; spread them over more with --processes: %w", len(fl.places), err))
 		}
 		if err != nil {
 			return nil, err
@@ -80,14 +100,19 @@ func (fl *fleet) startWorker(place int) (err error) {
 		return fl.handshakes.Limit(conn), nil
 	}
 	if w.Client, err = client.New(o); err != nil {
-		return err
+		return nil, err
 	}
 	fl.started = append(fl.started, w)
+	return w, nil
+}
+
+func (fl *fleet) employ(place int, w *worker) {
+	fl.mu.Lock()
+	defer fl.mu.Unlock()
 	fl.places[place].Store(w)
-	if fl.onStart != nil {
+	if fl.onStart != nil && !fl.closed {
 		fl.onStart(place, w)
 	}
-	return nil
 }
 
 // eachWorker calls do for every worker, and from now on for each replacement.
@@ -146,7 +171,7 @@ func (fl *fleet) kill(claims int, how workload.Death, r *recovery) {
 		}
 		r.event.Workers++
 		time.AfterFunc(replaceAfter, func() {
-			if err := fl.startWorker(place); err != nil {
+			if err := fl.fill(context.Background(), place); err != nil && !errors.Is(err, client.ErrClosed) {
 				fl.fail(err)
 			}
 		})

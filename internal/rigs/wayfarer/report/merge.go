@@ -80,7 +80,7 @@ func checkShards(shards []*Report) error {
 }
 
 // blend is the mean of two means.
-func blend[N int | int64](a float64, aCount N, b float64, bCount N) float64 {
+func blend[N int | int64 | float64](a float64, aCount N, b float64, bCount N) float64 {
 	return (a*float64(aCount) + b*float64(bCount)) / float64(max(aCount+bCount, 1))
 }
 
@@ -92,6 +92,8 @@ func (r *Report) add(s *Report) {
 	r.Violations = append(r.Violations, s.Violations...)
 	r.DrainedS = max(r.DrainedS, s.DrainedS)
 	r.ProviderRequestsPerEffect = blend(r.ProviderRequestsPerEffect, r.EffectsBooked, s.ProviderRequestsPerEffect, s.EffectsBooked)
+	r.ServerCPUPer1000 = blend(r.ServerCPUPer1000, r.EffectsPerS, s.ServerCPUPer1000, s.EffectsPerS) // At most one shard has measured the nodes.
+	r.NodeRSSMiBMax = max(r.NodeRSSMiBMax, s.NodeRSSMiBMax)
 	r.EffectsPerS += s.EffectsPerS
 	r.LiveAttemptsMean += s.LiveAttemptsMean
 	r.HealthyAttemptsFenced += s.HealthyAttemptsFenced
@@ -115,6 +117,8 @@ func (r *Report) add(s *Report) {
 		r.Series[i].Commits += second.Commits
 		r.Series[i].LiveAttempts += second.LiveAttempts
 		r.Series[i].Orphans += second.Orphans
+		r.Series[i].NodeCores += second.NodeCores
+		r.Series[i].NodeRSSMiB += second.NodeRSSMiB
 		r.Series[i].StealPercent = max(r.Series[i].StealPercent, second.StealPercent)
 	}
 	for i, e := range s.Events {
@@ -143,6 +147,7 @@ func (d *Drawn) add(s Drawn) {
 func (e *Event) add(s *Event) {
 	e.LateS = max(e.LateS, s.LateS)
 	e.ChecksPerClaim = blend(e.ChecksPerClaim, e.Claims, s.ChecksPerClaim, s.Claims)
+	e.Connections += s.Connections
 	e.Workers += s.Workers
 	e.Orphans += s.Orphans
 	e.Claims += s.Claims

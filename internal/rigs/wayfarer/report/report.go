@@ -78,6 +78,8 @@ type Event struct {
 	ForS  float64 `json:"for_s,omitzero"`
 	LateS float64 `json:"late_s"` // how long after AtS it began
 	Nodes []int   `json:"nodes,omitzero"`
+	// Connections is how many were reset.
+	Connections int `json:"connections,omitzero"`
 
 	LedgerWaitPrior   Waits `json:"ledger_wait_prior_30s"`
 	LedgerWaitNext    Waits `json:"ledger_wait_next_30s"`

@@ -101,6 +101,9 @@ func (e *Event) print(out io.Writer) {
 	if e.Service != nil {
 		fmt.Fprintf(out, "  every partition served within %s ms; the longest of %d probes took %s ms\n", figure(e.ServingAgainMs), e.Probes, figure(e.LongestProbeMs))
 	}
+	if e.Connections > 0 {
+		fmt.Fprintf(out, "  %d connections were reset\n", e.Connections)
+	}
 	if e.Workers > 0 {
 		fmt.Fprintf(out, "  %d workers died\n", e.Workers)
 	}

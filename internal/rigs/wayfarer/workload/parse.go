@@ -183,7 +183,7 @@ func (w *Workload) readProvider(o *object) {
 
 func (w *Workload) readEvent(o *object) {
 	o.need("at_s", "do")
-	e := Event{At: o.seconds("at_s", 0), Do: choice(o, "do", "", Orphan, Kill, Restart, Wipe, RollBack, Pause, CutOff, Outage)}
+	e := Event{At: o.seconds("at_s", 0), Do: choice(o, "do", "", Orphan, Kill, Restart, Wipe, RollBack, Pause, CutOff, Outage, Disconnect)}
 	if e.At > w.Duration+w.Drain {
 		o.reject("at_s", "the run is over by %v (duration_s and drain_s)", w.Duration+w.Drain)
 	}

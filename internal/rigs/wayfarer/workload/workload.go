@@ -120,18 +120,19 @@ type Action string
 
 // The actions.
 const (
-	Orphan   Action = "orphan"
-	Kill     Action = "kill"
-	Restart  Action = "restart"
-	Wipe     Action = "wipe"
-	RollBack Action = "roll_back"
-	Pause    Action = "pause"
-	CutOff   Action = "cut_off"
-	Outage   Action = "outage"
+	Orphan     Action = "orphan"
+	Kill       Action = "kill"
+	Restart    Action = "restart"
+	Wipe       Action = "wipe"
+	RollBack   Action = "roll_back"
+	Pause      Action = "pause"
+	CutOff     Action = "cut_off"
+	Outage     Action = "outage"
+	Disconnect Action = "disconnect"
 )
 
 // OnNodes is true for the actions that name nodes or racks.
-func (a Action) OnNodes() bool { return a != Orphan && a != Outage }
+func (a Action) OnNodes() bool { return a != Orphan && a != Outage && a != Disconnect }
 
 // Death is what an orphan event kills, and how.
 type Death string
