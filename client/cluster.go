@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -29,6 +30,10 @@ type cluster struct {
 	live atomic.Pointer[[]*link] // All links, the home first and then by age. The slice is never changed.
 	// crowded is set once a node has said that it has many clients.
 	crowded atomic.Bool
+	// busy is set while the client sends enough to have a standby in a crowd.
+	busy atomic.Bool
+	// patientUntil is an uptime; see reset.go.
+	patientUntil atomic.Int64
 
 	owing   chan struct{} // Wakes an idle watchdog when a link starts to owe an answer.
 	reports chan struct{} // Wakes the watchdog when a node is reported as silent.
@@ -41,7 +46,7 @@ type cluster struct {
 	latest       *node            // The last to be dialled, until that dial ends.
 	standbyAt    time.Time        // Zero unless a standby is wanted.
 	hurriedUntil time.Time
-	rushEndsAt   time.Time // Until then a new client of a crowded cluster dials only if it must.
+	rushEndsAt   time.Time // Until then a new or reset client of a crowded cluster dials only if it must.
 	// race is the context of the dials that are started while no node is up. The first link ends it.
 	race    context.Context
 	endRace context.CancelFunc
@@ -66,7 +71,7 @@ func newCluster(open context.Context, d *dialer, seeds []string) *cluster {
 func (c *cluster) nodeAt(addr string) *node {
 	n := c.nodes[addr]
 	if n == nil {
-		n = &node{cluster: c, addr: addr, lot: rand.N(1 << 30), tried: make(chan struct{})}
+		n = &node{cluster: c, addr: addr, lot: rand.N(1 << 30), tried: make(chan struct{}), sessions: tls.NewLRUClientSessionCache(1)}
 		c.nodes[addr] = n
 	}
 	return n
@@ -100,6 +105,7 @@ func (c *cluster) await(ctx context.Context, name string, avoid *node) (*route, 
 				if leader := r.leader.Load(); leader != nil && leader != l.node {
 					leader.want(1)
 				}
+				l.count()
 				return r, l, nil
 			}
 		}

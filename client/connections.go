@@ -13,8 +13,6 @@ import (
 // by the thousand. So a client connects to one node, its home, which forwards for it. It then dials
 // in the background, one node at a time: a standby in another rack, and each leader that it uses enough.
 const (
-	// dialPays is how many requests for a leader, within one sweepPeriod, are worth a connection.
-	dialPays    = 10
 	sweepPeriod = time.Minute
 	// A standby is dialled in the second half of standbyWithin, when a rush of new workers
 	// is over, or at once if the home seems to fail.
@@ -39,6 +37,7 @@ const (
 	asStandby
 	anyMember // No node is up.
 	anyKnown  // No node is up, and this one is a seed or has answered before.
+	toResume  // No node is up, and this one was until a reset. It can resume the TLS session, and the fleet stays spread out.
 )
 
 // keepConnected starts all dials, and closes the links that are no longer used.
@@ -62,17 +61,23 @@ func (c *cluster) keepConnected() {
 func (c *cluster) dialNext() (wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if slices.ContainsFunc(c.links(), func(l *link) bool { return l.ctx.Err() != nil }) {
+		return firstDialTurn // linkEnded is about to say why.
+	}
 	now, t, up := time.Now(), c.table.Load(), c.linksInUse()
-	if !t.needsStandby(up) {
-		c.standbyAt = time.Time{}
-	} else if now.Before(c.hurriedUntil) {
+	if now.Before(c.hurriedUntil) && !c.patient() && t.needsStandby(up) {
 		c.standbyAt = now
+	} else if !c.wantsStandby(up) {
+		c.standbyAt = time.Time{}
 	} else if c.standbyAt.IsZero() {
 		c.standbyAt = now.Add(jittered(standbyWithin))
 	}
 	if c.latest != nil {
 		turn := dialTurn
-		if len(up) == 0 || c.standbyAt.Equal(now) {
+		switch {
+		case c.patient():
+			turn = time.Duration(c.dialling) * patientDialTurn
+		case len(up) == 0 || c.standbyAt.Equal(now):
 			turn = min(firstDialTurn<<min(c.dialling-1, 4), dialTurn)
 		}
 		if left := c.latest.dialedAt.Add(turn).Sub(now); left > 0 {
@@ -112,13 +117,15 @@ func (c *cluster) reasonToDial(n *node, t *table, up []*link) (reason, time.Time
 	case len(up) == 0 && n.dialling == 1 && n.named && notIP != nil: // The name may stand for other nodes too.
 		return inDemand, n.soonest
 	case n.dialling > 0:
+	case len(up) == 0 && n.wasReset:
+		return toResume, n.soonest
 	case len(up) == 0 && (n.named || n.answered):
 		return anyKnown, n.soonest
 	case len(up) == 0 && t.rackOf(n) != "":
 		return anyMember, n.soonest
 	case n.pinned:
 		return inDemand, n.due
-	case n.demand.Load() >= dialPays:
+	case n.demand.Load() >= c.dialPays():
 		return inDemand, later(n.due, c.rushEndsAt)
 	case n.named && !n.answered && t.rackOf(n) == "": // It may belong to another cluster, which must be found out.
 		return inDemand, n.due
@@ -185,6 +192,7 @@ func (c *cluster) linkEnded(l *link) {
 	defer c.mu.Unlock()
 	l.node.rest(context.Cause(l.ctx))
 	c.live.Store(new(without(c.links(), l)))
+	c.noteEnd(l.node)
 	c.announce()
 }
 
@@ -200,19 +208,12 @@ func (c *cluster) hurry() {
 	nudge(c.replan)
 }
 
-// sweep closes the links that were not used since the last sweep, other than a home and a standby.
-// It starts the counts of demand again, and forgets the nodes that have left the cluster.
+// sweep closes the links that do not pay, starts the counts of demand again, and forgets the nodes that have left the cluster.
 func (c *cluster) sweep() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t, kept := c.table.Load(), c.linksInUse()
-	for i, l := range slices.Backward(kept) {
-		unused := !l.used.Swap(false) && l.owed.Load() == 0
-		if unused && i > 0 && !l.node.pinned && !t.needsStandby(without(kept, l)) {
-			kept = without(kept, l)
-			l.fail(errUnused)
-		}
-	}
+	c.closeUnpaid()
+	t := c.table.Load()
 	for addr, n := range c.nodes {
 		n.demand.Store(0)
 		if !n.named && n.dialling == 0 && n.link.Load() == nil && !slices.Contains(t.members, n) {

@@ -67,7 +67,7 @@ func (d *dialer) open(n *node, turn int) (*link, error) {
 	l.http = &http.Transport{
 		DialContext:         l.dial,
 		TLSClientConfig:     d.tls.Clone(),
-		TLSHandshakeTimeout: probeTimeout,
+		TLSHandshakeTimeout: n.cluster.allow(probeTimeout),
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: maxIdleConns,
 		IdleConnTimeout:     time.Minute,
@@ -77,6 +77,7 @@ func (d *dialer) open(n *node, turn int) (*link, error) {
 	l.base = "http://" + n.addr
 	if d.tls != nil {
 		l.base = "https://" + n.addr
+		l.http.TLSClientConfig.ClientSessionCache = n.sessions
 	}
 	// An answer has no useful bound: Begin returns every decision and claim of its step.
 	options := []connecthttp.Option{connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)}

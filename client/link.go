@@ -35,8 +35,10 @@ type link struct {
 	http        *http.Transport
 	rpc         *connect.Client
 	carrier     carrier
-	namesLeader bool        // Results have served_by.
-	used        atomic.Bool // Since the last sweep.
+	namesLeader bool         // Results have served_by.
+	used        atomic.Bool  // Since the last sweep.
+	requests    atomic.Int32 // Likewise, up to dialPaysInCrowd.
+	swept       bool         // It is older than that sweep. Under cluster.mu.
 
 	// For the watchdog.
 	owed         atomic.Int64 // Operations that wait for an answer.
@@ -125,7 +127,7 @@ func (l *link) broke(err error) { l.fail(classify(l.node.addr, err)) }
 // probe asks the node for its routes, and passes them on.
 func (l *link) probe() error {
 	c := l.node.cluster
-	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout+c.dialer.silence)
+	ctx, cancel := context.WithTimeout(l.ctx, c.allow(probeTimeout)+c.dialer.silence)
 	defer cancel()
 	req := &v1.GetRoutesRequest{}
 	if t := c.table.Load(); t != nil {

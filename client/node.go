@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -34,11 +35,13 @@ type node struct {
 	tried   chan struct{} // Closed when the first dial has ended.
 	// refusedUpgrade has its next link make unary calls. The one after that asks for a stream again.
 	refusedUpgrade atomic.Bool
+	sessions       tls.ClientSessionCache // Its own, since nodes may share a host name.
 
 	// Under cluster.mu.
 	named    bool  // The user gave this address,
 	pinned   bool  // and to At.
 	answered bool  // It has had a link.
+	wasReset bool  // Its last link had lasted, and then broke without falling silent.
 	failure  error // Why its last dial or link failed, unless it has a link.
 	dials    int   // How many have been started,
 	dialling int   // and how many of those have not ended.
@@ -54,13 +57,6 @@ func (n *node) up() *link {
 		return l
 	}
 	return nil
-}
-
-// want counts requests towards a dial.
-func (n *node) want(requests int32) {
-	if n.demand.Load() < dialPays && n.demand.Add(requests) >= dialPays {
-		nudge(n.cluster.replan)
-	}
 }
 
 // ready is up, but allows a first dial the time that a silent node would get. n may be nil.
@@ -101,9 +97,12 @@ func (n *node) connect(ctx context.Context, turn int) (*link, error) {
 
 // rest notes why the node has no link, and sets the time of its next dial. It needs cluster.mu.
 func (n *node) rest(err error) {
-	if time.Since(n.dialedAt) >= longRedialPause && n.link.Load() != nil {
+	l := n.link.Load()
+	lasted := l != nil && time.Since(n.dialedAt) >= longRedialPause
+	if lasted {
 		n.pause = 0
 	}
+	n.wasReset = lasted && !l.aside.Load() && !errors.Is(err, errUnused)
 	n.pause = max(2*n.pause, redialPause)
 	least := redialPause
 	switch {

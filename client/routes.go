@@ -157,7 +157,7 @@ func (r *route) doubt(n *node) {
 	}
 	for _, replica := range r.replicas { // The nodes that the client is connected to may all be cut off.
 		if replica.link.Load() == nil {
-			replica.want(dialPays / 2)
+			replica.want(n.cluster.dialPays() / 2)
 		}
 	}
 	if l := r.pick(n); l != nil {

@@ -117,7 +117,7 @@ func (l *link) judge(slept time.Duration) (inDoubt bool) {
 		l.silent += slept
 	}
 	l.silent = max(0, min(l.silent, time.Duration(uptime()-max(l.silentFrom.Load(), l.excusedUntil.Load()))))
-	limit, reported := c.dialer.silence, l.reported.Load()
+	limit, reported := c.allow(c.dialer.silence), l.reported.Load()
 	if reported && len(c.linksInUse()) > 1 {
 		limit /= reportedShare
 	}

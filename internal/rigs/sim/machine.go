@@ -33,8 +33,9 @@ type machine struct {
 	dark        bool     // it has no power, so its port refuses nothing
 
 	memoryShort    bool
-	growthPerS     int      // 0 while memory is plentiful
-	misaddressedTo *machine // gets what is sent to this one, as through a stale name in DNS
+	growthPerS     int           // 0 while memory is plentiful
+	handshakeWait  time.Duration // of the first client in line
+	misaddressedTo *machine      // gets what is sent to this one, as through a stale name in DNS
 
 	ranNextRelease bool
 	vouchedLast    *machine // this one or its double
@@ -120,6 +121,7 @@ func (m *machine) start() {
 			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
 			MemoryShort: func() bool { return m.memoryShort }, GrowthPerS: func() int { return m.growthPerS },
+			HandshakeWait: func() time.Duration { return m.handshakeWait },
 		}, 0, m.unixMs())
 		return err
 	})

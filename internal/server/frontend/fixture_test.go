@@ -61,6 +61,8 @@ func (h *fakeHost) HeldUp(*node.Call) bool { return h.stuck.Load() }
 
 func (h *fakeHost) Sockets() []*socket.Set { return []*socket.Set{h.sockets} }
 
+func (h *fakeHost) WatchHandshakes(func() time.Duration) {}
+
 func (h *fakeHost) LimitForwards(admit node.AdmitForward) { h.admitForward = admit }
 
 func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{Member: true}) }

@@ -22,6 +22,9 @@ var (
 // first is thus about to go, and serving it would connect nobody. So the last goes first.
 const longLine = time.Second
 
+// longestTurnWait is how long a client waits after a reset.
+const longestTurnWait = 12 * time.Second
+
 // turns is the line of handshakes.
 type turns struct {
 	mu    sync.Mutex
@@ -50,10 +53,20 @@ func (t *turns) ask(now time.Time) (granted <-chan bool) {
 	return w.granted
 }
 
+// longestWait is 0 if nobody waits.
+func (t *turns) longestWait(now time.Time) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.line) == 0 {
+		return 0
+	}
+	return now.Sub(t.line[0].since)
+}
+
 func (t *turns) pass(now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for len(t.line) > 0 && now.Sub(t.line[0].since) > headerTimeout {
+	for len(t.line) > 0 && now.Sub(t.line[0].since) > longestTurnWait {
 		t.line[0].granted <- false
 		t.line = t.line[1:]
 	}
@@ -79,6 +92,7 @@ func (cs *connections) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Confi
 	if c.HungUp() { // It has probably been answered by another node meanwhile.
 		return nil, errGaveUp
 	}
+	_ = c.SetDeadline(time.Now().Add(headerTimeout)) // The time in line was not the client's.
 	// Otherwise each handshake would pass its core straight to the next, and a sleeping shard would not be woken.
 	cs.betweenHandshakes.Breathe()
 	return nil, nil

@@ -14,7 +14,7 @@ func TestHandshakesGoInOrderUntilTheLineIsLong(t *testing.T) {
 	}{
 		"a short line":      {900 * ms, []int{0, 1, 2}, nil},
 		"a long line":       {1050 * ms, []int{2, 1, 0}, nil},
-		"a hopeless waiter": {headerTimeout + 50*ms, []int{2, 1}, []int{0}},
+		"a hopeless waiter": {longestTurnWait + 50*ms, []int{2, 1}, []int{0}},
 	} {
 		var line turns
 		began := time.Now()

@@ -46,6 +46,7 @@ type Host interface {
 	Replaced() <-chan string
 	Sockets() []*socket.Set
 	LimitForwards(admit node.AdmitForward)
+	WatchHandshakes(wait func() time.Duration)
 }
 
 // Config describes a server.
@@ -109,6 +110,7 @@ func newServer(c Config, l limits) *Server {
 	if c.Certs != nil {
 		s.tls, s.keys = c.Certs.ClientTLS(), newKeyring(c.Host, c.Certs.FirstKey)
 		s.tls.GetConfigForClient = s.connections.takeHandshakeTurn
+		c.Host.WatchHandshakes(func() time.Duration { return s.connections.handshakes.longestWait(time.Now()) })
 		s.metrics.AddCertificates(c.Certs)
 	}
 

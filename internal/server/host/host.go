@@ -65,6 +65,7 @@ type Host struct {
 	sleepers     []*socket.Sleeper // One for each loop.
 	directory    atomic.Pointer[wire.Directory]
 	forwardLimit atomic.Pointer[node.AdmitForward]
+	lineWait     atomic.Pointer[func() time.Duration]
 
 	// current is the run that takes calls and envelopes. While the folder is opened again, it has ended.
 	current    atomic.Pointer[nodeRun]
@@ -152,6 +153,16 @@ func (h *Host) admitForward(c *wire.Command) (release func(), refused *v1.Error)
 		return (*admit)(c)
 	}
 	return nil, nil
+}
+
+// WatchHandshakes has the node ask, in each tick, how long the first client in line has waited.
+func (h *Host) WatchHandshakes(wait func() time.Duration) { h.lineWait.Store(&wait) }
+
+func (h *Host) handshakeWait() time.Duration {
+	if wait := h.lineWait.Load(); wait != nil {
+		return (*wait)()
+	}
+	return 0
 }
 
 func (h *Host) supervise(run *nodeRun) {

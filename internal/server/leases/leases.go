@@ -37,8 +37,8 @@ type Clock interface {
 type Owner interface {
 	// StillRunning is called about once in each term of a lease that is being renewed.
 	StillRunning(a Attempt)
-	// MayOverrun is asked about a lease that has run out. If it is true, the lease goes on for now.
-	MayOverrun(a Attempt) bool
+	// MayOverrun is asked about a lease that ran out a time ago. If it is true, the lease goes on for now.
+	MayOverrun(a Attempt, by time.Duration) bool
 	// Expired must lead to End, or to the end of the leadership.
 	Expired(a Attempt)
 }
@@ -208,7 +208,7 @@ func (t *Table) Check(now time.Duration) (done bool) {
 	case end > now:
 		t.owner.StillRunning(held.Attempt)
 		t.watch(held, min(end, now+held.length)) // A renewal may bring a prolonged end forward.
-	case now-end < LongestOverrun && t.owner.MayOverrun(held.Attempt):
+	case now-end < LongestOverrun && t.owner.MayOverrun(held.Attempt, now-end):
 		t.watch(held, now+CheckOverrunEvery)
 	default:
 		held.expired = true

@@ -31,6 +31,7 @@ type control struct {
 	contacts
 	timekeeping
 	balancing
+	lining
 	sampling
 
 	upkeep    upkeep.Upkeep
@@ -93,6 +94,7 @@ func (n *control) tick() {
 	}
 	n.tickPeers()
 	n.tickBalance()
+	n.tickLine()
 	n.publishCondition()
 	n.upkeep.Tick(n.now, n.UnixMs())
 	n.tickMembership()
@@ -104,6 +106,7 @@ func (n *control) publishCondition() {
 	condition := shard.Condition{
 		Health:      n.health(),
 		Resting:     n.rest.Resting(n.now),
+		Line:        n.lines.News(n.now),
 		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
 	}
 	n.condition.Store(&condition)

@@ -95,6 +95,8 @@ type Config struct {
 	// live tasks may then gain in a second, or 0 for any number. Nil means that memory is plentiful.
 	MemoryShort func() bool
 	GrowthPerS  func() int
+	// HandshakeWait is how long the first client in line has waited for its TLS handshake. It may be nil.
+	HandshakeWait func() time.Duration
 	// AdmitForward may be nil, and then all are admitted.
 	AdmitForward AdmitForward
 	// Level is the highest that the node knows. Only a simulation sets it, or Probe.

@@ -107,6 +107,7 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 	}
 	peer := n.Peers.Of(e.From)
 	peer.Heard(n.now, shard.HealthOf(e), e.Busy)
+	n.hearOfLines(e)
 	if e.Receiving {
 		peer.Transferred(n.now)
 	}

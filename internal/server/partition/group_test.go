@@ -346,6 +346,8 @@ func (h partitionHost) Logger() *slog.Logger { return slog.Default() }
 
 func (h partitionHost) Overloaded() bool { return h.member.overloaded }
 
+func (h partitionHost) LineOverrun() time.Duration { return 0 }
+
 func (h partitionHost) RestAfter(took time.Duration) time.Duration {
 	return h.member.scheduler.RestAfter(took)
 }

@@ -72,8 +72,9 @@ func (l *leadership) StillRunning(a leases.Attempt) { l.noteHangingCalls(&a.Task
 
 // MayOverrun implements leases.Owner. It spares a lease that has run out under overload, unless a request
 // waits on its task. The surge may have held up its grant or its renewals, and to fence it would add retries and checks.
-func (l *leadership) MayOverrun(a leases.Attempt) bool {
-	return l.host.Overloaded() && !l.waiters.has(a.Task.Task.Key())
+// While workers wait in line to connect, it spares every lease.
+func (l *leadership) MayOverrun(a leases.Attempt, by time.Duration) bool {
+	return by < l.host.LineOverrun() || l.host.Overloaded() && !l.waiters.has(a.Task.Task.Key())
 }
 
 // Expired implements leases.Owner.

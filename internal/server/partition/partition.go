@@ -43,6 +43,8 @@ type Host interface {
 	EffectCameLate()
 	// Overloaded reports whether the partition's loop has lately had more work than it could take.
 	Overloaded() bool
+	// LineOverrun is as in leases.LineNews.
+	LineOverrun() time.Duration
 	// RestAfter says how long background work must rest, after a piece that took this long.
 	RestAfter(took time.Duration) time.Duration
 	Logger() *slog.Logger

@@ -60,6 +60,8 @@ func slower(a, b int) int {
 // Overloaded outlasts the shedding, since clients then still have a backlog of answers to read.
 func (h partitionHost) Overloaded() bool { return h.s.scheduler.OverloadedWithin(2 * time.Second) }
 
+func (h partitionHost) LineOverrun() time.Duration { return h.s.Node.Condition().Line.Overrun }
+
 func (h partitionHost) RestAfter(took time.Duration) time.Duration {
 	return h.s.scheduler.RestAfter(took)
 }

@@ -99,6 +99,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	e.Run, e.WallMs, e.Leaving = s.Run, s.wallMs, s.leaving
 	e.Load, e.WriteUs, e.Strained, e.MemoryShort = uint32(own.Load), uint32(own.WriteTime.Microseconds()), own.Strained, own.MemoryShort
 	e.GrowthPerS = uint32(min(uint64(own.GrowthPerS), math.MaxUint32))
+	e.LineMs, e.ToldLineMs = uint32(own.Line.Own.Milliseconds()), uint32(own.Line.Told.Milliseconds())
 	if own.Resting {
 		e.Load = peers.RestingLoad // So nobody offers it a leadership.
 	}

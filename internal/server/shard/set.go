@@ -13,6 +13,7 @@ import (
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/lanes"
+	"intentledger/internal/server/leases"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/partition"
@@ -54,6 +55,7 @@ type Condition struct {
 	peers.Health
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
+	Line        leases.LineNews
 }
 
 // AdmitForward finds room on the node for an operation that another has forwarded. Unless it refuses,

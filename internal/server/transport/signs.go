@@ -42,6 +42,7 @@ func headerOf(e *wire.Envelope) *wire.Envelope {
 	return &wire.Envelope{
 		Cluster: e.Cluster, From: e.From, To: e.To, ToRemoved: e.ToRemoved, Run: e.Run, DirectoryVersion: e.DirectoryVersion, WallMs: e.WallMs,
 		Load: e.Load, Leaving: e.Leaving, WriteUs: e.WriteUs, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: e.GrowthPerS,
+		LineMs: e.LineMs, ToldLineMs: e.ToldLineMs,
 	}
 }
 

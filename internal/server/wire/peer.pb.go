@@ -53,7 +53,10 @@ type Envelope struct {
 	GrowthPerS       uint32                 `protobuf:"varint,32,opt,name=growth_per_s,json=growthPerS,proto3" json:"growth_per_s,omitempty"`  // The bytes a second that their live tasks may then gain. 0, as from earlier releases: any number.
 	Successions      []*Succession          `protobuf:"bytes,31,rep,name=successions,proto3" json:"successions,omitempty"`
 	// The sender is in the middle of a long transfer from the recipient, and more of it has just come. Only a hint.
-	Receiving     bool `protobuf:"varint,40,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	Receiving bool `protobuf:"varint,40,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	// How long a line of TLS handshakes has stood at the sender, and the longest that another node has told it of its own.
+	LineMs        uint32 `protobuf:"varint,150,opt,name=line_ms,json=lineMs,proto3" json:"line_ms,omitempty"`
+	ToldLineMs    uint32 `protobuf:"varint,151,opt,name=told_line_ms,json=toldLineMs,proto3" json:"told_line_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,20 @@ func (x *Envelope) GetReceiving() bool {
 		return x.Receiving
 	}
 	return false
+}
+
+func (x *Envelope) GetLineMs() uint32 {
+	if x != nil {
+		return x.LineMs
+	}
+	return 0
+}
+
+func (x *Envelope) GetToldLineMs() uint32 {
+	if x != nil {
+		return x.ToldLineMs
+	}
+	return 0
 }
 
 // The sender has been elected in place of a leader that seems to be lost. Only a hint, which a node of level 1 ignores.
@@ -1908,7 +1925,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x87\a\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xc4\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1937,7 +1954,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\fgrowth_per_s\x18  \x01(\rR\n" +
 	"growthPerS\x12?\n" +
 	"\vsuccessions\x18\x1f \x03(\v2\x1d.intentledger.wire.SuccessionR\vsuccessions\x12\x1c\n" +
-	"\treceiving\x18( \x01(\bR\treceiving\">\n" +
+	"\treceiving\x18( \x01(\bR\treceiving\x12\x18\n" +
+	"\aline_ms\x18\x96\x01 \x01(\rR\x06lineMs\x12!\n" +
+	"\ftold_line_ms\x18\x97\x01 \x01(\rR\n" +
+	"toldLineMs\">\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +

@@ -48,6 +48,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.MemoryShort = m.MemoryShort
 	r.GrowthPerS = m.GrowthPerS
 	r.Receiving = m.Receiving
+	r.LineMs = m.LineMs
+	r.ToldLineMs = m.ToldLineMs
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -803,6 +805,12 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.ToRemoved != that.ToRemoved {
+		return false
+	}
+	if this.LineMs != that.LineMs {
+		return false
+	}
+	if this.ToldLineMs != that.ToldLineMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1813,6 +1821,20 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ToldLineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToldLineMs))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.LineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineMs))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ToRemoved {
 		i--
@@ -3770,6 +3792,12 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.ToRemoved {
 		n += 3
 	}
+	if m.LineMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LineMs))
+	}
+	if m.ToldLineMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToldLineMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5092,6 +5120,44 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ToRemoved = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineMs", wireType)
+			}
+			m.LineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LineMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldLineMs", wireType)
+			}
+			m.ToldLineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToldLineMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9515,6 +9581,44 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ToRemoved = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineMs", wireType)
+			}
+			m.LineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LineMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldLineMs", wireType)
+			}
+			m.ToldLineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToldLineMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

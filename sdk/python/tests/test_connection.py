@@ -43,6 +43,26 @@ def test_credentials_as_a_windows_editor_saves_them(secure, tmp_path, monkeypatc
         assert ledger.run("trip", "step", lambda _: "done") == "done"
 
 
+def test_a_client_connects_ahead_and_resumes_its_session_after_a_reset(secure, monkeypatch):
+    address, ca, key, _ = secure
+    dial, dialled = Http._dial, []
+
+    async def noting(http):
+        connection = await dial(http)
+        resumed = connection.writer.get_extra_info("ssl_object").session_reused
+        dialled.append((connection.writer.get_extra_info("socket"), resumed))
+        return connection
+
+    monkeypatch.setattr(Http, "_dial", noting)
+    with Ledger(address, ca=ca, key=key, silence=24) as ledger:
+        ledger.connect()
+        dialled[0][0].shutdown(socket.SHUT_RDWR)
+        ledger.get_task("trip")
+    assert [resumed for _, resumed in dialled] == [False, True]
+    with Ledger(address, ca=ca) as ledger, pytest.raises(Denied):
+        ledger.connect()
+
+
 def test_a_wrong_setting_is_named_and_not_waited_out(secure, cluster):
     address, ca, key, other_ca = secure
     for cause, to, options in [

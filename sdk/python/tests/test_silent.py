@@ -3,6 +3,7 @@
 import select
 import struct
 import threading
+import time
 from contextlib import ExitStack, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -106,6 +107,17 @@ def test_in_a_crowd_another_member_takes_the_place_of_a_seed_as_home(standby_wit
     with scripted("a", "b", leader=9) as (seed, other), Ledger(seed.address, silence=24) as ledger:
         seed.routes.crowded = True
         eventually(lambda: ledger.effects("trip") == [] and other.asked)
+
+
+def test_in_a_crowd_a_light_client_has_one_connection(standby_within):
+    standby_within(0.01)
+    with scripted("a", "b", "c") as nodes, Ledger([node.address for node in nodes], silence=24) as ledger:
+        nodes[0].routes.crowded = True
+        for _ in range(30):
+            ledger.effects("trip")
+            time.sleep(0.02)
+        assert sum(node.streams for node in nodes) == 1
+        eventually(lambda: ledger.effects("trip") == [] and sum(node.streams for node in nodes) > 1)
 
 
 def test_a_silent_home_has_its_standby_dialled_at_once(standby_within):

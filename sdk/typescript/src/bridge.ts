@@ -7,7 +7,7 @@ import { ErrorSchema, OpSchema, type Result } from "./gen/intentledger/v1/stream
 import type { Probe } from "./probe.js";
 import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
-import { batching, type LeaseOrder, type Notice, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
+import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
 
 type OpInit = Extract<NonNullable<MessageInitShape<typeof OpSchema>["request"]>, { case: string }>;
 export type Method = OpInit["case"];
@@ -82,6 +82,10 @@ export class Bridge {
     return isMessage(answer, ErrorSchema) ? errorOf(this.codec, answer, { task }) : (answer as never);
   }
 
+  async connect(signal?: Signal): Promise<void> {
+    await this.#ask({ kind: "connect", id: ++this.#lastId }, { signal });
+  }
+
   /** Records an effect that was made unprotected, in the background. It returns the verdict. */
   async import(effect: ImportRequest): Promise<string> {
     return (await this.#ask({ kind: "import", id: ++this.#lastId, effect }, { idle: true })).verdict ?? "";
@@ -139,7 +143,7 @@ export class Bridge {
     await this.#thread.terminate();
   }
 
-  async #ask(request: Extract<Request, { kind: "send" | "confirm" | "import" | "review" }>, { signal, idle }: SendOptions): Promise<Reply> {
+  async #ask(request: Question, { signal, idle }: SendOptions): Promise<Reply> {
     this.closed.throwIfAborted();
     signal?.throwIfAborted();
     const replied = new Promise<Reply>((resolve) => this.#waiting.set(request.id, resolve));
@@ -147,7 +151,7 @@ export class Bridge {
     const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id: request.id }));
     const reply = await (idle ? replied : this.holding(replied));
     unwatch();
-    if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer) !== undefined) return reply;
+    if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer ?? reply.connected) !== undefined) return reply;
     // A caller whose time ran out during an outage is better told of the outage.
     if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
     throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});

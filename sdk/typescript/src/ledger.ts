@@ -53,6 +53,11 @@ export class Ledger {
     if (options.observeOnly) this.#observer = new Observer(this.#bridge, this.#warn);
   }
 
+  /** Waits until a node has answered. Call it before the process takes work, so that no step waits for that. */
+  connect({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
+    return this.#bridge.connect(signal);
+  }
+
   /**
    * In observe-only mode, the number of calls by what protection would have done: "granted", "repeat", a refusal such as
    * "differs" or "over_budget", or "unjudged" if the ledger could not tell. A call is counted a moment after it has ended.

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import https from "node:https";
 import net from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -175,6 +176,16 @@ test("keys and certificates", async (t) => {
     [{ addrs: "ledger.invalid:7400", key }, /without TLS/], // Refused before any look-up.
   ];
   for (const [options, message] of cases) await assert.rejects(connect(t, options).getTask("t"), { code: "denied", message });
+  await assert.rejects(connect(t, { addrs, caFile }).connect(), { code: "denied" });
+  await connect(t, { addrs, caFile, key }).connect();
+
+  const resumed: boolean[] = [];
+  const [cert, privateKey] = ["node.crt", "node.key"].map((name) => readFileSync(join(dir, "ours/nodes/127.0.0.1", name)));
+  const busy = https.createServer({ cert, key: privateKey }, (_, response) => response.writeHead(503).end()).listen(0, "127.0.0.1").unref();
+  await once(busy.on("secureConnection", (socket) => resumed.push(socket.isSessionReused())), "listening");
+  connect(t, { addrs: `127.0.0.1:${(busy.address() as net.AddressInfo).port}`, caFile });
+  await eventually(() => resumed.length > 1);
+  assert.deepEqual(resumed.slice(0, 2), [false, true]);
 
   // As a Windows editor would save them.
   writeFileSync(join(dir, "saved.crt"), `\uFEFF${readFileSync(caFile, "utf8").replaceAll("\n", "\r\n")}`);

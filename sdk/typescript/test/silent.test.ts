@@ -4,6 +4,7 @@ import { once } from "node:events";
 import http from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Ledger, type LedgerOptions } from "intentledger";
 import { ExchangeRequestSchema, ExchangeResponseSchema, GetRoutesResponseSchema, MemberSchema } from "../src/gen/intentledger/v1/stream_pb.js";
@@ -59,6 +60,15 @@ test("in a crowd another member takes the place of a seed as home", async (t) =>
   const { ledger, last, routes } = await scripted(t, ["a", "b"], { silenceMs: 24_000 });
   routes.crowded = true;
   await eventually(() => ledger.setProvider({ name: "any" }).then(() => last.asked > 0)); // It names no task, so it goes to the home.
+});
+
+test("in a crowd a leader must get more requests to be dialled", async (t) => {
+  const { ledger, last, routes } = await scripted(t, ["a", "b", "a"], { silenceMs: 24_000 });
+  routes.crowded = true;
+  for (let i = 0; i < 30; i++) await ledger.getTask("trip");
+  await setTimeout(5_000); // The rush is then over.
+  assert.equal(last.streams, 0);
+  await eventually(() => ledger.getTask("trip").then(() => last.asked > 0));
 });
 
 test("a silent home's work goes to a standby in another rack", async (t) => {

@@ -29,7 +29,7 @@ func (c *Cable) Dial(ctx context.Context, network, addr string) (net.Conn, error
 	if c.isDead() {
 		return nil, errDead
 	}
-	dialed, err := new(net.Dialer).DialContext(ctx, network, addr)
+	dialed, err := dialerFor(addr).DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

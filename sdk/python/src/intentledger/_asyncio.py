@@ -10,6 +10,7 @@ from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
 from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
+from ._core.cluster import Cluster
 from ._core.worker import Server
 from ._engine import Engine, interrupted_by
 from ._grant import Grant
@@ -158,6 +159,10 @@ class AsyncLedger(BaseLedger):
         """As `Ledger.set_task`."""
         settings = tasks.task_settings(task, budgets, currencies, deadline, gate, version)
         return await self._engine.arun(_base.set_task_job(settings))
+
+    async def connect(self) -> None:
+        """As `Ledger.connect`."""
+        await self._engine.arun(cluster_job(Cluster.connect))
 
     async def get_task(self, task: str) -> Task:
         """As `Ledger.get_task`."""

@@ -10,6 +10,7 @@ from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
 from ._core import resolve, review
 from ._core import step as steps
 from ._core import task as tasks
+from ._core.cluster import Cluster
 from ._core.scope import Scope
 from ._core.worker import Server
 from ._engine import Engine, Job
@@ -213,6 +214,10 @@ class Ledger(BaseLedger):
         """
         settings = tasks.task_settings(task, budgets, currencies, deadline, gate, version)
         return self._engine.run(_base.set_task_job(settings))
+
+    def connect(self) -> None:
+        """Waits until a node has answered. Call it before the process takes work, so that no step waits for that."""
+        self._engine.run(cluster_job(Cluster.connect))
 
     def get_task(self, task: str) -> Task:
         """An unknown task is empty."""

@@ -5,8 +5,9 @@ import os
 import re
 import ssl
 from collections.abc import Sequence
+from contextvars import ContextVar
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from ._input import millis
@@ -73,6 +74,7 @@ class Settings:
             raise Invalid("the API key has a space or a character that is not printable ASCII")
         ca = ca or os.environ.get("INTENTLEDGER_CA")
         self.tls = _trusting(ca) if ca or any(a.scheme == "https" for a in self.addresses) else None
+        self.sessions: dict[Address, ssl.SSLSession | None] = {}
         for address in self.addresses:
             if self.tls and address.scheme == "http":
                 raise Invalid(f"address {address} says http://, but a CA or an https:// address asks for TLS")
@@ -80,8 +82,19 @@ class Settings:
                 raise Denied(f"not sending the API key to {address} without TLS: set INTENTLEDGER_CA or use https://")
 
 
+session_to_resume: ContextVar[ssl.SSLSession | None] = ContextVar("session_to_resume", default=None)
+
+
+class _ResumingContext(ssl.SSLContext):
+    """asyncio has no argument for a TLS session, so a dial sets `session_to_resume`."""
+
+    def wrap_bio(self, *args: Any, **options: Any) -> ssl.SSLObject:
+        options["session"] = session_to_resume.get()
+        return super().wrap_bio(*args, **options)
+
+
 def _trusting(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = _ResumingContext(ssl.PROTOCOL_TLS_CLIENT)
     context.set_alpn_protocols(["http/1.1"])
     try:
         if ca:

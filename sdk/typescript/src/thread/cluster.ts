@@ -10,11 +10,18 @@ import type { Settings } from "./messages.js";
 
 /** So many requests for a leader, within one sweep, are worth a connection. */
 const DIAL_PAYS = 10;
+/** A node that has thousands of connections feels the memory of each. */
+const [DIAL_PAYS_IN_CROWD, KEEP_PAYS_IN_CROWD] = [60, 20];
 const SWEEP_MS = 60_000;
 /** A standby is dialled in the second half of this, when a rush of new workers is over. */
 const STANDBY_WITHIN_MS = 5_000;
 /** How long a dial holds up the next. */
 const [DIAL_TURN_MS, URGENT_DIAL_TURN_MS] = [1_000, 250];
+/**
+ * After a reset in a crowd, every node has a line of handshakes. Clients that took those for frozen nodes would dial on, and
+ * the lines would never end. So for a while a dial holds up the next for longer, and time limits are stretched.
+ */
+const [PATIENT_FOR_MS, PATIENT_DIAL_TURN_MS, PATIENCE_TIMES] = [15_000, 3_000, 4];
 /** The first is short beside any lease. It grows, so that a fleet does not bury a slow node in connections. */
 const [REDIAL_MS, LONG_REDIAL_MS, STRANGER_REDIAL_MS] = [100, 1_000, 10_000];
 
@@ -30,6 +37,8 @@ class Node {
   /** The random part spreads a fleet's homes. */
   dialledAt = -1e9 - Math.random();
   pauseMs = 0;
+  /** Its last link had lasted, and then broke without falling silent. It can resume the TLS session. */
+  wasReset = false;
 
   /** `known`: it is a seed, or has answered before. Any other may be out of reach for good. */
   constructor(readonly addr: string, public known = false) {}
@@ -43,7 +52,12 @@ export class Cluster {
   #up: Node[] = [];
   readonly #dials = new Map<Node, Link>();
   #standbyAt = Infinity;
+  #patientUntil = -Infinity;
   crowded = false;
+  /** Since the last sweep. */
+  #requests = 0;
+  /** They are worth a standby in a crowd. */
+  #busy = false;
   #routes: GetRoutesResponse | undefined;
   #generation = 0n;
   #members = new Map<bigint, Node>();
@@ -76,6 +90,7 @@ export class Cluster {
     if (!route) return;
     if (by !== 0n || this.#members.get(route.leader)?.link !== through) route.leader = by || (this.#routes?.members.find(({ addr }) => addr === through.addr)?.id ?? 0n);
     const leader = this.#members.get(route.leader);
+    if (++this.#requests >= DIAL_PAYS_IN_CROWD) this.#busy = true;
     if (leader) leader.demand++;
     else this.#stale ||= by !== 0n;
   }
@@ -85,12 +100,12 @@ export class Cluster {
     const node = this.#nodes.get(addr);
     for (const route of this.#routes?.routes ?? []) if (this.#members.get(route.leader) === node) route.leader = 0n;
     [this.#up, this.#standbyAt] = [this.#avoiding(node), 0];
-    for (const replica of this.#routeOf(task)?.replicas.flatMap((id) => this.#members.get(id) ?? []) ?? []) replica.demand += DIAL_PAYS / 2;
+    for (const replica of this.#routeOf(task)?.replicas.flatMap((id) => this.#members.get(id) ?? []) ?? []) replica.demand += this.#dialPays() / 2;
   }
 
   /** Has a standby dialled now, if there is none. */
   hurry(): void {
-    this.#standbyAt = 0;
+    if (this.#patience() === 1) this.#standbyAt = 0;
   }
 
   /** Why the seeds are down. It is a denial only once all of them have been tried. */
@@ -106,6 +121,12 @@ export class Cluster {
     const unwatch = [this.#changed, signal].map((one) => onAbort(one, () => either.abort()));
     await sleep(SWEEP_MS, either);
     for (const undo of unwatch) undo();
+  }
+
+  /** Waits for a link. If none comes, it returns the reason. */
+  async connect(signal: Signal): Promise<LedgerError | undefined> {
+    while (!this.pick() && !signal.aborted && this.trouble()?.code !== "denied") await this.changed(signal);
+    return this.pick() ? undefined : (this.trouble() ?? new LedgerError("unavailable", "no node answered in time"));
   }
 
   /** Its leader is only a hint: a wrong one costs a hop. */
@@ -130,9 +151,23 @@ export class Cluster {
     return new Set(this.#inUse().flatMap((node) => (node !== without && node.rack) || []));
   }
 
+  #patience(): number {
+    return now() < this.#patientUntil ? PATIENCE_TIMES : 1;
+  }
+
+  #dialPays(): number {
+    return this.crowded ? DIAL_PAYS_IN_CROWD : DIAL_PAYS;
+  }
+
+  /** In a crowd, a client that asks little has one only to leave a seed that too many have as their home. */
+  #keepsStandby(): boolean {
+    const atScarceSeed = this.#seeds.some((seed) => seed === this.#up[0]) && 2 * this.#seeds.length <= this.#members.size;
+    return !this.crowded || this.#busy || atScarceSeed;
+  }
+
   /** It comes once a heartbeat, and once a tick while a link is in doubt. */
   #look(sleptMs: number): void {
-    const inDoubt = this.#up.filter(({ link }) => link?.look(now(), sleptMs, link.inUse && this.#inUse().length === 1));
+    const inDoubt = this.#up.filter(({ link }) => link?.look(now(), sleptMs / this.#patience(), link.inUse && this.#inUse().length === 1));
     if (inDoubt.some(({ link }) => link && link.silentMs >= this.settings.silenceMs / 2)) this.hurry();
     this.#dialNext();
     this.#lookIn(inDoubt.length > 0 ? TICK_MS : HEARTBEAT_MS);
@@ -143,11 +178,13 @@ export class Cluster {
     this.#nextLook = setTimeout(() => this.#look(ms), ms);
   }
 
-  /** Closes the links that went unused, other than a home and a standby. Routes come with each dial, so stale ones cost the newest link. */
+  /** Closes the links that did not pay, other than a home and a standby. Routes come with each dial, so stale ones cost the newest link. */
   #sweep(): void {
     const others = this.#inUse().slice(1);
+    [this.#requests, this.#busy] = [0, this.#busy && this.#requests >= KEEP_PAYS_IN_CROWD];
     for (const node of others) {
-      const unused = !node.link?.used && node.rack && this.#racks(node).size > 1;
+      const unpaid = !node.link?.used || (this.crowded && node.demand < KEEP_PAYS_IN_CROWD && !node.link.owes);
+      const unused = unpaid && node.rack && (this.#racks(node).size > 1 || !this.#keepsStandby());
       if (unused || (this.#stale && node === others.at(-1))) node.link?.fail(new Error("the connection was not needed"));
       if (node.link) node.link.used = false;
     }
@@ -156,17 +193,18 @@ export class Cluster {
 
   #dialNext(): void {
     const [at, racks, isUp] = [now(), this.#racks(), this.#inUse().length > 0];
-    const needsStandby = racks.size < 2 && at >= this.#standbyAt;
-    const turnMs = needsStandby || !isUp ? Math.min(URGENT_DIAL_TURN_MS * this.#dials.size, DIAL_TURN_MS) : DIAL_TURN_MS;
+    const needsStandby = racks.size < 2 && at >= Math.max(this.#standbyAt, this.#patientUntil) && (this.#standbyAt === 0 || this.#keepsStandby());
+    const usualTurnMs = needsStandby || !isUp ? Math.min(URGENT_DIAL_TURN_MS * this.#dials.size, DIAL_TURN_MS) : DIAL_TURN_MS;
+    const turnMs = at < this.#patientUntil ? PATIENT_DIAL_TURN_MS * this.#dials.size : usualTurnMs;
     if ([...this.#dials.keys()].some(({ dialledAt }) => at < dialledAt + turnMs)) return;
     const wanted = [...this.#nodes.values()].filter((node) => {
       const hurry = !isUp && node.known && node.failure?.code !== "denied";
       if (node.link || this.#dials.has(node) || at < node.dialledAt + (hurry ? REDIAL_MS / 2 : node.pauseMs)) return false;
       if (!node.rack) return this.#seeds.includes(node); // Such a seed may be the only way in, or lead to another cluster.
-      const pays = node.demand >= DIAL_PAYS && !(this.crowded && at < this.#standbyAt);
+      const pays = node.demand >= this.#dialPays() && !(this.crowded && at < this.#standbyAt);
       return !isUp || pays || (needsStandby && !racks.has(node.rack));
     });
-    const [next] = wanted.sort((a, b) => (isUp ? 0 : Number(b.known) - Number(a.known)) || a.dialledAt - b.dialledAt);
+    const [next] = wanted.sort((a, b) => (isUp ? 0 : Number(b.wasReset) - Number(a.wasReset) || Number(b.known) - Number(a.known)) || a.dialledAt - b.dialledAt);
     if (next) void this.#connect(next);
   }
 
@@ -175,12 +213,16 @@ export class Cluster {
     node.dialledAt = now();
     this.#dials.set(node, link);
     try {
-      this.#linked(node, link, await link.open(this.#routes).finally(() => this.#dials.delete(node)));
+      this.#linked(node, link, await link.open(this.#routes, this.#patience()).finally(() => this.#dials.delete(node)));
       await new Promise<void>((resolve) => onAbort(link.failed, resolve));
-      if (now() - node.dialledAt >= LONG_REDIAL_MS) node.pauseMs = 0;
+      const lasted = now() - node.dialledAt >= LONG_REDIAL_MS;
+      if (lasted) node.pauseMs = 0;
+      node.wasReset = lasted && link.silentMs < this.settings.silenceMs;
+      if (node.wasReset && this.crowded && this.#inUse().length === 0) this.#patientUntil = now() + PATIENT_FOR_MS + jittered(STANDBY_WITHIN_MS);
       [this.#up, this.#standbyAt] = [this.#avoiding(node).slice(0, -1), now() + jittered(STANDBY_WITHIN_MS)];
     } catch (error) {
       link.fail(error);
+      node.wasReset = false;
     }
     const pauseMs = jittered(Math.min(Math.max(3 * node.pauseMs, REDIAL_MS), node.known ? LONG_REDIAL_MS : STRANGER_REDIAL_MS));
     Object.assign(node, { link: undefined, failure: link.failed.reason as LedgerError, demand: 0, pauseMs });

@@ -22,6 +22,9 @@ loopback.addAddress("::1", "ipv6");
 /** When each address was last the first one that a dial tried. */
 const triedAt = new Map<string, number>();
 
+/** The TLS session to resume with each node, by its origin. An agent keeps its own only as long as its link. */
+const sessions = new Map<string, Buffer>();
+
 /**
  * Looks a node up, which has no time limit: a silent name server takes 5 s to give way to the next. The address
  * that was tried longest ago goes first. A frozen node still accepts connections, so it would otherwise get every dial.
@@ -37,8 +40,10 @@ export async function locate(addr: string, { key, tls, ca }: Settings): Promise<
   const found = (await promisify(dns.lookup)(host, { all: true, hints: dns.ADDRCONFIG })).sort((a, b) => timeOf(a) - timeOf(b));
   if (found[0]) triedAt.set(`${found[0].address} ${port}`, now());
   const lookup: net.LookupFunction = (_host, _options, answer) => setImmediate(answer, null, found);
-  const agent = new (tls ? https : http).Agent({ keepAlive: true, ca, rejectUnauthorized: true, lookup, autoSelectFamily: true });
-  return new Http(agent, `${tls ? "https" : "http"}://${addr}`, key);
+  const origin = `${tls ? "https" : "http"}://${addr}`;
+  const session = sessions.get(origin);
+  const agent = new (tls ? https : http).Agent({ keepAlive: true, ca, rejectUnauthorized: true, lookup, autoSelectFamily: true, ...(session && { session }) });
+  return new Http(agent, origin, key);
 }
 
 /** Its agent keeps idle connections, so a link's first call and its stream share one handshake. */
@@ -80,7 +85,8 @@ export class Http {
 
   #post(procedure: string, headers: http.OutgoingHttpHeaders, signal?: AbortSignal): http.ClientRequest {
     const options = { method: "POST", agent: this.agent, headers: this.key ? { ...headers, authorization: `Bearer ${this.key}` } : headers, signal };
-    return (this.agent instanceof https.Agent ? https : http).request(`${this.origin}/${procedure}`, options).on("error", () => undefined);
+    const sent = (this.agent instanceof https.Agent ? https : http).request(`${this.origin}/${procedure}`, options).on("error", () => undefined);
+    return sent.on("socket", (socket) => sent.reusedSocket || socket.on("session", (session: Buffer) => sessions.set(this.origin, session)));
   }
 }
 

@@ -79,16 +79,20 @@ export class Link {
     return this.#socket !== undefined;
   }
 
+  get owes(): boolean {
+    return this.#owed.size > 0;
+  }
+
   get inUse(): boolean {
     return !this.failed.aborted && !this.#aside;
   }
 
   /** Connects, and returns the node's routes. It leaves them out if they are the `known` ones. */
-  async open(known?: GetRoutesResponse): Promise<GetRoutesResponse> {
+  async open(known?: GetRoutesResponse, patience = 1): Promise<GetRoutesResponse> {
     const http = (this.#http = await locate(this.addr, this.settings));
     this.failed.throwIfAborted();
     onAbort(this.failed, () => http.agent.destroy());
-    const timer = setTimeout(() => this.fail(new Error("no answer while connecting")), PROBE_TIMEOUT_MS + this.settings.silenceMs);
+    const timer = setTimeout(() => this.fail(new Error("no answer while connecting")), patience * PROBE_TIMEOUT_MS + this.settings.silenceMs);
     try {
       const routes = await this.#getRoutes(http, known);
       if (!known && routes.routes.length === 0) throw new Error("it has no partitions; has the cluster been created with init?");

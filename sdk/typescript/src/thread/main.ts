@@ -5,7 +5,7 @@ import { LedgerError } from "../errors.js";
 import type { Result } from "../gen/intentledger/v1/stream_pb.js";
 import { Moment, type Signal, Stop, within } from "../signals.js";
 import { Cluster } from "./cluster.js";
-import { batching, type Reply, type Request, type Start } from "./messages.js";
+import { batching, type Question, type Reply, type Request, type Start } from "./messages.js";
 import { persist } from "./persist.js";
 import { Renewer } from "./renewer.js";
 import { callReview, importEffect } from "./review.js";
@@ -27,16 +27,22 @@ port.on("message", (requests: Request[]) => {
   }
 });
 
-async function answer(request: Extract<Request, { kind: "send" | "confirm" | "import" | "review" }>): Promise<void> {
+async function answer(request: Question): Promise<void> {
   const abandon = new Stop();
   running.set(request.id, abandon);
   let outcome;
   if (request.kind === "send") outcome = await send(request, abandon);
   else if (request.kind === "confirm") outcome = await confirm(request, abandon);
   else if (request.kind === "review") outcome = await callReview(cluster, settings, request, abandon);
+  else if (request.kind === "connect") outcome = await connect(abandon);
   else outcome = await importEffect(cluster, settings, request.effect);
   running.delete(request.id);
   post({ kind: "reply", id: request.id, ...outcome });
+}
+
+async function connect(signal: Signal): Promise<Outcome> {
+  const failure = await within(settings.retryMs, signal, (limited) => cluster.connect(limited));
+  return failure ? { failure: { code: failure.code, message: failure.message } } : { connected: true };
 }
 
 async function send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {

@@ -35,14 +35,17 @@ export interface ReviewCall {
   request: Message;
 }
 
-/** Each `send`, `confirm`, `import` and `review` gets exactly one Reply, even if it is abandoned. */
+/** Each that has an `id`, other than `abandon`, gets exactly one Reply, even if it is abandoned. */
 export type Request =
   | { kind: "send"; id: number; op: Op; lease?: LeaseOrder; elsewhere?: boolean }
   | { kind: "confirm"; id: number; lease: number; leastMs: number }
   | { kind: "import"; id: number; effect: ImportRequest }
   | ({ kind: "review"; id: number } & ReviewCall)
+  | { kind: "connect"; id: number }
   | { kind: "abandon"; id: number }
   | { kind: "drop"; lease: number };
+
+export type Question = Exclude<Request, { kind: "abandon" | "drop" }>;
 
 export interface Reply {
   kind: "reply";
@@ -55,6 +58,8 @@ export interface Reply {
   verdict?: string;
   /** The final answer to a `review`, which may be an error. */
   answer?: Message;
+  /** The answer to a `connect`. */
+  connected?: true;
   /** Why there is no answer. An abandoned request may have no failure either. */
   failure?: { code: ErrorCode; message: string };
 }

@@ -110,6 +110,10 @@ class Cluster:
         self.timeout = settings.timeout
         self.nodes = Nodes(settings)
 
+    async def connect(self) -> None:
+        if not await self.nodes.await_link("", time.monotonic() + self.timeout):
+            raise self._timed_out(None)
+
     async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         """Every operation is safe to repeat. With `elsewhere`, it first goes to another node than the usual one."""
         task, size, start = _task_of(request), _size_of(request), time.monotonic()
@@ -146,6 +150,9 @@ class Cluster:
             if isinstance(request, _WAITING):  # Its wait would otherwise start again at each node.
                 request = copy.copy(request)
                 request.wait_ms = max(wait_ms - math.ceil((time.monotonic() - start) * 1000), 0)
+        raise self._timed_out(last)
+
+    def _timed_out(self, last: errors.LedgerError | None) -> errors.LedgerError:
         last = last or self.nodes.trouble()
         kind = errors.Overloaded if isinstance(last, errors.Overloaded) else errors.Unavailable
-        raise kind(f"no answer within {self.timeout} s" + (f" (last failure: {last})" if last else ""))
+        return kind(f"no answer within {self.timeout} s" + (f" (last failure: {last})" if last else ""))

@@ -13,7 +13,7 @@ from protobuf import Message
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
-from .._settings import Address, Settings
+from .._settings import Address, Settings, session_to_resume
 from ..errors import Denied
 from .scope import in_thread
 
@@ -63,6 +63,8 @@ class Http:
         """Returns the response or an Error."""
         procedure = f"{service}/{type(request).__name__.removesuffix('Request')}"
         status, body, connection = await self._post(procedure, _UNARY, request.to_binary())
+        if tls := connection.writer.get_extra_info("ssl_object"):  # Its ticket has come before the answer.
+            self._settings.sessions[self._address] = tls.session
         if connection.http.their_state is h11.DONE:
             connection.http.start_next_cycle()
             self._idle.append(connection)
@@ -116,6 +118,7 @@ class Http:
         """If one IP address of the name refuses, this tries the next. A silent one fails it, until the next turn."""
         ips, tls = self._ips.copy(), self._settings.tls
         options: dict[str, Any] = {"ssl": tls, "server_hostname": self._address.host} if tls else {}
+        session_to_resume.set(self._settings.sessions.get(self._address))
         while True:
             try:
                 streams = await asyncio.open_connection(ips.popleft(), self._address.port, limit=READ_BYTES, **options)

@@ -59,7 +59,9 @@ class Link:
         self._silent_from = self._excused_until = 0.0  # Silence counts from the later of these.
         self.in_use = True
         """False once it has failed, and while it is set aside as silent."""
-        self.used = False
+        self.used, self.dial_timeout = False, _DIAL_TIMEOUT
+        self.broke = False
+        """It failed while it was in use, and so neither for its silence nor because this client closed it."""
         self.generation = 0
         """The highest that its client has seen. A node that has missed that recovery ends the stream."""
         self._reported = False  # Another node has said that this one is silent, and nothing has come from it since.
@@ -84,12 +86,12 @@ class Link:
             if getattr(e, "reason", "") in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
                 failure = Denied(f"node {self.address} does not speak TLS, but a CA or an https:// address asks for it")
         finally:
-            self.failure, self._cut = failure, None
+            self.failure, self._cut, self.broke = failure, None, self.in_use
             self._give_back()
         return failure
 
     async def _serve(self, known: wire.GetRoutesRequest, on_up: _OnUp) -> None:
-        async with asyncio.timeout(_DIAL_TIMEOUT) as self._cut:
+        async with asyncio.timeout(self.dial_timeout) as self._cut:
             routes = await self._http.call("Stream", known, wire.GetRoutesResponse)
             if isinstance(routes, wire.Error):
                 raise self._ended(routes)
@@ -261,6 +263,9 @@ class Link:
         if is_news:
             spawn(self.exchange(pb.RenewRequest(), pb.RenewResponse, 0, time.monotonic() + _ASIDE_FOR))
         return is_news
+
+    def owes(self) -> bool:
+        return bool(self._waiting)
 
     def close(self) -> None:
         self.in_use = False

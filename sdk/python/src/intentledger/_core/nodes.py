@@ -22,8 +22,12 @@ from .link import HEARTBEAT, TICK, Link
 from .scope import spawn
 
 _DIAL_PAYS, _SWEEP_EVERY = 10, 60.0  # So many requests for a leader, within one sweep, are worth a connection.
+_DIAL_PAYS_IN_CROWD, _KEEP_PAYS_IN_CROWD = 60, 20  # A node that has thousands feels the memory of each.
 _STANDBY_WITHIN = 5.0  # It is dialled in the second half of this, when a rush of new workers is over.
 _DIAL_TURN, _URGENT_DIAL_TURN = 1.0, 0.25  # How long a dial holds up the next.
+# After a reset in a crowd, every node has a line of handshakes. Clients that took those for frozen nodes would dial on,
+# and the lines would never end. So for a while a dial holds up the next for longer, and time limits are stretched.
+_PATIENT_FOR, _PATIENT_DIAL_TURN, _PATIENCE_TIMES = 15.0, 3.0, 4
 # The first is short beside any lease. It doubles, so that a fleet does not bury a slow node in connections.
 _REDIAL, _LONG_REDIAL, _STRANGER_REDIAL = 0.1, 1.0, 10.0
 
@@ -45,6 +49,8 @@ class _Node:
     turn: int = field(default_factory=lambda: random.randrange(1 << 16))
     dialled_at: float = -math.inf
     pause: float = 0
+    was_reset: bool = False
+    """Its last link had lasted, and then broke without falling silent. It can resume the TLS session."""
 
 
 class Nodes:
@@ -54,12 +60,13 @@ class Nodes:
         self._nodes = {str(seed.address): seed for seed in self._seeds}
         self._up: dict[Link, _Node] = {}  # The first is the home. One that fails goes last.
         self._dials: dict[_Node, asyncio.Task[None]] = {}
-        self._standby_at = math.inf
+        self._standby_at, self._patient_until = math.inf, 0.0
         self._routes, self._stale = wire.GetRoutesResponse(), False
         self._members: dict[int, _Node] = {}
         self._starts: list[int] = []
         self._leaders: list[_Node | None] = []  # By partition. A wrong hint costs only a hop.
         self._mixed, self.crowded, self._generation = "", False, 0
+        self._requests, self._busy = 0, False  # Since the last sweep; and whether they are worth a standby in a crowd.
         self._changed = asyncio.Event()
         self._later = asyncio.get_running_loop().call_later
         self._next_look = self._later(0, self._look, 0)
@@ -102,6 +109,8 @@ class Nodes:
     def served(self, task: str, link: Link, member: int) -> None:
         """Notes who led a request that went through `link`, and counts it towards a dial."""
         leader = self._leaders[self._partition(task)] = self._members.get(member) if member else self._up.get(link)
+        self._requests += 1
+        self._busy |= self._requests >= _DIAL_PAYS_IN_CROWD
         if leader is None:
             self._stale = True
         else:
@@ -113,11 +122,12 @@ class Nodes:
         self._up, self._standby_at = {other: self._up[other] for other in self._avoiding(link)}, 0
         for member in self._routes.routes[self._partition(task)].replicas if task else ():
             if member in self._members:
-                self._members[member].demand += _DIAL_PAYS // 2
+                self._members[member].demand += self._dial_pays() // 2
 
     def hurry(self) -> None:
         """Has a standby dialled now, if there is none."""
-        self._standby_at = 0
+        if self._patience() == 1:
+            self._standby_at = 0
 
     def _avoiding(self, link: Link) -> list[Link]:
         """All links, with this one last and the others of its rack before it, since a rack fails as a whole."""
@@ -127,11 +137,22 @@ class Nodes:
     def _racks(self, without: Link | None = None) -> set[str]:
         return {self._up[link].rack for link in self.links() if link is not without} - {""}
 
+    def _patience(self) -> int:
+        return _PATIENCE_TIMES if time.monotonic() < self._patient_until else 1
+
+    def _dial_pays(self) -> int:
+        return _DIAL_PAYS_IN_CROWD if self.crowded else _DIAL_PAYS
+
+    def _keeps_standby(self) -> bool:
+        """In a crowd, a client that asks little has one only to leave a seed that too many have as their home."""
+        at_seed = next(iter(self._up.values()), None) in self._seeds
+        return not self.crowded or self._busy or (at_seed and 2 * len(self._seeds) <= len(self._members))
+
     def _look(self, slept: float) -> None:
         """It comes once a heartbeat, and once a tick while a link is in doubt."""
         now, pause = time.monotonic(), HEARTBEAT
         for link in list(self._up):
-            if link.look(now, slept, is_last=self.links() == [link]):
+            if link.look(now, slept / self._patience(), is_last=self.links() == [link]):
                 pause = TICK
             if link.silent >= self._settings.silence / 2:
                 self.hurry()
@@ -139,12 +160,15 @@ class Nodes:
         self._next_look = self._later(pause, self._look, pause)
 
     def _sweep(self) -> None:
-        """Closes the links that went unused, other than a home and a standby.
+        """Closes the links that did not pay, other than a home and a standby.
 
         Routes come with each dial. So if an answer has named an unknown member, it also closes the newest link.
         """
+        self._requests, self._busy = 0, self._busy and self._requests >= _KEEP_PAYS_IN_CROWD
         for link in self.links()[1:]:
-            if not link.used and self._up[link].rack and len(self._racks(without=link)) > 1:
+            node = self._up[link]
+            unpaid = not link.used or (self.crowded and node.demand < _KEEP_PAYS_IN_CROWD and not link.owes())
+            if unpaid and node.rack and (len(self._racks(without=link)) > 1 or not self._keeps_standby()):
                 link.close()
             link.used = False
         if self._stale and len(links := self.links()) > 1:
@@ -155,8 +179,10 @@ class Nodes:
 
     def _dial_next(self) -> None:
         now, racks, is_up = time.monotonic(), self._racks(), bool(self.links())
-        needs_standby = len(racks) < 2 and now >= self._standby_at
+        needs_standby = len(racks) < 2 and now >= self._standby_at and (self._standby_at == 0 or self._keeps_standby())
         turn = min(_URGENT_DIAL_TURN * len(self._dials), _DIAL_TURN) if needs_standby or not is_up else _DIAL_TURN
+        if patient := now < self._patient_until:
+            turn = _PATIENT_DIAL_TURN * len(self._dials)
         if any(now < node.dialled_at + turn for node in self._dials):
             return
 
@@ -166,25 +192,33 @@ class Nodes:
                 return False
             if not node.rack:  # Such a seed may be the only way in, or lead to another cluster.
                 return node in self._seeds
-            pays = node.demand >= _DIAL_PAYS and not (self.crowded and now < self._standby_at)
-            return not is_up or pays or (needs_standby and node.rack not in racks)
+            pays = node.demand >= self._dial_pays() and not (self.crowded and now < self._standby_at)
+            return not is_up or pays or (needs_standby and not patient and node.rack not in racks)
+
+        def rank(node: _Node) -> tuple[int, float, int]:
+            return 0 if is_up else -node.known - node.was_reset, node.dialled_at, node.turn
 
         if wanted := [node for node in self._nodes.values() if is_wanted(node)]:
-            node = min(wanted, key=lambda node: (not is_up and not node.known, node.dialled_at, node.turn))
+            node = min(wanted, key=rank)
             node.dialled_at, node.turn, self._dials[node] = now, node.turn + 1, spawn(self._connect(node))
 
     async def _connect(self, node: _Node) -> None:
         link = Link(node.address, self._settings, self._announce, self._report_silent)
         known = wire.GetRoutesRequest(known_cluster=self._routes.cluster, known_version=self._routes.version)
         known.generation = self._generation
+        link.dial_timeout *= self._patience()
         try:
             node.failure = await link.run(node.turn, known, lambda routes: self._linked(node, link, routes))
         finally:
             self._dials.pop(node, None)
+        lasted = link in self._up and time.monotonic() - node.dialled_at >= _LONG_REDIAL
+        node.was_reset = lasted and link.broke
         if link in self._up:
             self._standby_at = time.monotonic() + _jittered(_STANDBY_WITHIN)
-            node.pause = 0 if time.monotonic() - node.dialled_at >= _LONG_REDIAL else node.pause
+            node.pause = 0 if lasted else node.pause
             self._up = {other: self._up[other] for other in self._avoiding(link)[:-1]}
+        if node.was_reset and self.crowded and not self.links():
+            self._patient_until = time.monotonic() + _PATIENT_FOR + _jittered(_STANDBY_WITHIN)
         longest = _LONG_REDIAL if node.known else _STRANGER_REDIAL
         node.link, node.demand, node.pause = None, 0, _jittered(min(max(3 * node.pause, _REDIAL), longest))
         self._announce()

@@ -1,0 +1,66 @@
+package client
+
+import "slices"
+
+// This file says which connections pay for themselves. One costs a node a handshake, which is as much work as
+// forwarding a dozen requests, and then about 50 KiB. That is little until the node has thousands. All counts are
+// of the requests in one sweepPeriod, without renewals.
+const (
+	// So many for one leader are worth a connection to it.
+	dialPays, dialPaysInCrowd = 10, 60
+	// In a crowd, fewer than this are not worth keeping it.
+	keepPaysInCrowd = 20
+)
+
+func (c *cluster) dialPays() int32 {
+	if c.crowded.Load() {
+		return dialPaysInCrowd
+	}
+	return dialPays
+}
+
+// want counts requests towards a dial.
+func (n *node) want(requests int32) {
+	if pays := n.cluster.dialPays(); n.demand.Load() < pays && n.demand.Add(requests) >= pays {
+		nudge(n.cluster.replan)
+	}
+}
+
+// count notes a request that takes this link.
+func (l *link) count() {
+	if c := l.node.cluster; l.requests.Load() < dialPaysInCrowd && l.requests.Add(1) == dialPaysInCrowd {
+		c.busy.Store(true)
+		nudge(c.replan)
+	}
+}
+
+// wantsStandby reports whether the links are too few. In a crowd, a client that asks little dials
+// a second node only when its home seems to fail, or to leave a seed that too many others have as their home.
+func (c *cluster) wantsStandby(links []*link) bool {
+	t := c.table.Load()
+	if !c.crowded.Load() || c.busy.Load() || len(links) == 0 {
+		return t.needsStandby(links)
+	}
+	return links[0].node.named && 2*len(c.seeds) <= len(t.members) && t.needsStandby(links)
+}
+
+// closeUnpaid closes the links that have not paid since the last sweep, other than a home and a
+// standby, and starts their counts again. It needs c.mu.
+func (c *cluster) closeUnpaid() {
+	kept, all := c.linksInUse(), int32(0)
+	for _, l := range kept {
+		all += l.requests.Load()
+	}
+	if all < keepPaysInCrowd {
+		c.busy.Store(false)
+	}
+	for i, l := range slices.Backward(kept) {
+		used, requests := l.used.Swap(false), l.requests.Swap(0)
+		unpaid := !used || c.crowded.Load() && l.swept && requests < keepPaysInCrowd
+		if unpaid && l.owed.Load() == 0 && i > 0 && !l.node.pinned && !c.wantsStandby(without(kept, l)) {
+			kept = without(kept, l)
+			l.fail(errUnused)
+		}
+		l.swept = true
+	}
+}

@@ -1,0 +1,31 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"intentledger/client"
+)
+
+func TestInACrowdAWorkerKeepsOnlyTheConnectionsThatPay(t *testing.T) {
+	t.Parallel()
+	nodes := thirty(t)
+	nodes[0].routes.Load().Crowded = true
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes), Silence: time.Minute})
+	home := servedAt(t, c, "first")
+	leader := (home + 3) % len(nodes) // In the same rack, so it is no standby.
+	for range 30 {
+		servedAt(t, c, taskIn(nodes, leader))
+	}
+	time.Sleep(5 * time.Second) // Any standby is due by then.
+	equal(t, "links of a light worker", client.Links(c), 1)
+
+	eventually(t, "a busy worker has a standby and its leader", func() bool {
+		return servedAt(t, c, taskIn(nodes, leader)) == leader && client.Links(c) == 3
+	})
+	for range 2 {
+		servedAt(t, c, taskIn(nodes, leader))
+		client.Sweep(c)
+	}
+	eventually(t, "it has become light again", func() bool { return client.Links(c) == 1 })
+}
