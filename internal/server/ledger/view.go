@@ -257,7 +257,7 @@ func (o *objection) ifAny() *objection {
 }
 
 // needsOutdated is nil unless what a claim or a rebase needs has been changed, or added to, since its caller's view.
-// A need by token is left out: it is met only while that very effect stands.
+// A need by token is met only while that very effect stands, so only its amount can be out of date.
 func (t rulebook) needsOutdated(s *step, seen string, needs []*v1.Need, bases []*claim) *objection {
 	if len(needs) == 0 {
 		return nil
@@ -277,6 +277,7 @@ func (t rulebook) needsOutdated(s *step, seen string, needs []*v1.Need, bases []
 		}
 		o.addAdditions(t, s, bases, &wanted)
 	}
+	o.addCorrections(t, s, bases)
 	return o.ifAny()
 }
 
