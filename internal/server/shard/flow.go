@@ -57,8 +57,9 @@ func slower(a, b int) int {
 	return min(a, b)
 }
 
-// Overloaded outlasts the shedding, since clients then still have a backlog of answers to read.
-func (h partitionHost) Overloaded() bool { return h.s.scheduler.OverloadedWithin(2 * time.Second) }
+// Overloaded outlasts the shedding, since clients then still have a backlog of answers to read. A surge also
+// comes in waves, as the callers that were shed return, up to 5 s later.
+func (h partitionHost) Overloaded() bool { return h.s.scheduler.OverloadedWithin(6 * time.Second) }
 
 func (h partitionHost) LineOverrun() time.Duration { return h.s.Node.Condition().Line.Overrun }
 
