@@ -161,6 +161,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not finished a scrub for days, so damage could go unnoticed."
 
+      - alert: IntentledgerJobBehind
+        expr: intentledger_job_backlog{work=~"retention|rebuild|backup"} > 0 and intentledger_job_backlog >= intentledger_job_backlog offset 30m
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The backlog of {{ $labels.work }} on {{ $labels.instance }} has not shrunk for an hour."
+          action: If intentledger_job_time_ratio is near 0.1, new work leaves the node no time, so add nodes. See docs/storage.md.
+
       - alert: IntentledgerErasureOverdue
         expr: intentledger_erasure_owed_seconds > intentledger_erase_within_seconds
         labels: { severity: ticket }

@@ -113,6 +113,7 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 		describe(fmt.Sprint(p.Partition), fmt.Sprint("partition ", p.Partition), p)
 	}
 
+	printJobs(w, status.Nodes)
 	if len(status.Providers) > 0 {
 		fmt.Fprintln(w, "\nNAMESPACE\tPROVIDER\tCHORES DUE\tBATCHES OUT\tLIMIT")
 	}

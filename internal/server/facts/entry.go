@@ -121,13 +121,19 @@ func LevelOf(data []byte) uint32 {
 }
 
 // HasStamp reports whether an entry has a Stamp, and reads no further.
-func HasStamp(data []byte) bool {
+func HasStamp(data []byte) bool { return StampOf(data) != 0 }
+
+// StampOf returns an entry's Stamp, and reads no further.
+func StampOf(data []byte) uint64 {
 	if len(data) == 0 || IsFormat1(data) {
-		return false
+		return 0
 	}
 	r := reader{rest: data[1:]}
 	r.uint() // The level.
-	return r.uint() == itemStamp
+	if r.uint() != itemStamp {
+		return 0
+	}
+	return r.fixed64()
 }
 
 // Decode replaces e, and reuses its list. The result points into data, which must not change.

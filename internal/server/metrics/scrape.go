@@ -35,6 +35,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	s.collectOperations(out)
 	s.collectWaiting(out)
 	s.collectDamage(out)
+	s.collectJobs(out)
 	out <- histogram(describe("log_sync_seconds", "Time to write a frame of the log and sync it."), &s.LogSyncs)
 
 	counter := func(name, help string, value uint64) {

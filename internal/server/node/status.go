@@ -25,7 +25,7 @@ const (
 
 // inspect describes this node and its replicas.
 func (n *control) inspect(c *Call) {
-	own := &v1.NodeStatus{Version: release.Version(), Level: n.Level, Scrub: n.upkeep.ScrubStatus()}
+	own := &v1.NodeStatus{Version: release.Version(), Level: n.Level, Scrub: n.upkeep.ScrubStatus(), Jobs: n.upkeep.Jobs()}
 	for _, p := range n.Peers.All() {
 		if p.Neighbour {
 			own.Peers++
@@ -97,6 +97,7 @@ func (n *control) status(c *Call) {
 		n.AskNode(member.Id, shard.Inspection(), inspectWithin, all.Part(func(reply *wire.Reply) {
 			for _, own := range reply.Status.GetNodes() {
 				node.Up, node.Peers, node.Version, node.Level, node.Scrub = true, own.Peers, own.Version, own.Level, own.Scrub
+				node.Jobs = own.Jobs
 			}
 			status.Providers = append(status.Providers, reply.Status.GetProviders()...)
 			status.Warnings = append(status.Warnings, reply.Status.GetWarnings()...)

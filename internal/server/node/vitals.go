@@ -70,6 +70,7 @@ func (n *control) ownVitals() *tally.Vitals {
 	v.ScrubProgress, v.ScrubFinishedAtMs, v.DamageFound = scrub.Progress, scrub.LastFinishedAtMs, scrub.Finds
 	v.Holes, v.SetAside = n.Disk().State.Holes(), n.upkeep.KeptFiles().SetAside
 	v.ErasureAge, v.EraseWithin = n.upkeep.ErasureAge(), n.config.EraseWithin
+	v.Jobs, v.JobShare = n.upkeep.Jobs(), n.Disk().State.Pacer.Share()
 	v.Overloaded = n.condition.Load().MemoryShort
 	if n.dir == nil {
 		return v

@@ -10,6 +10,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
+	"intentledger/internal/server/pace"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
@@ -54,9 +55,14 @@ func (p *Partition) readBackup(q *call.Request) {
 	}
 	p.replica.SaveThrough(request.GetTasks().GetMinIndex())
 	var page *v1.ReadTasksResponse
-	p.replica.ReadStore(
-		func(store *storage.GroupState) { page, err = readStoredTasks(store, request.GetTasks()) },
-		func() { answer(&wire.BackupReply{Tasks: page}, err) })
+	began, after := p.host.Now(), request.GetTasks().GetByTime().GetAfter()
+	recovered := after != nil && p.replica.RecoveredSince(after.Term)
+	p.replica.ReadStore(func(store *storage.GroupState) { page, err = readStoredTasks(store, request.GetTasks(), recovered) }, func() {
+		if err == nil {
+			page.RestUs = new(uint64(p.replica.Pacer().Book(pace.Backup, p.host.Now()-began).Microseconds()))
+		}
+		answer(&wire.BackupReply{Tasks: page}, err)
+	})
 }
 
 // holdForLoss answers once the hold is committed. Its cause follows from the backup's position, so a backup that is
@@ -83,7 +89,7 @@ func (p *Partition) backupFailure(err error) *v1.Result {
 	return wire.Errorf(code, "partition %d: %v", p.replica.Group(), err)
 }
 
-func readStoredTasks(store *storage.GroupState, request *v1.ReadTasksRequest) (*v1.ReadTasksResponse, error) {
+func readStoredTasks(store *storage.GroupState, request *v1.ReadTasksRequest, recovered bool) (page *v1.ReadTasksResponse, err error) {
 	mark := store.Mark()
 	switch {
 	case len(store.Holes()) > 0:
@@ -91,10 +97,29 @@ func readStoredTasks(store *storage.GroupState, request *v1.ReadTasksRequest) (*
 	case mark.Index == 0 || mark.Index < request.MinIndex: // The first, if the replica has been erased meanwhile.
 		return nil, errors.New("its leader has yet to store what the backup has")
 	}
-	page, err := readTaskPage(store, request, taskPageBytes)
+	switch wanted := request.ByTime; {
+	case wanted == nil:
+		page, err = readTaskPage(store, request, taskPageBytes)
+	case recovered || !replica.Continues(store, wanted.After): // Only a comparison can show that nothing was lost.
+		page = &v1.ReadTasksResponse{}
+	default:
+		page = &v1.ReadTasksResponse{ByTime: readChunkPage(store, wanted)}
+	}
 	if err != nil {
 		return nil, err
 	}
 	page.Stored = &v1.LogPosition{Index: mark.Index, Term: mark.Term}
 	return page, nil
+}
+
+// readChunkPage returns nil if the store does not have those chunks in the order of time.
+func readChunkPage(store *storage.GroupState, wanted *v1.ChunksWanted) *v1.ChunkPage {
+	page, err := store.ReadChunks(wanted.After.GetIndex(), wanted.Cursor, taskPageBytes)
+	if errors.Is(err, storage.ErrNotByTime) {
+		return nil
+	} else if err != nil {
+		panic(err) // As any other read of the store does.
+	}
+	store.Report(pace.Backup, int64(len(page.Records)), page.Left)
+	return &v1.ChunkPage{Records: page.Records, Next: page.Next, BytesLeft: uint64(page.Left), Foreign: page.Foreign}
 }

@@ -348,10 +348,6 @@ func (h partitionHost) Overloaded() bool { return h.member.overloaded }
 
 func (h partitionHost) LineOverrun() time.Duration { return 0 }
 
-func (h partitionHost) RestAfter(took time.Duration) time.Duration {
-	return h.member.scheduler.RestAfter(took)
-}
-
 func (h partitionHost) LeaseExpired() { h.member.spent += workTime }
 
 func (h partitionHost) EffectCameLate() {}

@@ -45,8 +45,6 @@ type Host interface {
 	Overloaded() bool
 	// LineOverrun is as in leases.LineNews.
 	LineOverrun() time.Duration
-	// RestAfter says how long background work must rest, after a piece that took this long.
-	RestAfter(took time.Duration) time.Duration
 	Logger() *slog.Logger
 	// Level is the cluster's.
 	Level() uint32

@@ -110,7 +110,7 @@ type cacheOwner struct{ *Partition }
 func (o cacheOwner) Now() time.Duration { return o.host.Now() }
 func (o cacheOwner) Leads() bool        { return o.lead != nil }
 func (o cacheOwner) MemoryShort() bool  { return o.host.MemoryShort() }
-func (o cacheOwner) NameBytes() int     { return o.host.IdleBytes(0) }
+func (o cacheOwner) NameBytes() int     { return o.replica.FilterBytes() }
 
 func (o cacheOwner) ReadStore(read func(*storage.GroupState), done func()) {
 	o.replica.ReadStore(read, done)

@@ -5,6 +5,7 @@ import (
 
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/pace"
 	"intentledger/internal/server/wire"
 )
 
@@ -17,12 +18,17 @@ type sweep struct {
 	cursor  []byte
 	out     int // The page's read, and then its commands that have no answer yet.
 	putOff  int // Tasks that were due by the clock, and not by the time that has been seen to pass.
+
+	// The backlog is counted by a second cursor, which runs ahead.
+	counter []byte
+	left    int
 }
 
 const (
 	// The pause between sweeps lets the store catch up with the last, so few commands are repeats.
 	sweepEvery = 2 * time.Second
 	sweepPage  = 32
+	countPage  = 4096
 	// Each task that is put off is read again by the next sweep. So it makes the pause longer, up to a limit.
 	pausePerPutOff, longestSweepPause = 5 * time.Millisecond, 10 * time.Minute
 )
@@ -33,11 +39,25 @@ func (l *leadership) sweepClosed(now time.Duration) {
 	}
 	var due []ledger.Key
 	store, unixMs, cursor := l.tasks.Env.Store, l.host.UnixMs(), l.sweep.cursor
+	counter, counted, counts := l.sweep.counter, 0, cursor == nil || l.sweep.counter != nil
+	if !counts && l.sweep.left < sweepPage { // More have fallen due meanwhile.
+		counter, counts, l.sweep.left = cursor, true, 0
+	}
 	l.sweep.out, l.sweep.beganAt = 1, now
-	l.replica.Fetch(func() { due, cursor = ledger.DueForUpkeep(store, unixMs, cursor, sweepPage) }, func() {
+	l.replica.Fetch(func() {
+		if due, cursor = ledger.DueForUpkeep(store, unixMs, cursor, sweepPage); counts && cursor != nil {
+			var ahead []ledger.Key
+			ahead, counter = ledger.DueForUpkeep(store, unixMs, counter, countPage)
+			counted = len(ahead)
+		}
+	}, func() {
 		if l.lead != l {
 			return
 		}
+		if l.sweep.counter, l.sweep.left = counter, max(l.sweep.left+counted-len(due), 0); cursor == nil {
+			l.sweep.counter, l.sweep.left = nil, 0
+		}
+		l.replica.Pacer().Report(pace.Retention, l.replica.Group(), int64(len(due)), int64(l.sweep.left))
 		l.sweep.cursor, l.sweep.out = cursor, len(due)
 		if len(due) == 0 {
 			l.endPage(0)
@@ -76,6 +96,6 @@ func (l upkeepOwner) Answered(reply *wire.Reply) {
 // Bounced leaves the task to the next sweep.
 func (l upkeepOwner) Bounced() {
 	if l.sweep.out--; l.sweep.out == 0 {
-		l.endPage(l.host.RestAfter(l.host.Now() - l.sweep.beganAt))
+		l.endPage(l.replica.Pacer().Book(pace.Retention, l.host.Now()-l.sweep.beganAt))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
@@ -26,6 +27,13 @@ type checkpoint struct {
 	// The indexes that the store shows, and has on disk.
 	saved, durable uint64
 	partial        partial
+	stamps         stampRuns
+}
+
+func (c *checkpoint) noteUnsaved(e *pb.Entry) {
+	if c.unsaved += len(e.Data); judged(e) {
+		c.stamps.note(e.GetIndex(), e.Data)
+	}
 }
 
 type markedBatch struct {
@@ -100,6 +108,7 @@ func aheadIn(config *wire.Config) storage.Point {
 func (r *Replica) commitCheckpoint(batch *storage.Batch) {
 	batch.Reaches(max(r.applied.Index, r.ahead.Index))
 	r.unwritten = &markedBatch{batch, r.nextMark()}
+	r.stamps.save(batch, r.unwritten.mark.Index)
 	r.writeCheckpointIfReady()
 }
 

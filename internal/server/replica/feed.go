@@ -121,6 +121,9 @@ func logPage(excerpt *storage.Excerpt, after *v1.LogPosition, committed uint64) 
 		last = restingPlace(entries)
 	}
 	page.Last = &v1.LogPosition{Index: last.GetIndex(), Term: last.GetTerm(), Checksum: xxhash.Sum64(last.Data)}
+	if judged(last) {
+		page.Last.Stamp = stampOf(last.Data)
+	}
 	return page, nil
 }
 

@@ -87,7 +87,7 @@ func (r *Replica) apply(e *pb.Entry) {
 		}
 	}
 	r.applied = storage.Point{Index: e.GetIndex(), Term: e.GetTerm()}
-	r.unsaved += len(e.Data)
+	r.noteUnsaved(e)
 	if r.leads() && e.GetTerm() == r.term && e.GetIndex() <= r.ahead.Index && !r.Damaged() {
 		r.partial.givenUp = true
 	}
@@ -96,6 +96,7 @@ func (r *Replica) apply(e *pb.Entry) {
 		r.applyConfig(e)
 	case len(r.proposals) > 0:
 		r.level = max(r.level, facts.LevelOf(e.Data))
+		r.noteWait(&r.proposals[0])
 		r.commitProposal(len(e.Data))
 	case !r.stale:
 		r.fold(e)

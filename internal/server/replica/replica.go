@@ -292,6 +292,7 @@ func (r *Replica) fitLogToState() {
 // Close bounces the replica's requests and silences it.
 func (r *Replica) Close() {
 	r.stopLeading()
+	r.sender.Close()
 	r.receiver.Abandon()
 	r.raft, r.leader, r.closed = nil, 0, true
 }
@@ -338,9 +339,7 @@ func (r *Replica) Receive(from uint64, m *wire.GroupMessage) {
 	case *wire.GroupMessage_Report:
 		r.receiveReport(from, kind.Report)
 	case *wire.GroupMessage_PageRequest:
-		if kind.PageRequest.Term == r.term {
-			r.sender.SendPage(from, kind.PageRequest)
-		}
+		r.receivePageRequest(from, kind.PageRequest)
 	case *wire.GroupMessage_Page:
 		r.receivePage(from, kind.Page)
 	case *wire.GroupMessage_SalvageRequest:

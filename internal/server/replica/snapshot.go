@@ -25,6 +25,8 @@ type snapshotHost struct {
 
 func (h snapshotHost) MayPull() bool { return h.Host.MayPull(h.r.group) }
 
+func (h snapshotHost) Leader() (id, term uint64) { return h.r.leader, h.r.term }
+
 // Send delays the request for a first page until the log is synced. The starts that came with the offer
 // are then durable before the snapshot is, which may make this replica a voter.
 func (h snapshotHost) Send(to uint64, m *wire.GroupMessage) {
@@ -57,8 +59,28 @@ func (r *Replica) pinnedIndex() uint64 {
 // Pulling reports whether a snapshot is being received.
 func (r *Replica) Pulling() bool { return r.receiver.Pulling() }
 
-// EndOffers closes the view of the state that followers pull from.
-func (r *Replica) EndOffers() { r.sender.Close() }
+// EndOffers lets no follower begin to pull the present view of the state.
+func (r *Replica) EndOffers() { r.sender.EndTerm() }
+
+func (r *Replica) receivePageRequest(from uint64, request *wire.PageRequest) {
+	if request.PulledTerm == 0 {
+		r.sender.SendPage(from, request)
+		return
+	}
+	if request.Term != r.term || !r.running() || r.role != raft.StateLeader {
+		return
+	}
+	// The snapshot must be one that this leader could have offered: committed, in its log, and with all of today's members.
+	at := storage.Mark{Point: storage.Point{Index: request.Index, Term: request.PulledTerm}}
+	continues := r.config.Index <= at.Index && at.Index <= r.applied.Index && r.hasLogged(snapshot.Offer{At: at})
+	if !continues && at.Index > r.applied.Index && r.applied.Term != r.term {
+		return // It cannot tell yet.
+	}
+	if continues {
+		r.sender.Keep(from, at.Index)
+	}
+	r.send(from, &wire.GroupMessage{Kind: &wire.GroupMessage_Page{Page: &wire.Page{Request: request, Continues: continues}}})
+}
 
 // offer returns a snapshot in which every member of the group appears, or Raft would
 // refuse it. A damaged leader has none to give, and hands over instead.
@@ -75,7 +97,10 @@ func (r *Replica) tickSnapshots() {
 	for _, follower := range r.sender.Tick() {
 		r.raft.SnapshotFailed(follower)
 	}
-	postponed := r.receiver.Tick(r.term)
+	if r.receiver.PullsBefore(r.applied.Index) && !r.wantsSnapshot() { // The log has overtaken it.
+		r.receiver.Abandon()
+	}
+	postponed := r.receiver.Tick()
 	if postponed != nil {
 		r.considerOffer(*postponed)
 	}

@@ -37,8 +37,7 @@ type Scheduler struct {
 	shedding
 	delays
 
-	longestCostly   time.Duration
-	backgroundUntil time.Duration // See RestAfter.
+	longestCostly time.Duration
 
 	writes      int // pulled in this second
 	writesPerS  int

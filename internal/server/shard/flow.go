@@ -62,7 +62,3 @@ func slower(a, b int) int {
 func (h partitionHost) Overloaded() bool { return h.s.scheduler.OverloadedWithin(6 * time.Second) }
 
 func (h partitionHost) LineOverrun() time.Duration { return h.s.Node.Condition().Line.Overrun }
-
-func (h partitionHost) RestAfter(took time.Duration) time.Duration {
-	return h.s.scheduler.RestAfter(took)
-}

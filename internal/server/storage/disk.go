@@ -45,7 +45,7 @@ type Options struct {
 	// HistoryFileSize is the size past which a group begins a new history file. The default is 32 MiB.
 	HistoryFileSize int64
 	// CacheBytes is the most memory for the state's blocks and unflushed writes. A small state takes
-	// less: see blockCache. The default is 128 MiB.
+	// less: see blockCache. The default is 128 MiB. The groups' filters of names may take as much again.
 	CacheBytes int64
 	// CacheFilled, which may be nil, hears how much of that is in use, after each flush and compaction.
 	CacheFilled func(bytes int64)
@@ -74,7 +74,7 @@ type Disk struct {
 // Mount recovers the log and the state that p holds, or creates both. It takes over p.KV, and
 // closes it on failure.
 func Mount(p Parts, o Options) (*Disk, error) {
-	d := &Disk{Log: newLog(p, o.withDefaults()), State: newState(p)}
+	d := &Disk{Log: newLog(p, o.withDefaults()), State: newState(p, o.withDefaults())}
 	if err := d.recover(); err != nil {
 		return nil, errors.Join(err, d.Log.close(), p.KV.Close())
 	}

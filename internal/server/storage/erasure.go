@@ -74,10 +74,10 @@ func (e *Erasure) Plan() (int64, error) {
 	return 0, err
 }
 
-// OwedBytes is about how much a round would have to read if it began now. LANE.
+// OwedBytes is the size of the history files that hold deleted records.
 func (e *Erasure) OwedBytes() int64 {
 	if h := e.state.files; h != nil {
-		return h.owedBytes()
+		return h.dirtyBytes.Load()
 	}
 	return 0
 }
@@ -92,7 +92,7 @@ func (e *Erasure) Begin(spread time.Duration) (erased func() bool) {
 	if h == nil {
 		return func() bool { return true }
 	}
-	e.Round.begin(h.owedBytes())
+	e.Round.begin(h.dirtyBytes.Load())
 	done := h.startRound(spread, &e.Round, func(r erasureRound) error { return h.eraseFiles(r, spared) })
 	return func() bool {
 		select {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+
+	"intentledger/internal/server/pace"
 )
 
 // GroupState is one group's part of the State. Its reads are safe beside the lane, and each sees
@@ -18,6 +20,21 @@ type GroupState struct {
 
 // Mark returns the mark of the last Write or Install. Its Config must not be changed.
 func (g *GroupState) Mark() Mark { return g.version.Load().mark }
+
+// Pacer is the State's.
+func (g *GroupState) Pacer() *pace.Pacer { return g.state.Pacer }
+
+// Report is the Pacer's, for this group's part of a job.
+func (g *GroupState) Report(job pace.Job, done, left int64) {
+	g.state.Pacer.Report(job, g.id, done, left)
+}
+
+// FilterBytes is the group's share of the memory for filters of names.
+func (g *GroupState) FilterBytes() int {
+	g.state.mu.Lock()
+	defer g.state.mu.Unlock()
+	return int(g.state.filterBytes) / len(g.state.groups)
+}
 
 // space returns where the records are now. A space is cleared only after the group has left it, so
 // a read is good if the group is still there once the read has begun.

@@ -30,8 +30,9 @@ type histories struct {
 	changing sync.Mutex
 	tables   tableDebt
 
-	mu     sync.RWMutex // Never held across I/O.
-	spaces map[uint32]*historySpace
+	mu         sync.RWMutex // Never held across I/O.
+	spaces     map[uint32]*historySpace
+	dirtyBytes atomic.Int64 // Of the files with dead records.
 
 	writers historyWriters
 	handles historyHandles
@@ -117,6 +118,8 @@ func (h *histories) setFile(f historyFile) {
 	s := h.space(f.space)
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	last := s.files[f.number]
+	h.dirtyBytes.Add(f.size*min(f.dead, 1) - last.size*min(last.dead, 1))
 	s.files[f.number], s.next = f, max(s.next, f.number+1)
 	if f.size == 0 {
 		delete(s.files, f.number)

@@ -50,17 +50,6 @@ func sizeOfFiles(files []historyFile) (size int64) {
 	return size
 }
 
-// owedBytes is about how much a round would read if it began now.
-func (h *histories) owedBytes() int64 {
-	if !h.enabled.Load() {
-		return h.bytesIn(allKeys)
-	}
-	h.changing.Lock()
-	keys := h.tables.all()
-	h.changing.Unlock()
-	return h.bytesIn(keys) + sizeOfFiles(slices.DeleteFunc(h.allFiles(), func(f historyFile) bool { return f.dead == 0 }))
-}
-
 // reclaimSpace frees the files of a dropped group, without waiting for a round of erasure.
 func (h *histories) reclaimSpace(space uint32) {
 	h.reclaimer.running.Go(func() {
@@ -177,7 +166,7 @@ func (h *histories) sift(f historyFile, views []*pebble.Iterator) (s sifting, er
 	if err != nil {
 		return s, err
 	}
-	firstSize, work := records[len(records)-1].offset, h.pacer.stints()
+	firstSize, work := records[len(records)-1].offset, h.pacer.erasureStints()
 	var notes []historyRecord
 	var liveBytes int64
 	// In the order of their keys, each lookup begins where the last one ended.
@@ -230,7 +219,7 @@ func (h *histories) readRecords(f historyFile) (records []historyRecord, hasTail
 	if err != nil {
 		return nil, false, err
 	}
-	listed, work := data[:min(int64(len(data)), f.size)], h.pacer.stints()
+	listed, work := data[:min(int64(len(data)), f.size)], h.pacer.erasureStints()
 	if at, ok := f.indexSize(listed); ok {
 		for r := range soundRecords(listed[at:]) {
 			work.restSometimes()
@@ -248,7 +237,7 @@ func (h *histories) writeEdition(f historyFile, records []historyRecord) (histor
 	if f.edition, f.size = f.edition+1, 0; len(records) == 0 {
 		return f, nil
 	}
-	work := h.pacer.stints()
+	work := h.pacer.erasureStints()
 	slices.SortFunc(records, func(a, b historyRecord) int { work.restSometimes(); return cmp.Compare(a.offset, b.offset) })
 	w, err := createHistory(h.dir, f.historyID)
 	if err != nil {
@@ -278,7 +267,7 @@ func (h *histories) removeReplaced(least int) error {
 		return err
 	}
 	h.readers.drain()
-	work := h.pacer.stints()
+	work := h.pacer.erasureStints()
 	for _, id := range h.replaced {
 		h.handles.forget(id)
 		if err := h.files.removeHistory(id.name()); err != nil {

@@ -109,12 +109,17 @@ func (f historyFile) find(key []byte, at pointer, read func(offset, length int64
 	return historyRecord{}, damaged("%s lacks the record that was at offset %d", f.name(), at.offset)
 }
 
+func (h *histories) readPiece(f historyFile, offset int64, maxBytes int, buffer *[]byte) (piece, records []byte, err error) {
+	piece, records, err = h.handles.readPiece(f, offset, maxBytes, buffer)
+	return piece, records, h.blame(f.historyID, err)
+}
+
 // readPiece reads and checks about maxBytes of a file, from its start or that of a record. It returns at least one record.
 // records is the end of piece, which may begin with the index.
-func (h *histories) readPiece(f historyFile, offset int64, maxBytes int, buffer *[]byte) (piece, records []byte, err error) {
+func (hs *historyHandles) readPiece(f historyFile, offset int64, maxBytes int, buffer *[]byte) (piece, records []byte, err error) {
 	for length := int64(max(maxBytes, 1)); ; length *= 2 {
-		if piece, err = h.handles.read(f.historyID, offset, min(length, f.size-offset), buffer); err != nil {
-			return nil, nil, h.blame(f.historyID, err)
+		if piece, err = hs.read(f.historyID, offset, min(length, f.size-offset), buffer); err != nil {
+			return nil, nil, err
 		}
 		start, ok := 0, true
 		if offset == 0 {
@@ -126,7 +131,7 @@ func (h *histories) readPiece(f historyFile, offset int64, maxBytes int, buffer 
 			}
 		}
 		if length >= f.size-offset {
-			return nil, nil, h.blame(f.historyID, damaged("%s has a bad record at offset %d", f.name(), offset))
+			return nil, nil, damaged("%s has a bad record at offset %d", f.name(), offset)
 		}
 	}
 }

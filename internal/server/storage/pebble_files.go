@@ -122,7 +122,7 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	} else if category == compactionWrites {
 		file = compactedTable{file, fs}
 	}
-	return fs.pacer.paced(file), nil
+	return fs.pacer.paced(file, category == flushCategory), nil
 }
 
 func (fs *guardedFS) checkBlocks(path string) error {

@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"intentledger/internal/server/pace"
 )
 
 // Go looks at the network only when a processor has nothing else to run, or every 10 ms. On a small
 // machine the loop keeps one busy, and a flush or a compaction would keep the other. Each of a
 // request's dozen hops could then take 10 ms. So such work rests between short stints.
 const (
-	stint = 300 * time.Microsecond
+	stint, erasureStint = 300 * time.Microsecond, time.Millisecond
 	// A long rest keeps the work to a quarter of a processor. A short one only lets the others in, though
 	// in an idle process it too lasts about a millisecond.
 	longRest, shortRest = 3 * stint, 50 * time.Microsecond
@@ -31,7 +33,9 @@ type pacer struct {
 	flushesOften    atomic.Bool               // The last two began less than calmFlushGap apart.
 	awaited         atomic.Int32              // By how many callers, such as a Close.
 	hurryFrom       atomic.Pointer[time.Time] // When the erasure under way will be short of time.
-	written         atomic.Pointer[Progress]  // Counts the bytes of tables and blob files, if it is set.
+	written         atomic.Pointer[Progress]  // Set while an erasure rewrites tables and blob files.
+
+	background pace.Pacer // The node's, which sets the rests of an erasure.
 
 	flushedAt time.Time // Pebble runs one flush at a time.
 }
@@ -48,15 +52,22 @@ func (p *pacer) hurry() (done func()) {
 	return func() { p.awaited.Add(-1) }
 }
 
-func (p *pacer) paced(file vfs.File) vfs.File { return pacedFile{file, p.stints(), p.written.Load()} }
+func (p *pacer) paced(file vfs.File, isFlush bool) vfs.File {
+	if progress := p.written.Load(); progress != nil && !isFlush {
+		return pacedFile{file, p.erasureStints(), progress}
+	}
+	if runtime.GOMAXPROCS(0) >= roomyCores {
+		return file
+	}
+	return pacedFile{File: file, stints: &stints{pacer: p, restedAt: time.Now()}}
+}
 
 // rest is 0 while the store is behind.
 func (p *pacer) rest() time.Duration {
-	late := p.hurryFrom.Load()
 	switch {
 	case p.writesStalled.Load() || p.compactionsLate.Load():
 		return 0
-	case p.flushesOften.Load() || p.awaited.Load() > 0 || late != nil && time.Now().After(*late):
+	case p.flushesOften.Load() || p.awaited.Load() > 0:
 		return shortRest
 	}
 	return longRest
@@ -64,23 +75,28 @@ func (p *pacer) rest() time.Duration {
 
 // stints cuts one goroutine's work into pieces, with rests between them.
 type stints struct {
-	pacer    *pacer // Nil where there is no need to rest.
+	pacer    *pacer
+	erases   bool
 	restedAt time.Time
 	steps    int
 }
 
-func (p *pacer) stints() *stints {
-	if runtime.GOMAXPROCS(0) >= roomyCores {
-		return &stints{}
-	}
-	return &stints{pacer: p, restedAt: time.Now()}
-}
+func (p *pacer) erasureStints() *stints { return &stints{pacer: p, erases: true, restedAt: time.Now()} }
 
 func (s *stints) restIfDue() {
-	if s.pacer != nil && time.Since(s.restedAt) > stint {
-		time.Sleep(s.pacer.rest())
-		s.restedAt = time.Now()
+	worked, p := time.Since(s.restedAt), s.pacer
+	if worked <= stint || s.erases && worked <= erasureStint {
+		return
 	}
+	rest := p.rest()
+	if s.erases && rest > 0 && p.awaited.Load() == 0 {
+		rest = p.background.RestAfter(worked)
+		if late := p.hurryFrom.Load(); late != nil && time.Now().After(*late) {
+			rest = min(rest, shortRest)
+		}
+	}
+	time.Sleep(rest)
+	s.restedAt = time.Now()
 }
 
 // restSometimes is for steps that cost less than a look at the clock.

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"intentledger/internal/server/pace"
 )
 
 // The state's keys in the KV, with numbers big-endian:
@@ -88,15 +90,20 @@ type State struct {
 	clockRecord []byte
 	scrubRecord ScrubRecord
 	Erasure     Erasure
+	// Pacer paces all of the node's background work.
+	Pacer       *pace.Pacer
+	filterBytes int64
 
 	mu        sync.Mutex // Never held across I/O.
 	groups    map[uint32]*GroupState
 	nextSpace uint32
 }
 
-func newState(p Parts) *State {
-	s := &State{kv: p.KV, run: p.Random(), groups: map[uint32]*GroupState{}}
-	s.files, _ = p.KV.(*histories)
+func newState(p Parts, o Options) *State {
+	s := &State{kv: p.KV, run: p.Random(), groups: map[uint32]*GroupState{}, Pacer: &pace.Pacer{}, filterBytes: o.CacheBytes}
+	if s.files, _ = p.KV.(*histories); s.files != nil {
+		s.Pacer = &s.files.pacer.background
+	}
 	s.Erasure.state = s
 	return s
 }

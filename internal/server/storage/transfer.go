@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 )
 
 // ErrBadPage means that a page is corrupt, or is not the one that an import needs next. The import
@@ -135,6 +136,22 @@ func (e *Export) Page(cursor []byte, maxBytes int) (data, next []byte, err error
 		sum = ^sum
 	}
 	return le.AppendUint32(data, sum), next, nil
+}
+
+// Left returns about how many bytes the pages from a cursor on hold, or 0 if that is not known. LANE.
+func (e *Export) Left(cursor []byte) int64 {
+	if e.files == nil || len(cursor) == 0 {
+		return 0
+	}
+	files := e.files.files
+	if d := (decoder{rest: cursor[1:]}); cursor[0] == atFiles {
+		f, offset, ok := d.fileCursor().seek(files)
+		if !ok {
+			return 0
+		}
+		return sizeOfFiles(files[slices.Index(files, f):]) - offset
+	}
+	return sizeOfFiles(files)
 }
 
 // mostKeyPageBytes of pointers are about 4,000 keys, which hold the receiver's lane for 2 ms.

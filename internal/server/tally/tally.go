@@ -31,6 +31,8 @@ type Vitals struct {
 	SetAside          bool
 
 	ErasureAge, EraseWithin time.Duration
+	Jobs                    []*v1.JobStatus
+	JobShare                float64 // Of the time, that each may take.
 
 	// Of the cluster's partitions: all, those with a replica here, and of these the ones that
 	// are led here and the ones whose replica knows no leader.

@@ -29,7 +29,7 @@ type Cache struct {
 	loading
 	idling
 	takeover takeover
-	names    *names // Nil if the partition has too many tasks.
+	names    *names // Nil until the cache is loaded.
 
 	namespace string // of the last task to come in, which the next most likely shares
 	// opened, which may be nil, hears of each task that comes into memory.
@@ -43,7 +43,7 @@ type Owner interface {
 	Leads() bool
 	// MemoryShort reports whether the node is near its limit of memory.
 	MemoryShort() bool
-	// NameBytes bounds the largest part of the filter of names.
+	// NameBytes bounds the filter of names.
 	NameBytes() int
 	// ReadStore runs read beside the loop, and then done on it.
 	ReadStore(read func(*storage.GroupState), done func())

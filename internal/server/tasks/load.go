@@ -90,7 +90,7 @@ func (c *Cache) LoadStep(loader *Loader) (done bool) {
 		c.openLastLive()
 	default:
 		c.loading = loading{}
-		c.scanNames()
+		c.scanNames(1)
 		return true
 	}
 	return false

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/pace"
 	"intentledger/internal/server/storage"
 )
 
@@ -15,8 +16,8 @@ import (
 // the store had when the cache was loaded. Tasks never leave the store, and whatever else changes the store
 // is followed by a Load. So an old task is never taken for new. A new one that passes for old only costs a read.
 type names struct {
-	layers [][]uint64 // Each is larger than the last. New names go into the last.
-	room   int        // for names in that one
+	layers []layer // Each is larger than the last. New names go into the last.
+	room   int     // for names in that one
 
 	unscanned []byte // where the scan goes on, or nil once the filter is whole
 	scanning  bool
@@ -28,50 +29,68 @@ const (
 	namesPerWord, bitsPerName = 4, 6
 	firstLayerWords           = 512
 	layerGrowth               = 4
-	// A filter that may not grow is overfilled this many times, and then mistakes about a third. After that it is given up.
-	mostOverfill = 4
+	// The last layer takes all the memory that is left, and any number of names. So it sets fewer bits. It mistakes
+	// 1 in 120 with 16 bits for each name, 1 in 6 with 4 bits, and half with 2.
+	bitsInLastLayer = 3
 	// A page of the scan holds the state's lane for about a millisecond.
 	scanPageKeys = 4096
+	// So many pages follow each save at most.
+	scanPagesAtOnce = 48
 )
 
+type layer struct {
+	words []uint64
+	bits  int // for each name
+}
+
 func newNames() *names {
-	return &names{layers: [][]uint64{make([]uint64, firstLayerWords)}, room: firstLayerWords * namesPerWord, unscanned: []byte{ledger.TaskTag}}
+	first := layer{make([]uint64, firstLayerWords), bitsPerName}
+	return &names{layers: []layer{first}, room: firstLayerWords * namesPerWord, unscanned: []byte{ledger.TaskTag}}
 }
 
 // place mixes the hash again, since its top bits are the same throughout a partition.
-func place(layer []uint64, hash uint64) (word *uint64, bits uint64) {
+func (l layer) place(hash uint64) (word *uint64, bits uint64) {
 	const golden = 0x9e3779b97f4a7c15
 	mixed := hash * golden
-	for range bitsPerName {
+	for range l.bits {
 		bits |= 1 << (mixed >> 58)
 		mixed <<= 6
 	}
-	return &layer[hash&uint64(len(layer)-1)], bits
+	return &l.words[uint64(uint32(hash))*uint64(len(l.words))>>32], bits
 }
 
 func (n *names) mayHave(hash uint64) bool {
-	for _, layer := range n.layers {
-		if word, bits := place(layer, hash); *word&bits == bits {
+	for _, l := range n.layers {
+		if word, bits := l.place(hash); *word&bits == bits {
 			return true
 		}
 	}
 	return false
 }
 
-// add returns false if the filter is too full to be of use.
-func (n *names) add(hash uint64, mostLayerBytes func() int) bool {
+func (n *names) add(hash uint64, mostBytes func() int) {
 	if n.mayHave(hash) {
-		return true
+		return
 	}
-	last := n.layers[len(n.layers)-1]
-	if words := len(last) * layerGrowth; n.room <= 0 && 8*words <= mostLayerBytes() {
-		last = make([]uint64, words)
-		n.layers, n.room = append(n.layers, last), words*namesPerWord
+	if n.room--; n.room == -1 {
+		n.grow(mostBytes() / 8)
 	}
-	word, bits := place(last, hash)
+	word, bits := n.layers[len(n.layers)-1].place(hash)
 	*word |= bits
-	n.room--
-	return -n.room < (mostOverfill-1)*len(last)*namesPerWord
+}
+
+// grow leaves room below 0 once there is to be no other layer.
+func (n *names) grow(mostWords int) {
+	left := mostWords
+	for _, l := range n.layers {
+		left -= len(l.words)
+	}
+	switch words := len(n.layers[len(n.layers)-1].words) * layerGrowth; {
+	case words <= left/8:
+		n.layers, n.room = append(n.layers, layer{make([]uint64, words), bitsPerName}), words*namesPerWord
+	case left > 0:
+		n.layers = append(n.layers, layer{make([]uint64, left), bitsInLastLayer})
+	}
 }
 
 // AtHand reports whether Get can return a task without reading the store.
@@ -82,21 +101,26 @@ func (c *Cache) neverStored(key ledger.Key) bool {
 }
 
 func (c *Cache) addName(hash uint64) {
-	if c.names != nil && !c.names.add(hash, c.owner.NameBytes) {
-		c.names = nil
+	if c.names != nil {
+		c.names.add(hash, c.owner.NameBytes)
 	}
 }
 
-// scanNames reads the next page. Each save calls it, so a partition that nobody writes to reads no more than one.
-func (c *Cache) scanNames() {
+// scanNames reads up to so many pages, and stops early if it should rest. Each save calls it, so a partition
+// that nobody writes to reads no more.
+func (c *Cache) scanNames(pages int) {
 	n := c.names
 	if n == nil || n.unscanned == nil || n.scanning {
 		return
 	}
 	n.scanning = true
 	var hashes []uint64
-	next := n.unscanned
-	c.owner.ReadStore(func(store *storage.GroupState) { hashes, next = readNames(store, next) }, func() {
+	var pacer *pace.Pacer
+	next, began := n.unscanned, c.owner.Now()
+	c.owner.ReadStore(func(store *storage.GroupState) {
+		hashes, next = readNames(store, next)
+		pacer = store.Pacer()
+	}, func() {
 		if c.names != n {
 			return
 		}
@@ -104,6 +128,9 @@ func (c *Cache) scanNames() {
 			c.addName(hash)
 		}
 		n.unscanned, n.scanning = next, false
+		if pacer.Book(pace.Names, c.owner.Now()-began) == 0 && pages > 1 {
+			c.scanNames(pages - 1)
+		}
 	})
 }
 

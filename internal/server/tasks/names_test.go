@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/storage"
 )
 
 func numbered(prefix string, i int) ledger.Key {
@@ -46,14 +47,35 @@ func TestNoStoredTaskIsEverTakenForNew(t *testing.T) {
 	}
 }
 
-func TestAFilterThatMayNotGrowIsGivenUp(t *testing.T) {
+func TestAFilterStaysWithinItsMemoryAndOfUse(t *testing.T) {
+	const mostBytes = 500_000
 	n, added := newNames(), 0
-	for ; n.add(ledger.RoutingHash(fmt.Sprint(added)), func() int { return 0 }); added++ {
-		if added > 100*firstLayerWords {
-			t.Fatal("it is never too full")
+	for _, c := range []struct{ bitsPerName, mostMistakes int }{{16, 30}, {8, 70}, {4, 220}} {
+		for ; added < mostBytes*8/c.bitsPerName; added++ {
+			n.add(ledger.RoutingHash(fmt.Sprint(added)), func() int { return mostBytes })
+		}
+		size, mistakes := 0, 0
+		for _, l := range n.layers {
+			size += 8 * len(l.words)
+		}
+		for i := range 1000 {
+			if !n.mayHave(ledger.RoutingHash(fmt.Sprint(i * added / 1000))) {
+				t.Fatal("a name is missing")
+			}
+			if n.mayHave(ledger.RoutingHash(fmt.Sprint("new", i))) {
+				mistakes++
+			}
+		}
+		if size > mostBytes || mistakes > c.mostMistakes {
+			t.Errorf("%d names take %d bytes, and %d of 1000 new ones pass for old", added, size, mistakes)
 		}
 	}
-	if len(n.layers) != 1 || added < firstLayerWords*namesPerWord {
-		t.Errorf("it took %d names, in %d layers", added, len(n.layers))
+}
+
+func TestTheStoreKnowsTheLedgersChunksAndTombstones(t *testing.T) {
+	task := numbered("trip", 1)
+	step := append(ledger.TaskPrefix(task), "sh12345678"...)
+	if !storage.IsChunk(ledger.ChunkKey(task, 7)) || storage.IsChunk(step) || !ledger.IsTombstone([]byte{storage.TombstoneTag}) {
+		t.Error("the two packages differ on how a task is stored")
 	}
 }

@@ -140,7 +140,7 @@ func (c *Cache) Saved() {
 	}
 	c.saving = c.saving[:0]
 	c.buffers.saved()
-	c.scanNames()
+	c.scanNames(scanPagesAtOnce)
 }
 
 // warmAhead prefetches the slot of a later task of the list, and the name of a nearer one.

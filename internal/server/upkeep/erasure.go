@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"time"
+
+	"intentledger/internal/server/pace"
 )
 
 // DefaultEraseWithin is how long a tombstoned task's payloads may stay in a node's files.
@@ -45,6 +47,7 @@ type erasure struct {
 	stateErased func() bool
 	lastSegment uint32 // Of those that the round must get rid of.
 	expireAt    time.Duration
+	reported    int64 // The bytes of the round that the pacer has heard of.
 
 	damagedSegment  uint32
 	expireDamagedAt time.Duration
@@ -74,6 +77,18 @@ func (u *Upkeep) tickErasure() {
 	}
 	u.expireDamagedSegments()
 	u.Disk.Log.Tidy()
+}
+
+func (u *Upkeep) reportErasure() {
+	switch e, state := &u.erasure, u.Disk.State; e.phase {
+	case erasureWaiting:
+		state.Pacer.Report(pace.Erasure, 0, 0, state.Erasure.OwedBytes())
+	case erasureRunning:
+		done, total := state.Erasure.Round.Bytes()
+		state.Pacer.Report(pace.Erasure, 0, max(done-e.reported, 0), total-done)
+		e.reported = done
+	default:
+	}
 }
 
 // erasureWait returns how long debts gather, for a state of that many bytes.
@@ -106,7 +121,7 @@ func (u *Upkeep) beginErasure() {
 	}, func() {
 		u.Log.Info("erasing deleted payloads from the node's files", "owed_for", e.age)
 		// Only now are all the entries in the log whose payloads the round covers.
-		e.lastSegment = u.Disk.Log.EndSegment()
+		e.lastSegment, e.reported = u.Disk.Log.EndSegment(), 0
 		e.phase, e.stateErased, e.expireAt = erasureRunning, stateErased, u.now+min(logGrace, spread/2)
 	})
 }
@@ -125,6 +140,7 @@ func (u *Upkeep) finishErasure() {
 		return u.Disk.State.Erasure.Finish()
 	}, func() {
 		e.phase = noErasureOwed
+		u.Disk.State.Pacer.Report(pace.Erasure, 0, 0, 0)
 		level := slog.LevelInfo
 		if age > u.EraseWithin {
 			level = slog.LevelWarn

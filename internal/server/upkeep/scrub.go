@@ -4,6 +4,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/pace"
 	"intentledger/internal/server/storage"
 )
 
@@ -34,7 +35,7 @@ type scrub struct {
 	phase       scrubPhase
 
 	stateTotal, stateLeft int64
-	logRead               int64
+	logRead, unreported   int64
 }
 
 type scrubPhase int
@@ -56,7 +57,7 @@ func (u *Upkeep) tickScrub() {
 	if s.phase == scrubResting {
 		s.phase, s.passBeganAt, s.logRead, s.stateLeft = scrubbingState, u.now, 0, s.stateTotal
 	}
-	s.working = true
+	s.working, s.stepAt = true, u.now
 	if s.phase == scrubbingState {
 		u.scrubState()
 	} else {
@@ -105,7 +106,10 @@ func (u *Upkeep) endScrubStep(bytes int64, finds []error, advanced bool) {
 		u.Log.Error("the scrub found damage", "error", damage)
 	}
 	s.record.Finds += uint64(len(finds))
-	s.stepAt = u.now + scrubPause(bytes, s.stateTotal+u.Disk.Log.Size(), u.ScrubEvery)
+	// A pass aims at half of its period, so the pacer may slow it by half.
+	pause := scrubPause(bytes, s.stateTotal+u.Disk.Log.Size(), u.ScrubEvery)
+	s.stepAt = u.now + min(max(pause, u.Disk.State.Pacer.Book(pace.Scrub, u.now-s.stepAt)), 2*pause)
+	s.unreported += bytes
 	if s.phase == scrubResting {
 		s.stepAt = s.passBeganAt + u.ScrubEvery
 	}
@@ -123,6 +127,15 @@ func (u *Upkeep) endScrubStep(bytes int64, finds []error, advanced bool) {
 		}
 		return u.Disk.State.Flush()
 	}, func() { s.working = false })
+}
+
+func (u *Upkeep) reportScrub() {
+	s, left := &u.scrub, int64(0)
+	if s.phase != scrubResting {
+		left = s.stateLeft + max(u.Disk.Log.Size()-s.logRead, 0)
+	}
+	u.Disk.State.Pacer.Report(pace.Scrub, 0, s.unreported, left)
+	s.unreported = 0
 }
 
 // scrubPause is the rest that follows a step.

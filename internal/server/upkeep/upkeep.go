@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/lanes"
 )
 
@@ -32,6 +33,7 @@ type Upkeep struct {
 	kept    kept
 
 	hasFormat3 bool
+	reportAt   time.Duration
 }
 
 // Tick starts whatever is due.
@@ -44,7 +46,25 @@ func (u *Upkeep) Tick(now time.Duration, unixMs int64) {
 	u.tickKept()
 	u.tickScrub()
 	u.tickErasure()
+	u.Disk.State.Pacer.Tick(now)
+	if now >= u.reportAt {
+		u.reportAt = now + time.Second
+		u.reportScrub()
+		u.reportErasure()
+	}
 }
 
 // ErasureAge is how long the oldest deleted payload has waited to be erased.
 func (u *Upkeep) ErasureAge() time.Duration { return u.erasure.age }
+
+// Jobs says what each kind of background work has left on this node.
+func (u *Upkeep) Jobs() (jobs []*v1.JobStatus) {
+	for _, b := range u.Disk.State.Pacer.Backlogs() {
+		job := &v1.JobStatus{Name: b.Job, Unit: b.Unit, Left: uint64(b.Left), Done: uint64(b.Done), EndsInMs: uint64(b.EndsIn.Milliseconds())}
+		if e := &u.erasure; b.Job == "erasure" && e.phase == erasureWaiting {
+			job.BeginsInMs, job.EndsInMs = uint64(max(e.wait-e.age, time.Millisecond).Milliseconds()), 0
+		}
+		jobs = append(jobs, job)
+	}
+	return jobs
+}

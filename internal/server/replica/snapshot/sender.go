@@ -2,6 +2,9 @@
 //
 // A leader only offers a snapshot. The follower pulls it a page at a time, at the pace of its own
 // disk, into a place apart, and shows Raft the offer once it has the whole.
+//
+// A snapshot holds only committed entries, so it outlasts its sender's term. The pull goes on from
+// that sender, and the new leader says whether its own log continues the snapshot.
 package snapshot
 
 import (
@@ -11,6 +14,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/bulk"
+	"intentledger/internal/server/pace"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -32,6 +36,8 @@ type Host interface {
 	MayPull() bool
 	// Transferring reports that a long transfer to or from a member is getting on.
 	Transferring(member uint64) bool
+	// Leader returns the replica's term, and who leads in it, or 0.
+	Leader() (id, term uint64)
 	// Matched returns how much of the log a follower has. It is false unless this replica leads that one.
 	Matched(follower uint64) (index uint64, leads bool)
 }
@@ -42,30 +48,41 @@ type Sender struct {
 	state     *storage.GroupState
 	pageBytes int
 
-	view      *storage.Export          // nil while nothing is on offer
+	view      *view                    // nil while nothing is on offer
+	former    *view                    // of an earlier term, while a follower still pulls it
 	views     uint64                   // how many there have been
 	viewedAt  time.Duration            // when Offer was last called
 	offeredAt map[uint64]time.Duration // or when that follower last asked for a page
-	pinned    uint64                   // the index of the view that a page was last read from
+	pinned    uint64                   // the index of the snapshot that a follower last asked about
 	pinnedAt  time.Duration
-	nextAsk   bulk.Wait // for the request that follows the last page
-	pulledBy  []uint64  // the followers that have asked for pages
+	pulledBy  []uint64 // the followers that have asked
+
+	restUntil time.Duration
+	resting   map[uint64]*wire.PageRequest // by follower
+}
+
+type view struct {
+	*storage.Export
+	number  uint64
+	term    uint64
+	nextAsk bulk.Wait // for the request that follows the last page
 }
 
 // NewSender returns a Sender with nothing on offer.
 func NewSender(host Host, state *storage.GroupState, pageBytes int) *Sender {
-	return &Sender{host: host, state: state, pageBytes: pageBytes, offeredAt: map[uint64]time.Duration{}}
+	return &Sender{host: host, state: state, pageBytes: pageBytes, offeredAt: map[uint64]time.Duration{}, resting: map[uint64]*wire.PageRequest{}}
 }
 
 // Offer returns the mark of a view that shows at least an index, as the state must. It keeps the
 // present view if it can, so that pulls under way go on.
 func (s *Sender) Offer(atLeast uint64) storage.Mark {
 	if s.view != nil && s.view.Mark().Index < atLeast {
-		s.Close()
+		s.close(&s.view)
 	}
 	if s.view == nil {
-		s.view = s.state.Export()
+		_, term := s.host.Leader()
 		s.views++
+		s.view = &view{Export: s.state.Export(), number: s.views, term: term}
 	}
 	s.viewedAt = s.host.Now()
 	return s.view.Mark()
@@ -74,34 +91,62 @@ func (s *Sender) Offer(atLeast uint64) storage.Mark {
 // Offered notes that a follower has been sent the offer.
 func (s *Sender) Offered(to uint64) { s.offeredAt[to] = s.host.Now() }
 
-// SendPage answers a request, unless it is for another index.
+// SendPage answers a request, unless it is for no view that is open.
 func (s *Sender) SendPage(to uint64, request *wire.PageRequest) {
-	view := s.view
-	if view == nil || request.Index != view.Mark().Index {
+	v := s.view
+	if v == nil || request.Term != v.term {
+		v = s.former
+	}
+	if v == nil || request.Term != v.term || request.Index != v.Mark().Index {
 		return
 	}
-	s.Offered(to)
-	s.pinned, s.pinnedAt, s.nextAsk = request.Index, s.host.Now(), bulk.WaitFrom(s.host.Now())
-	if !slices.Contains(s.pulledBy, to) {
-		s.pulledBy = append(s.pulledBy, to)
+	askedAt := s.host.Now()
+	renewOffer := func() {
+		if v == s.view {
+			s.Offered(to)
+		}
 	}
-	page := &wire.Page{Request: request, View: s.views, Config: view.Mark().Config}
+	renewOffer()
+	s.Keep(to, request.Index)
+	if v.nextAsk = bulk.WaitFrom(askedAt); askedAt < s.restUntil {
+		s.resting[to] = request.CloneVT()
+		return
+	}
+	delete(s.resting, to)
+	page := &wire.Page{Request: request, View: v.number, Config: v.Mark().Config}
 	s.host.Work(func() (err error) {
-		page.Data, page.Next, err = view.Page(request.Cursor, s.pageBytes)
+		page.Data, page.Next, err = v.Page(request.Cursor, s.pageBytes)
+		page.BytesLeft = uint64(v.Left(page.Next))
 		return err
 	}, func() {
-		s.Offered(to)
+		renewOffer()
+		now := s.host.Now()
+		s.restUntil = now + min(s.state.Pacer().Book(pace.Sending, now-askedAt), askAgainAfter/2)
 		s.host.Send(to, &wire.GroupMessage{Kind: &wire.GroupMessage_Page{Page: page}})
 	})
+}
+
+// Keep has the log kept for a follower that pulls a snapshot at an index.
+func (s *Sender) Keep(follower, index uint64) {
+	s.pinned, s.pinnedAt = index, s.host.Now()
+	if !slices.Contains(s.pulledBy, follower) {
+		s.pulledBy = append(s.pulledBy, follower)
+	}
 }
 
 // Tick returns the followers whose offers have lapsed. The view stays open a while longer, so that a
 // pull that was only slow can go on.
 func (s *Sender) Tick() (lapsed []uint64) {
-	if s.view == nil && len(s.offeredAt) == 0 {
+	if s.view == nil && s.former == nil && len(s.offeredAt) == 0 {
 		return nil
 	}
 	now := s.host.Now()
+	if now >= s.restUntil {
+		for _, id := range slices.Sorted(maps.Keys(s.resting)) {
+			s.SendPage(id, s.resting[id])
+		}
+		clear(s.resting)
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.offeredAt)) {
 		if now-s.offeredAt[id] > offerLapses {
 			lapsed = append(lapsed, id)
@@ -109,24 +154,32 @@ func (s *Sender) Tick() (lapsed []uint64) {
 		}
 	}
 	// Raft may hold an offer that has not been sent yet, and so is not in offeredAt.
-	onOffer := len(s.offeredAt) > 0 || now-s.viewedAt <= offerLapses
-	beingPulled := s.nextAsk.Silence(now, slices.ContainsFunc(s.pulledBy, s.host.Transferring)) <= abandonAfter
-	if !onOffer && !beingPulled {
-		s.Close()
+	if onOffer := len(s.offeredAt) > 0 || now-s.viewedAt <= offerLapses; !onOffer {
+		s.closeUnlessPulled(&s.view)
 	}
+	s.closeUnlessPulled(&s.former)
 	return lapsed
+}
+
+func (s *Sender) closeUnlessPulled(v **view) {
+	if *v != nil && (*v).nextAsk.Silence(s.host.Now(), slices.ContainsFunc(s.pulledBy, s.host.Transferring)) > abandonAfter {
+		s.close(v)
+	}
 }
 
 // Pinned is the index past which the log must be kept, or a follower would need a second snapshot
 // as soon as it had installed the first. It moves on with that follower, since an erasure may wait for it.
 func (s *Sender) Pinned() uint64 {
+	pinned := uint64(math.MaxUint64)
 	if s.view != nil {
-		return s.view.Mark().Index
+		pinned = s.view.Mark().Index
 	}
 	if s.host.Now()-s.pinnedAt >= pinFor {
-		s.pulledBy = nil
+		if s.view == nil && s.former == nil {
+			s.pulledBy = nil
+		}
+		return pinned
 	}
-	pinned := uint64(math.MaxUint64)
 	for _, follower := range s.pulledBy {
 		if matched, leads := s.host.Matched(follower); leads {
 			pinned = min(pinned, max(s.pinned, matched))
@@ -135,10 +188,23 @@ func (s *Sender) Pinned() uint64 {
 	return pinned
 }
 
-// Close ends the view, if there is one. The next Offer makes another.
+// EndTerm offers the view no more. A follower that has begun to pull it may go on.
+func (s *Sender) EndTerm() {
+	if s.closeUnlessPulled(&s.view); s.view != nil {
+		s.close(&s.former)
+		s.view, s.former = nil, s.view
+	}
+}
+
+// Close ends the views. The next Offer makes another.
 func (s *Sender) Close() {
-	if s.view != nil {
-		s.host.Work(s.view.Close, func() {})
-		s.view = nil
+	s.close(&s.view)
+	s.close(&s.former)
+}
+
+func (s *Sender) close(v **view) {
+	if *v != nil {
+		s.host.Work((*v).Close, func() {})
+		*v = nil
 	}
 }

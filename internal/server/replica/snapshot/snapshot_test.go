@@ -25,6 +25,8 @@ type pair struct {
 	receiver *Receiver
 
 	now       time.Duration
+	term      uint64
+	continues bool // The word of a later leader.
 	full      bool
 	matched   uint64
 	deposed   bool
@@ -35,7 +37,7 @@ type pair struct {
 }
 
 func newPair(t *testing.T) *pair {
-	p := &pair{t: t, now: time.Hour, onPage: func(*wire.Page) bool { return true }}
+	p := &pair{t: t, now: time.Hour, term: term, onPage: func(*wire.Page) bool { return true }}
 	open := func() *storage.GroupState {
 		disk, err := memdisk.New(1).Open(storage.Options{Retention: 1 << 20, SegmentSize: 1 << 16})
 		p.must(err)
@@ -70,6 +72,8 @@ func (p *pair) saveWithConfig(index uint64, value, config string) {
 func (p *pair) Now() time.Duration { return p.now }
 func (p *pair) MayPull() bool      { return !p.full }
 
+func (p *pair) Leader() (uint64, uint64) { return leader + 10*(p.term-term), p.term }
+
 func (p *pair) Transferring(uint64) bool { return false }
 
 func (p *pair) Matched(uint64) (uint64, bool) { return p.matched, !p.deposed }
@@ -81,9 +85,11 @@ func (p *pair) Work(work func() error, done func()) {
 	})
 }
 
-func (p *pair) Send(_ uint64, m *wire.GroupMessage) {
+func (p *pair) Send(to uint64, m *wire.GroupMessage) {
 	p.queue = append(p.queue, func() {
 		switch page := m.GetPage(); {
+		case m.GetPageRequest().GetPulledTerm() != 0:
+			p.receiver.ReceivePage(to, &wire.Page{Request: m.GetPageRequest(), Continues: p.continues}, p.install)
 		case page == nil:
 			p.requests++
 			p.sender.SendPage(follower, m.GetPageRequest())
@@ -93,7 +99,10 @@ func (p *pair) Send(_ uint64, m *wire.GroupMessage) {
 	})
 }
 
-func (p *pair) install(Offer) {
+func (p *pair) install(o Offer) {
+	if id, term := p.Leader(); o.From != id || o.Term != term {
+		p.t.Errorf("Raft is shown an offer of %d in term %d", o.From, o.Term)
+	}
 	p.receiver.Install(func(at storage.Mark) { p.installed = append(p.installed, at.Index) })
 }
 
@@ -192,22 +201,22 @@ func TestALostOrGarbledPageIsAskedForAgain(t *testing.T) {
 			t.Fatal("it is installed without a page")
 		}
 		p.now += askAgainAfter + 1
-		p.receiver.Tick(term)
+		p.receiver.Tick()
 	}
 	p.run()
 	p.expectInstalled(10, "first")
 }
 
-func TestAPullEndsWithItsLeadersTermOrSilence(t *testing.T) {
+func TestAPullEndsWithItsSendersSilence(t *testing.T) {
 	for _, c := range []struct {
 		term    uint64
 		silence time.Duration
 		goesOn  bool
-	}{{term, abandonAfter, true}, {term, abandonAfter + 1, false}, {term + 1, 0, false}} {
+	}{{term, abandonAfter, true}, {term, abandonAfter + 1, false}, {term + 1, abandonDeposedAfter + 1, false}} {
 		p := newPair(t)
 		p.receiver.Accept(p.offer(0))
-		p.now += c.silence
-		p.receiver.Tick(c.term)
+		p.now, p.term = p.now+c.silence, c.term
+		p.receiver.Tick()
 		p.run()
 		if (len(p.installed) == 1) != c.goesOn || p.receiver.Pulling() {
 			t.Errorf("%+v: the snapshots installed are at %v", c, p.installed)
@@ -215,14 +224,44 @@ func TestAPullEndsWithItsLeadersTermOrSilence(t *testing.T) {
 	}
 }
 
+func TestAPullOutlastsAnElectionIfTheNewLeadersLogContinuesIt(t *testing.T) {
+	for _, continues := range []bool{true, false} {
+		p := newPair(t)
+		p.receiver.Accept(p.offer(0))
+		p.step(6)
+		p.sender.EndTerm()
+		p.save(11, "second")
+		p.term, p.continues = term+1, continues
+		next := Offer{From: leader + 10, Term: term + 1, At: p.from.Mark()}
+		if p.receiver.Accept(next) {
+			t.Fatal("the new leader's offer starts the pull again")
+		}
+		if p.run(); len(p.installed) > 0 {
+			t.Fatal("it is installed without the new leader's word")
+		}
+		p.receiver.Tick()
+		p.run()
+		if postponed := p.receiver.Tick(); (postponed == nil) != continues || (len(p.installed) > 0) != continues {
+			t.Fatalf("the log continues it: %v; installed: %v; next to pull: %v", continues, p.installed, postponed)
+		}
+		if continues {
+			p.expectInstalled(10, "first")
+		}
+		p.now += abandonAfter + 1
+		if p.sender.Tick(); p.sender.former != nil {
+			t.Error("the former leader keeps its view, and so holds up erasure")
+		}
+	}
+}
+
 func TestAnOfferWaitsForRoom(t *testing.T) {
 	p := newPair(t)
 	p.full = true
-	if p.receiver.Accept(p.offer(0)) || p.receiver.Tick(term) != nil {
+	if p.receiver.Accept(p.offer(0)) || p.receiver.Tick() != nil {
 		t.Fatal("a node with no room pulls")
 	}
 	p.full = false
-	postponed := p.receiver.Tick(term)
+	postponed := p.receiver.Tick()
 	if postponed == nil || !p.receiver.Accept(*postponed) {
 		t.Fatal("the offer was forgotten")
 	}
