@@ -405,6 +405,7 @@ type NodeStatus struct {
 	Version       string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
 	Level         uint32                 `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"` // The highest that it knows.
 	Scrub         *ScrubStatus           `protobuf:"bytes,6,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	Jobs          []*JobStatus           `protobuf:"bytes,140,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +482,98 @@ func (x *NodeStatus) GetScrub() *ScrubStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetJobs() []*JobStatus {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// A kind of background work on one node.
+type JobStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // retention, erasure, scrub, backup or rebuild.
+	Unit          string                 `protobuf:"bytes,2,opt,name=unit,proto3" json:"unit,omitempty"` // tasks or bytes.
+	Left          uint64                 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	Done          uint64                 `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`                                 // Since the node started.
+	EndsInMs      uint64                 `protobuf:"varint,5,opt,name=ends_in_ms,json=endsInMs,proto3" json:"ends_in_ms,omitempty"`       // At its recent rate, or 0 if that is not known.
+	BeginsInMs    uint64                 `protobuf:"varint,6,opt,name=begins_in_ms,json=beginsInMs,proto3" json:"begins_in_ms,omitempty"` // If it is waiting for more work to gather.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobStatus) Reset() {
+	*x = JobStatus{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobStatus) ProtoMessage() {}
+
+func (x *JobStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
+func (*JobStatus) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *JobStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JobStatus) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
+func (x *JobStatus) GetLeft() uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *JobStatus) GetDone() uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *JobStatus) GetEndsInMs() uint64 {
+	if x != nil {
+		return x.EndsInMs
+	}
+	return 0
+}
+
+func (x *JobStatus) GetBeginsInMs() uint64 {
+	if x != nil {
+		return x.BeginsInMs
+	}
+	return 0
+}
+
 // A node reads all its files again and again, to find damage before a client does.
 type ScrubStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +586,7 @@ type ScrubStatus struct {
 
 func (x *ScrubStatus) Reset() {
 	*x = ScrubStatus{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +598,7 @@ func (x *ScrubStatus) String() string {
 func (*ScrubStatus) ProtoMessage() {}
 
 func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[5]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +611,7 @@ func (x *ScrubStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStatus.ProtoReflect.Descriptor instead.
 func (*ScrubStatus) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScrubStatus) GetProgress() float64 {
@@ -556,7 +649,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +661,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[6]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +674,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -641,7 +734,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +746,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[7]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +759,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaStatus) GetNode() uint64 {
@@ -731,7 +824,7 @@ type ProviderStatus struct {
 
 func (x *ProviderStatus) Reset() {
 	*x = ProviderStatus{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +836,7 @@ func (x *ProviderStatus) String() string {
 func (*ProviderStatus) ProtoMessage() {}
 
 func (x *ProviderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[8]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +849,7 @@ func (x *ProviderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProviderStatus.ProtoReflect.Descriptor instead.
 func (*ProviderStatus) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProviderStatus) GetNamespace() string {
@@ -804,7 +897,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +909,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[9]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +922,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VouchRequest) GetNode() string {
@@ -855,7 +948,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +960,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[10]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +973,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VouchResponse) GetRisks() []string {
@@ -904,7 +997,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1009,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[11]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1022,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseHoldRequest) GetAcceptDataLoss() bool {
@@ -972,7 +1065,7 @@ type ReleaseHoldResponse struct {
 
 func (x *ReleaseHoldResponse) Reset() {
 	*x = ReleaseHoldResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1077,7 @@ func (x *ReleaseHoldResponse) String() string {
 func (*ReleaseHoldResponse) ProtoMessage() {}
 
 func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[12]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1090,7 @@ func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseHoldResponse) GetPartitions() []uint32 {
@@ -1039,7 +1132,7 @@ type HoldID struct {
 
 func (x *HoldID) Reset() {
 	*x = HoldID{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1144,7 @@ func (x *HoldID) String() string {
 func (*HoldID) ProtoMessage() {}
 
 func (x *HoldID) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1157,7 @@ func (x *HoldID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldID.ProtoReflect.Descriptor instead.
 func (*HoldID) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HoldID) GetPartition() uint32 {
@@ -1091,7 +1184,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1196,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1209,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1141,7 +1234,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1246,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1259,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type RemoveRequest struct {
@@ -1178,7 +1271,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1283,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1296,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -1221,7 +1314,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1326,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1339,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type Key struct {
@@ -1266,7 +1359,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1371,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1384,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Key) GetName() string {
@@ -1364,7 +1457,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1469,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1482,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -1437,7 +1530,7 @@ type CreateKeyResponse struct {
 
 func (x *CreateKeyResponse) Reset() {
 	*x = CreateKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1542,7 @@ func (x *CreateKeyResponse) String() string {
 func (*CreateKeyResponse) ProtoMessage() {}
 
 func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1555,7 @@ func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateKeyResponse) GetKey() *Key {
@@ -1490,7 +1583,7 @@ type NarrowKeyRequest struct {
 
 func (x *NarrowKeyRequest) Reset() {
 	*x = NarrowKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1595,7 @@ func (x *NarrowKeyRequest) String() string {
 func (*NarrowKeyRequest) ProtoMessage() {}
 
 func (x *NarrowKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1608,7 @@ func (x *NarrowKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowKeyRequest.ProtoReflect.Descriptor instead.
 func (*NarrowKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NarrowKeyRequest) GetName() string {
@@ -1549,7 +1642,7 @@ type NarrowKeyResponse struct {
 
 func (x *NarrowKeyResponse) Reset() {
 	*x = NarrowKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1654,7 @@ func (x *NarrowKeyResponse) String() string {
 func (*NarrowKeyResponse) ProtoMessage() {}
 
 func (x *NarrowKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1667,7 @@ func (x *NarrowKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowKeyResponse.ProtoReflect.Descriptor instead.
 func (*NarrowKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NarrowKeyResponse) GetKey() *Key {
@@ -1603,7 +1696,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1708,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1721,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -1655,7 +1748,7 @@ type RevokeKeyResponse struct {
 
 func (x *RevokeKeyResponse) Reset() {
 	*x = RevokeKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1760,7 @@ func (x *RevokeKeyResponse) String() string {
 func (*RevokeKeyResponse) ProtoMessage() {}
 
 func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1773,7 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeKeyResponse) GetUnreached() []string {
@@ -1706,7 +1799,7 @@ type ConfirmKeyRequest struct {
 
 func (x *ConfirmKeyRequest) Reset() {
 	*x = ConfirmKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1811,7 @@ func (x *ConfirmKeyRequest) String() string {
 func (*ConfirmKeyRequest) ProtoMessage() {}
 
 func (x *ConfirmKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1824,7 @@ func (x *ConfirmKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmKeyRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmKeyRequest) GetName() string {
@@ -1749,7 +1842,7 @@ type ConfirmKeyResponse struct {
 
 func (x *ConfirmKeyResponse) Reset() {
 	*x = ConfirmKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1854,7 @@ func (x *ConfirmKeyResponse) String() string {
 func (*ConfirmKeyResponse) ProtoMessage() {}
 
 func (x *ConfirmKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1867,7 @@ func (x *ConfirmKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmKeyResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type ListKeysRequest struct {
@@ -1785,7 +1878,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1890,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1903,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type ListKeysResponse struct {
@@ -1822,7 +1915,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1927,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1940,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -1887,7 +1980,7 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\tproviders\x18\x06 \x03(\v2\x1f.intentledger.v1.ProviderStatusR\tproviders\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12\x14\n" +
 	"\x05level\x18\b \x01(\rR\x05level\x12\x12\n" +
-	"\x04held\x18\t \x01(\bR\x04held\"\xc7\x01\n" +
+	"\x04held\x18\t \x01(\bR\x04held\"\xf8\x01\n" +
 	"\n" +
 	"NodeStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x06member\x12\x0e\n" +
@@ -1895,7 +1988,17 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x05peers\x18\x03 \x01(\rR\x05peers\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\tR\aversion\x12\x14\n" +
 	"\x05level\x18\x05 \x01(\rR\x05level\x122\n" +
-	"\x05scrub\x18\x06 \x01(\v2\x1c.intentledger.v1.ScrubStatusR\x05scrub\"n\n" +
+	"\x05scrub\x18\x06 \x01(\v2\x1c.intentledger.v1.ScrubStatusR\x05scrub\x12/\n" +
+	"\x04jobs\x18\x8c\x01 \x03(\v2\x1a.intentledger.v1.JobStatusR\x04jobs\"\x9b\x01\n" +
+	"\tJobStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04unit\x18\x02 \x01(\tR\x04unit\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\x04R\x04left\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\x04R\x04done\x12\x1c\n" +
+	"\n" +
+	"ends_in_ms\x18\x05 \x01(\x04R\bendsInMs\x12 \n" +
+	"\fbegins_in_ms\x18\x06 \x01(\x04R\n" +
+	"beginsInMs\"n\n" +
 	"\vScrubStatus\x12\x1a\n" +
 	"\bprogress\x18\x01 \x01(\x01R\bprogress\x12-\n" +
 	"\x13last_finished_at_ms\x18\x02 \x01(\x03R\x10lastFinishedAtMs\x12\x14\n" +
@@ -2027,7 +2130,7 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_intentledger_v1_admin_proto_goTypes = []any{
 	(HoldState)(0),              // 0: intentledger.v1.HoldState
 	(Role)(0),                   // 1: intentledger.v1.Role
@@ -2036,85 +2139,87 @@ var file_intentledger_v1_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),       // 4: intentledger.v1.StatusRequest
 	(*StatusResponse)(nil),      // 5: intentledger.v1.StatusResponse
 	(*NodeStatus)(nil),          // 6: intentledger.v1.NodeStatus
-	(*ScrubStatus)(nil),         // 7: intentledger.v1.ScrubStatus
-	(*PartitionStatus)(nil),     // 8: intentledger.v1.PartitionStatus
-	(*ReplicaStatus)(nil),       // 9: intentledger.v1.ReplicaStatus
-	(*ProviderStatus)(nil),      // 10: intentledger.v1.ProviderStatus
-	(*VouchRequest)(nil),        // 11: intentledger.v1.VouchRequest
-	(*VouchResponse)(nil),       // 12: intentledger.v1.VouchResponse
-	(*ReleaseHoldRequest)(nil),  // 13: intentledger.v1.ReleaseHoldRequest
-	(*ReleaseHoldResponse)(nil), // 14: intentledger.v1.ReleaseHoldResponse
-	(*HoldID)(nil),              // 15: intentledger.v1.HoldID
-	(*DrainRequest)(nil),        // 16: intentledger.v1.DrainRequest
-	(*DrainResponse)(nil),       // 17: intentledger.v1.DrainResponse
-	(*RemoveRequest)(nil),       // 18: intentledger.v1.RemoveRequest
-	(*RemoveResponse)(nil),      // 19: intentledger.v1.RemoveResponse
-	(*Key)(nil),                 // 20: intentledger.v1.Key
-	(*CreateKeyRequest)(nil),    // 21: intentledger.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),   // 22: intentledger.v1.CreateKeyResponse
-	(*NarrowKeyRequest)(nil),    // 23: intentledger.v1.NarrowKeyRequest
-	(*NarrowKeyResponse)(nil),   // 24: intentledger.v1.NarrowKeyResponse
-	(*RevokeKeyRequest)(nil),    // 25: intentledger.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil),   // 26: intentledger.v1.RevokeKeyResponse
-	(*ConfirmKeyRequest)(nil),   // 27: intentledger.v1.ConfirmKeyRequest
-	(*ConfirmKeyResponse)(nil),  // 28: intentledger.v1.ConfirmKeyResponse
-	(*ListKeysRequest)(nil),     // 29: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),    // 30: intentledger.v1.ListKeysResponse
-	(*Member)(nil),              // 31: intentledger.v1.Member
-	(*Scope)(nil),               // 32: intentledger.v1.Scope
-	(*ListAuditRequest)(nil),    // 33: intentledger.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),   // 34: intentledger.v1.ListAuditResponse
+	(*JobStatus)(nil),           // 7: intentledger.v1.JobStatus
+	(*ScrubStatus)(nil),         // 8: intentledger.v1.ScrubStatus
+	(*PartitionStatus)(nil),     // 9: intentledger.v1.PartitionStatus
+	(*ReplicaStatus)(nil),       // 10: intentledger.v1.ReplicaStatus
+	(*ProviderStatus)(nil),      // 11: intentledger.v1.ProviderStatus
+	(*VouchRequest)(nil),        // 12: intentledger.v1.VouchRequest
+	(*VouchResponse)(nil),       // 13: intentledger.v1.VouchResponse
+	(*ReleaseHoldRequest)(nil),  // 14: intentledger.v1.ReleaseHoldRequest
+	(*ReleaseHoldResponse)(nil), // 15: intentledger.v1.ReleaseHoldResponse
+	(*HoldID)(nil),              // 16: intentledger.v1.HoldID
+	(*DrainRequest)(nil),        // 17: intentledger.v1.DrainRequest
+	(*DrainResponse)(nil),       // 18: intentledger.v1.DrainResponse
+	(*RemoveRequest)(nil),       // 19: intentledger.v1.RemoveRequest
+	(*RemoveResponse)(nil),      // 20: intentledger.v1.RemoveResponse
+	(*Key)(nil),                 // 21: intentledger.v1.Key
+	(*CreateKeyRequest)(nil),    // 22: intentledger.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),   // 23: intentledger.v1.CreateKeyResponse
+	(*NarrowKeyRequest)(nil),    // 24: intentledger.v1.NarrowKeyRequest
+	(*NarrowKeyResponse)(nil),   // 25: intentledger.v1.NarrowKeyResponse
+	(*RevokeKeyRequest)(nil),    // 26: intentledger.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil),   // 27: intentledger.v1.RevokeKeyResponse
+	(*ConfirmKeyRequest)(nil),   // 28: intentledger.v1.ConfirmKeyRequest
+	(*ConfirmKeyResponse)(nil),  // 29: intentledger.v1.ConfirmKeyResponse
+	(*ListKeysRequest)(nil),     // 30: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),    // 31: intentledger.v1.ListKeysResponse
+	(*Member)(nil),              // 32: intentledger.v1.Member
+	(*Scope)(nil),               // 33: intentledger.v1.Scope
+	(*ListAuditRequest)(nil),    // 34: intentledger.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),   // 35: intentledger.v1.ListAuditResponse
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
-	31, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
+	32, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
 	6,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
-	8,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
-	8,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
-	10, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	31, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
-	7,  // 6: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
-	9,  // 7: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
-	0,  // 8: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
-	15, // 9: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
-	15, // 10: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
-	1,  // 11: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
-	32, // 12: intentledger.v1.Key.scope:type_name -> intentledger.v1.Scope
-	1,  // 13: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
-	32, // 14: intentledger.v1.CreateKeyRequest.scope:type_name -> intentledger.v1.Scope
-	20, // 15: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	32, // 16: intentledger.v1.NarrowKeyRequest.scope:type_name -> intentledger.v1.Scope
-	20, // 17: intentledger.v1.NarrowKeyResponse.key:type_name -> intentledger.v1.Key
-	20, // 18: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
-	20, // 19: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
-	2,  // 20: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
-	4,  // 21: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
-	11, // 22: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	13, // 23: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
-	16, // 24: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
-	18, // 25: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	21, // 26: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	23, // 27: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
-	25, // 28: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	27, // 29: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
-	29, // 30: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	33, // 31: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
-	3,  // 32: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	5,  // 33: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	12, // 34: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	14, // 35: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
-	17, // 36: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	19, // 37: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	22, // 38: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	24, // 39: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
-	26, // 40: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	28, // 41: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
-	30, // 42: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	34, // 43: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
-	32, // [32:44] is the sub-list for method output_type
-	20, // [20:32] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
+	9,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
+	11, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
+	32, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	8,  // 6: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
+	7,  // 7: intentledger.v1.NodeStatus.jobs:type_name -> intentledger.v1.JobStatus
+	10, // 8: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
+	0,  // 9: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
+	16, // 10: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
+	16, // 11: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
+	1,  // 12: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
+	33, // 13: intentledger.v1.Key.scope:type_name -> intentledger.v1.Scope
+	1,  // 14: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
+	33, // 15: intentledger.v1.CreateKeyRequest.scope:type_name -> intentledger.v1.Scope
+	21, // 16: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
+	33, // 17: intentledger.v1.NarrowKeyRequest.scope:type_name -> intentledger.v1.Scope
+	21, // 18: intentledger.v1.NarrowKeyResponse.key:type_name -> intentledger.v1.Key
+	21, // 19: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
+	21, // 20: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	2,  // 21: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
+	4,  // 22: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
+	12, // 23: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
+	14, // 24: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
+	17, // 25: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	19, // 26: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	22, // 27: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	24, // 28: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
+	26, // 29: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	28, // 30: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
+	30, // 31: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	34, // 32: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
+	3,  // 33: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 34: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	13, // 35: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	15, // 36: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	18, // 37: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	20, // 38: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	23, // 39: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	25, // 40: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
+	27, // 41: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	29, // 42: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
+	31, // 43: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	35, // 44: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_admin_proto_init() }
@@ -2124,15 +2229,15 @@ func file_intentledger_v1_admin_proto_init() {
 	}
 	file_intentledger_v1_rights_proto_init()
 	file_intentledger_v1_stream_proto_init()
-	file_intentledger_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_intentledger_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
+	file_intentledger_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_intentledger_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_admin_proto_rawDesc), len(file_intentledger_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

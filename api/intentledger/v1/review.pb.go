@@ -2221,7 +2221,7 @@ var File_intentledger_v1_review_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\")\n" +
+	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1fintentledger/v1/retention.proto\")\n" +
 	"\x13DescribeTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\"\xdb\x01\n" +
 	"\x14DescribeTaskResponse\x12\x14\n" +
@@ -2440,7 +2440,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rWAIT_DISPUTED\x10\x0e\x12\x10\n" +
 	"\fWAIT_PENDING\x10\x0f\x12\x13\n" +
 	"\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n" +
-	"\x0eWAIT_LOOSE_END\x10\x112\xf7\x06\n" +
+	"\x0eWAIT_LOOSE_END\x10\x112\x9a\t\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +
 	"\n" +
@@ -2452,7 +2452,10 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n" +
 	"\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a\".intentledger.v1.CloseTaskResponse\x12I\n" +
 	"\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n" +
-	"\fFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
+	"\fFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponse\x12[\n" +
+	"\fGetRetention\x12$.intentledger.v1.GetRetentionRequest\x1a%.intentledger.v1.GetRetentionResponse\x12g\n" +
+	"\x10PreviewRetention\x12(.intentledger.v1.PreviewRetentionRequest\x1a).intentledger.v1.PreviewRetentionResponse\x12[\n" +
+	"\fSetRetention\x12$.intentledger.v1.SetRetentionRequest\x1a%.intentledger.v1.SetRetentionResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_intentledger_v1_review_proto_rawDescOnce sync.Once
@@ -2469,44 +2472,50 @@ func file_intentledger_v1_review_proto_rawDescGZIP() []byte {
 var file_intentledger_v1_review_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_intentledger_v1_review_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_intentledger_v1_review_proto_goTypes = []any{
-	(EventKind)(0),                // 0: intentledger.v1.EventKind
-	(Cause)(0),                    // 1: intentledger.v1.Cause
-	(Wait)(0),                     // 2: intentledger.v1.Wait
-	(*DescribeTaskRequest)(nil),   // 3: intentledger.v1.DescribeTaskRequest
-	(*DescribeTaskResponse)(nil),  // 4: intentledger.v1.DescribeTaskResponse
-	(*GetHistoryRequest)(nil),     // 5: intentledger.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 6: intentledger.v1.GetHistoryResponse
-	(*Event)(nil),                 // 7: intentledger.v1.Event
-	(*ListWaitingRequest)(nil),    // 8: intentledger.v1.ListWaitingRequest
-	(*ListWaitingResponse)(nil),   // 9: intentledger.v1.ListWaitingResponse
-	(*WaitingClaim)(nil),          // 10: intentledger.v1.WaitingClaim
-	(*CountWaitingRequest)(nil),   // 11: intentledger.v1.CountWaitingRequest
-	(*CountWaitingResponse)(nil),  // 12: intentledger.v1.CountWaitingResponse
-	(*Backlog)(nil),               // 13: intentledger.v1.Backlog
-	(*FindClaimRequest)(nil),      // 14: intentledger.v1.FindClaimRequest
-	(*FindClaimResponse)(nil),     // 15: intentledger.v1.FindClaimResponse
-	(*ListTasksRequest)(nil),      // 16: intentledger.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),     // 17: intentledger.v1.ListTasksResponse
-	(*TaskName)(nil),              // 18: intentledger.v1.TaskName
-	(*ListProvidersRequest)(nil),  // 19: intentledger.v1.ListProvidersRequest
-	(*ListProvidersResponse)(nil), // 20: intentledger.v1.ListProvidersResponse
-	(*CloseTaskRequest)(nil),      // 21: intentledger.v1.CloseTaskRequest
-	(*CloseTaskResponse)(nil),     // 22: intentledger.v1.CloseTaskResponse
-	(*Closure)(nil),               // 23: intentledger.v1.Closure
-	(*ImportRequest)(nil),         // 24: intentledger.v1.ImportRequest
-	(*ImportResponse)(nil),        // 25: intentledger.v1.ImportResponse
-	(*FenceAttemptRequest)(nil),   // 26: intentledger.v1.FenceAttemptRequest
-	(*FenceAttemptResponse)(nil),  // 27: intentledger.v1.FenceAttemptResponse
-	(*Claim)(nil),                 // 28: intentledger.v1.Claim
-	(Outcome)(0),                  // 29: intentledger.v1.Outcome
-	(*SetTaskRequest)(nil),        // 30: intentledger.v1.SetTaskRequest
-	(ClaimState)(0),               // 31: intentledger.v1.ClaimState
-	(*SetProviderRequest)(nil),    // 32: intentledger.v1.SetProviderRequest
-	(*Intent)(nil),                // 33: intentledger.v1.Intent
-	(*Need)(nil),                  // 34: intentledger.v1.Need
-	(*Follows)(nil),               // 35: intentledger.v1.Follows
-	(*Terms)(nil),                 // 36: intentledger.v1.Terms
-	(*Attempt)(nil),               // 37: intentledger.v1.Attempt
+	(EventKind)(0),                   // 0: intentledger.v1.EventKind
+	(Cause)(0),                       // 1: intentledger.v1.Cause
+	(Wait)(0),                        // 2: intentledger.v1.Wait
+	(*DescribeTaskRequest)(nil),      // 3: intentledger.v1.DescribeTaskRequest
+	(*DescribeTaskResponse)(nil),     // 4: intentledger.v1.DescribeTaskResponse
+	(*GetHistoryRequest)(nil),        // 5: intentledger.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),       // 6: intentledger.v1.GetHistoryResponse
+	(*Event)(nil),                    // 7: intentledger.v1.Event
+	(*ListWaitingRequest)(nil),       // 8: intentledger.v1.ListWaitingRequest
+	(*ListWaitingResponse)(nil),      // 9: intentledger.v1.ListWaitingResponse
+	(*WaitingClaim)(nil),             // 10: intentledger.v1.WaitingClaim
+	(*CountWaitingRequest)(nil),      // 11: intentledger.v1.CountWaitingRequest
+	(*CountWaitingResponse)(nil),     // 12: intentledger.v1.CountWaitingResponse
+	(*Backlog)(nil),                  // 13: intentledger.v1.Backlog
+	(*FindClaimRequest)(nil),         // 14: intentledger.v1.FindClaimRequest
+	(*FindClaimResponse)(nil),        // 15: intentledger.v1.FindClaimResponse
+	(*ListTasksRequest)(nil),         // 16: intentledger.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),        // 17: intentledger.v1.ListTasksResponse
+	(*TaskName)(nil),                 // 18: intentledger.v1.TaskName
+	(*ListProvidersRequest)(nil),     // 19: intentledger.v1.ListProvidersRequest
+	(*ListProvidersResponse)(nil),    // 20: intentledger.v1.ListProvidersResponse
+	(*CloseTaskRequest)(nil),         // 21: intentledger.v1.CloseTaskRequest
+	(*CloseTaskResponse)(nil),        // 22: intentledger.v1.CloseTaskResponse
+	(*Closure)(nil),                  // 23: intentledger.v1.Closure
+	(*ImportRequest)(nil),            // 24: intentledger.v1.ImportRequest
+	(*ImportResponse)(nil),           // 25: intentledger.v1.ImportResponse
+	(*FenceAttemptRequest)(nil),      // 26: intentledger.v1.FenceAttemptRequest
+	(*FenceAttemptResponse)(nil),     // 27: intentledger.v1.FenceAttemptResponse
+	(*Claim)(nil),                    // 28: intentledger.v1.Claim
+	(Outcome)(0),                     // 29: intentledger.v1.Outcome
+	(*SetTaskRequest)(nil),           // 30: intentledger.v1.SetTaskRequest
+	(ClaimState)(0),                  // 31: intentledger.v1.ClaimState
+	(*SetProviderRequest)(nil),       // 32: intentledger.v1.SetProviderRequest
+	(*Intent)(nil),                   // 33: intentledger.v1.Intent
+	(*Need)(nil),                     // 34: intentledger.v1.Need
+	(*Follows)(nil),                  // 35: intentledger.v1.Follows
+	(*Terms)(nil),                    // 36: intentledger.v1.Terms
+	(*Attempt)(nil),                  // 37: intentledger.v1.Attempt
+	(*GetRetentionRequest)(nil),      // 38: intentledger.v1.GetRetentionRequest
+	(*PreviewRetentionRequest)(nil),  // 39: intentledger.v1.PreviewRetentionRequest
+	(*SetRetentionRequest)(nil),      // 40: intentledger.v1.SetRetentionRequest
+	(*GetRetentionResponse)(nil),     // 41: intentledger.v1.GetRetentionResponse
+	(*PreviewRetentionResponse)(nil), // 42: intentledger.v1.PreviewRetentionResponse
+	(*SetRetentionResponse)(nil),     // 43: intentledger.v1.SetRetentionResponse
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	23, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
@@ -2543,18 +2552,24 @@ var file_intentledger_v1_review_proto_depIdxs = []int32{
 	21, // 31: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
 	24, // 32: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
 	26, // 33: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
-	4,  // 34: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 35: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 36: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 37: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
-	15, // 38: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
-	17, // 39: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
-	20, // 40: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	22, // 41: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	25, // 42: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	27, // 43: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
-	34, // [34:44] is the sub-list for method output_type
-	24, // [24:34] is the sub-list for method input_type
+	38, // 34: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
+	39, // 35: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
+	40, // 36: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
+	4,  // 37: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 38: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 39: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 40: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
+	15, // 41: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
+	17, // 42: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
+	20, // 43: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	22, // 44: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	25, // 45: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	27, // 46: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	41, // 47: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
+	42, // 48: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
+	43, // 49: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
+	37, // [37:50] is the sub-list for method output_type
+	24, // [24:37] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2567,6 +2582,7 @@ func file_intentledger_v1_review_proto_init() {
 	}
 	file_intentledger_v1_ledger_proto_init()
 	file_intentledger_v1_money_proto_init()
+	file_intentledger_v1_retention_proto_init()
 	file_intentledger_v1_review_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

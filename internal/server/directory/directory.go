@@ -242,6 +242,8 @@ func (d draft) change(c *wire.Command) *v1.Result {
 		d.noteFirstKey(kind.FirstKey)
 	case *wire.Command_Op:
 		return d.setProviderOnRecord(c.Namespace, kind.Op.GetSetProvider())
+	case *wire.Command_SetRetention:
+		return d.setRetention(kind.SetRetention)
 	case *wire.Command_WorkerSeen:
 		d.noteWorker(kind.WorkerSeen)
 	case *wire.Command_ProviderSpread:

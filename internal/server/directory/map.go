@@ -167,6 +167,7 @@ func (m *Map) Catalog() *v1.Catalog {
 		// The map has corrected what format 1 stored, such as a bound of 0, which a restore would refuse.
 		catalog.Providers = append(catalog.Providers, &v1.CatalogProvider{Namespace: p.Namespace, Settings: m.Settings(nameOf(p))})
 	}
+	catalog.Retentions = m.Retentions
 	for _, k := range m.Keys {
 		catalog.Keys = append(catalog.Keys, &v1.CatalogKey{Key: k.Key, Hash: k.Hash})
 	}

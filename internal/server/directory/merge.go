@@ -19,6 +19,9 @@ func (d draft) merge(c *wire.Directory, newer bool) {
 			d.Placements[group] = p.CloneVT()
 		}
 	}
+	for _, retention := range c.Retentions {
+		d.mergeRetention(retention, newer)
+	}
 	for _, key := range c.Keys {
 		d.mergeKey(key)
 	}

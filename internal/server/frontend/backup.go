@@ -33,10 +33,20 @@ func (b backupService) enter(ctx context.Context, cluster string) (*wire.Directo
 
 func (b backupService) enterPartition(ctx context.Context, cluster string, partition uint32) error {
 	d, err := b.enter(ctx, cluster)
-	if err == nil && (partition == directory.Group || int(partition) >= len(d.Placements)) {
+	if err != nil {
+		return err
+	}
+	return checkPartition(d, partition)
+}
+
+func checkPartition(d *wire.Directory, partition uint32) error {
+	switch {
+	case d == nil:
+		return errNoCluster
+	case partition == directory.Group || int(partition) >= len(d.Placements):
 		return connect.Errorf(connect.CodeInvalidArgument, "partition: must be 1 to %d, not %d", len(d.Placements)-1, partition)
 	}
-	return err
+	return nil
 }
 
 func (b backupService) ReadCatalog(ctx context.Context, r *v1.ReadCatalogRequest) (*v1.ReadCatalogResponse, error) {

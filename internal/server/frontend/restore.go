@@ -58,6 +58,9 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 		commands.Go(func() error { return b.restoreProvider(ctx, p) })
 	}
 	commands.Go(func() error { return b.s.audit(ctx, r.Catalog.GetAudit()...) })
+	for _, retention := range r.Catalog.GetRetentions() {
+		commands.Go(func() error { return b.restoreRetention(ctx, retention) })
+	}
 	for _, k := range r.Catalog.GetKeys() {
 		if b.s.keys == nil { // As in allKeys.
 			response.KeysSkipped++
@@ -83,7 +86,7 @@ func (b backupService) restoreProvider(ctx context.Context, p *v1.CatalogProvide
 }
 
 func checkCatalog(c *v1.Catalog) error {
-	if count := len(c.GetProviders()) + len(c.GetKeys()) + len(c.GetAudit()); count > maxRestoredAtOnce {
+	if count := len(c.GetProviders()) + len(c.GetKeys()) + len(c.GetAudit()) + len(c.GetRetentions()); count > maxRestoredAtOnce {
 		return fmt.Errorf("it has %d providers, keys and records; the limit is %d", count, maxRestoredAtOnce)
 	}
 	for _, p := range c.GetProviders() {

@@ -215,6 +215,7 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 	case cmd.GetSettlement() != nil:
 		return x.settle(cmd.GetSettlement())
 	case cmd.GetReview() != nil && request == nil:
+		x.closeIdle(cmd.GetReview().Idle)
 		return x.upkeep(cmd.GetReview().Seen)
 	}
 	panic(fmt.Sprintf("ledger: %T %T is not a write to a task", cmd.Kind, request))

@@ -17,11 +17,10 @@ const (
 	Sending // Reads snapshots for other nodes.
 	Rebuild // Receives snapshots.
 	Names   // Reads the stored tasks' names into a filter.
-	Expiry  // Looks for tasks whose namespace's retention period is over.
 	jobCount
 )
 
-var jobNames = [jobCount]string{"retention", "erasure", "scrub", "backup", "sending", "rebuild", "names", "expiry"}
+var jobNames = [jobCount]string{"retention", "erasure", "scrub", "backup", "sending", "rebuild", "names"}
 
 const (
 	// A job may run this far ahead of its bookings, since the Pacer hears the time only in each tick.

@@ -29,6 +29,10 @@ func (p *Partition) stamp() uint64 {
 }
 
 func (p *Partition) readBackup(q *call.Request) {
+	if q.Command.GetBackup().GetPreview() != nil {
+		p.previewRetention(q)
+		return
+	}
 	stamp := p.stamp()
 	answer := func(reply *wire.BackupReply, err error) {
 		if err != nil {
@@ -119,6 +123,9 @@ func readChunkPage(store *storage.GroupState, wanted *v1.ChunksWanted) *v1.Chunk
 		return nil
 	} else if err != nil {
 		panic(err) // As any other read of the store does.
+	}
+	if page.ByTime && page.Left == 0 { // What is written from now on comes by the log.
+		page.Next = nil
 	}
 	store.Report(pace.Backup, int64(len(page.Records)), page.Left)
 	return &v1.ChunkPage{Records: page.Records, Next: page.Next, BytesLeft: uint64(page.Left), Foreign: page.Foreign}

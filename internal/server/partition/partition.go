@@ -30,6 +30,8 @@ type Host interface {
 	DirectorySettings(p chores.Provider) *v1.SetProviderRequest
 	// DirectoryGeneration is that copy's. Versions of settings compare only within one.
 	DirectoryGeneration() uint64
+	// Retentions are the namespaces' periods, in that copy.
+	Retentions() []*v1.StoredRetention
 	// Send takes a command to whichever leader it is for. done is never called at once.
 	Send(command *wire.Command, done func(*wire.Reply))
 	// IdleBytes is how much memory a partition may spend on tasks with no work under way, with
@@ -138,6 +140,7 @@ func (p *Partition) Tick() {
 	p.waiters.tick(now)
 	p.lead.tickChores(now)
 	p.lead.sweepClosed(now)
+	p.lead.sweepIdle(now)
 }
 
 // Resumed says that the node was paused, and heard no renewals.

@@ -22,6 +22,8 @@ type sweep struct {
 	// The backlog is counted by a second cursor, which runs ahead.
 	counter []byte
 	left    int
+
+	idle idleSweep
 }
 
 const (

@@ -35,3 +35,5 @@ func TestTasksThatFallDueTogetherAreShrunkAPageAtATime(t *testing.T) {
 	leader.cutOff = false
 	g.until("every task has had its turn", func() bool { return leader.judged >= due })
 }
+
+func (partitionHost) Retentions() []*v1.StoredRetention { return nil }

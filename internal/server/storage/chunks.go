@@ -16,8 +16,9 @@ var ErrNotByTime = errors.New("the state does not have those changes in the orde
 // A ChunkPage is some of a group's chunks and tombstones, in no order.
 type ChunkPage struct {
 	Records []byte // For EachChunk.
-	Next    []byte // Nil after the last page.
+	Next    []byte // Nil if there was nothing more. The same cursor may find more later.
 	Left    int64  // About how many bytes the later pages hold.
+	ByTime  bool   // The records are in the order in which they were written. Such pages come last.
 	// Foreign says that the cursor came from another replica, or another opening of this one. The page is then empty.
 	Foreign bool
 }
@@ -27,11 +28,17 @@ type ChunkPage struct {
 // the history files in order, so a store that is not in the system's cache costs no seek for each task. LANE.
 func (g *GroupState) ReadChunks(after uint64, cursor []byte, maxBytes int) (page ChunkPage, err error) {
 	h, v := g.state.files, g.version.Load()
-	if h == nil || !h.enabled.Load() {
-		return page, ErrNotByTime
+	var files []historyFile
+	var wholeAfter uint64
+	var inline Reader = g.state.kv // A simulated one has every chunk so.
+	if h != nil {
+		if !h.enabled.Load() {
+			return page, ErrNotByTime
+		}
+		defer h.readers.enter().Done()
+		files, wholeAfter = h.filesOf(v.space)
+		inline = h.pebbleKV
 	}
-	defer h.readers.enter().Done()
-	files, wholeAfter := h.filesOf(v.space)
 	if after > 0 {
 		if wholeAfter == 0 || wholeAfter > after {
 			return page, ErrNotByTime
@@ -50,7 +57,7 @@ func (g *GroupState) ReadChunks(after uint64, cursor []byte, maxBytes int) (page
 	case len(cursor) > 0 && (len(cursor) <= sealSize || !slices.Equal(cursor, seal(cursor[sealSize:]))):
 		return ChunkPage{Foreign: true}, nil
 	case len(cursor) == 0 || cursor[sealSize] == atKeys:
-		page, err = h.readInline(v, d.rest, maxBytes)
+		page, err = v.readInline(inline, d.rest, maxBytes)
 		page.Next, page.Left = seal(page.Next), sizeOfFiles(files)
 		return page, err
 	default:
@@ -65,16 +72,19 @@ func (g *GroupState) ReadChunks(after uint64, cursor []byte, maxBytes int) (page
 		page.Records, err = h.withoutDead(f, records)
 	}
 	offset += int64(len(piece))
-	page.Next, page.Left = seal(f.cursorAt(offset).appendTo([]byte{atFiles})), sizeOfFiles(files[slices.Index(files, f):])-offset
+	if at = f.cursorAt(offset); f == files[len(files)-1] { // It may grow.
+		at = fileCursor{f.number, f.edition, offset}
+	}
+	page.Next, page.Left, page.ByTime = seal(at.appendTo([]byte{atFiles})), sizeOfFiles(files[slices.Index(files, f):])-offset, f.reach > 0
 	return page, err
 }
 
 // readInline returns the tombstones, and the chunks of format 2. It passes over the pointers.
-func (h *histories) readInline(v *version, from []byte, maxBytes int) (page ChunkPage, err error) {
+func (v *version) readInline(r Reader, from []byte, maxBytes int) (page ChunkPage, err error) {
 	const bytesPerKey = 64 // So a page of pointers takes about as long as one of a file.
 	page.Next = fileCursor{}.appendTo([]byte{atFiles})
 	keys := 0
-	err = v.scan(h.pebbleKV, KeyRange{Lo: from}, false, func(key, value []byte) bool {
+	err = v.scan(r, KeyRange{Lo: from}, false, func(key, value []byte) bool {
 		if keys++; keys > 1 && len(page.Records)+keys*bytesPerKey > maxBytes {
 			page.Next = append([]byte{atKeys}, key...)
 			return false

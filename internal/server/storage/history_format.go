@@ -49,6 +49,9 @@ func IsChunk(key []byte) bool {
 	return len(d.rest) == tailSize
 }
 
+// ChunkOffset returns where in its history the chunk under a key begins.
+func ChunkOffset(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
 // isStoredChunk is IsChunk for a key of the KV.
 func isStoredChunk(key []byte) bool {
 	return len(key) > prefixSize && key[0] == spacePrefix && IsChunk(key[prefixSize:])

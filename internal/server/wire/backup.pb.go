@@ -32,6 +32,7 @@ type Backup struct {
 	//	*Backup_Tasks
 	//	*Backup_Log
 	//	*Backup_Loss
+	//	*Backup_Preview
 	Kind          isBackup_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *Backup) GetLoss() *v1.ReportLossRequest {
 	return nil
 }
 
+func (x *Backup) GetPreview() *v1.PreviewRetentionRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Backup_Preview); ok {
+			return x.Preview
+		}
+	}
+	return nil
+}
+
 type isBackup_Kind interface {
 	isBackup_Kind()
 }
@@ -124,18 +134,25 @@ type Backup_Loss struct {
 	Loss *v1.ReportLossRequest `protobuf:"bytes,80,opt,name=loss,proto3,oneof"`
 }
 
+type Backup_Preview struct {
+	Preview *v1.PreviewRetentionRequest `protobuf:"bytes,140,opt,name=preview,proto3,oneof"` // It too reads one partition's store, a page at a time.
+}
+
 func (*Backup_Tasks) isBackup_Kind() {}
 
 func (*Backup_Log) isBackup_Kind() {}
 
 func (*Backup_Loss) isBackup_Kind() {}
 
+func (*Backup_Preview) isBackup_Kind() {}
+
 type BackupReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tasks         *v1.ReadTasksResponse  `protobuf:"bytes,1,opt,name=tasks,proto3" json:"tasks,omitempty"`
-	Log           *v1.ReadLogResponse    `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
-	Stamp         uint64                 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"`                          // The leader's. It also follows a Restore.
-	LossKnown     bool                   `protobuf:"varint,80,opt,name=loss_known,json=lossKnown,proto3" json:"loss_known,omitempty"` // After a report of a loss.
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Tasks         *v1.ReadTasksResponse        `protobuf:"bytes,1,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	Log           *v1.ReadLogResponse          `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	Stamp         uint64                       `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"` // The leader's. It also follows a Restore.
+	Preview       *v1.PreviewRetentionResponse `protobuf:"bytes,140,opt,name=preview,proto3" json:"preview,omitempty"`
+	LossKnown     bool                         `protobuf:"varint,80,opt,name=loss_known,json=lossKnown,proto3" json:"loss_known,omitempty"` // After a report of a loss.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +206,13 @@ func (x *BackupReply) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *BackupReply) GetPreview() *v1.PreviewRetentionResponse {
+	if x != nil {
+		return x.Preview
+	}
+	return nil
 }
 
 func (x *BackupReply) GetLossKnown() bool {
@@ -255,17 +279,19 @@ var File_wire_backup_proto protoreflect.FileDescriptor
 
 const file_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\"\xd8\x01\n" +
+	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\x1a\x1fintentledger/v1/retention.proto\"\x9f\x02\n" +
 	"\x06Backup\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x129\n" +
 	"\x05tasks\x18\x02 \x01(\v2!.intentledger.v1.ReadTasksRequestH\x00R\x05tasks\x123\n" +
 	"\x03log\x18\x03 \x01(\v2\x1f.intentledger.v1.ReadLogRequestH\x00R\x03log\x128\n" +
-	"\x04loss\x18P \x01(\v2\".intentledger.v1.ReportLossRequestH\x00R\x04lossB\x06\n" +
-	"\x04kind\"\xb0\x01\n" +
+	"\x04loss\x18P \x01(\v2\".intentledger.v1.ReportLossRequestH\x00R\x04loss\x12E\n" +
+	"\apreview\x18\x8c\x01 \x01(\v2(.intentledger.v1.PreviewRetentionRequestH\x00R\apreviewB\x06\n" +
+	"\x04kind\"\xf6\x01\n" +
 	"\vBackupReply\x128\n" +
 	"\x05tasks\x18\x01 \x01(\v2\".intentledger.v1.ReadTasksResponseR\x05tasks\x122\n" +
 	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03log\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12\x1d\n" +
+	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12D\n" +
+	"\apreview\x18\x8c\x01 \x01(\v2).intentledger.v1.PreviewRetentionResponseR\apreview\x12\x1d\n" +
 	"\n" +
 	"loss_known\x18P \x01(\bR\tlossKnown\"Q\n" +
 	"\bNodeLoad\x12 \n" +
@@ -287,26 +313,30 @@ func file_wire_backup_proto_rawDescGZIP() []byte {
 
 var file_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_wire_backup_proto_goTypes = []any{
-	(*Backup)(nil),               // 0: intentledger.wire.Backup
-	(*BackupReply)(nil),          // 1: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),             // 2: intentledger.wire.NodeLoad
-	(*v1.ReadTasksRequest)(nil),  // 3: intentledger.v1.ReadTasksRequest
-	(*v1.ReadLogRequest)(nil),    // 4: intentledger.v1.ReadLogRequest
-	(*v1.ReportLossRequest)(nil), // 5: intentledger.v1.ReportLossRequest
-	(*v1.ReadTasksResponse)(nil), // 6: intentledger.v1.ReadTasksResponse
-	(*v1.ReadLogResponse)(nil),   // 7: intentledger.v1.ReadLogResponse
+	(*Backup)(nil),                      // 0: intentledger.wire.Backup
+	(*BackupReply)(nil),                 // 1: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),                    // 2: intentledger.wire.NodeLoad
+	(*v1.ReadTasksRequest)(nil),         // 3: intentledger.v1.ReadTasksRequest
+	(*v1.ReadLogRequest)(nil),           // 4: intentledger.v1.ReadLogRequest
+	(*v1.ReportLossRequest)(nil),        // 5: intentledger.v1.ReportLossRequest
+	(*v1.PreviewRetentionRequest)(nil),  // 6: intentledger.v1.PreviewRetentionRequest
+	(*v1.ReadTasksResponse)(nil),        // 7: intentledger.v1.ReadTasksResponse
+	(*v1.ReadLogResponse)(nil),          // 8: intentledger.v1.ReadLogResponse
+	(*v1.PreviewRetentionResponse)(nil), // 9: intentledger.v1.PreviewRetentionResponse
 }
 var file_wire_backup_proto_depIdxs = []int32{
 	3, // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
 	4, // 1: intentledger.wire.Backup.log:type_name -> intentledger.v1.ReadLogRequest
 	5, // 2: intentledger.wire.Backup.loss:type_name -> intentledger.v1.ReportLossRequest
-	6, // 3: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
-	7, // 4: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: intentledger.wire.Backup.preview:type_name -> intentledger.v1.PreviewRetentionRequest
+	7, // 4: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
+	8, // 5: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
+	9, // 6: intentledger.wire.BackupReply.preview:type_name -> intentledger.v1.PreviewRetentionResponse
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_backup_proto_init() }
@@ -318,6 +348,7 @@ func file_wire_backup_proto_init() {
 		(*Backup_Tasks)(nil),
 		(*Backup_Log)(nil),
 		(*Backup_Loss)(nil),
+		(*Backup_Preview)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

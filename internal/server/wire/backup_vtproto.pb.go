@@ -86,6 +86,23 @@ func (m *Backup_Loss) CloneVT() isBackup_Kind {
 	return r
 }
 
+func (m *Backup_Preview) CloneVT() isBackup_Kind {
+	if m == nil {
+		return (*Backup_Preview)(nil)
+	}
+	r := new(Backup_Preview)
+	if rhs := m.Preview; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *v1.PreviewRetentionRequest
+		}); ok {
+			r.Preview = vtpb.CloneVT()
+		} else {
+			r.Preview = proto.Clone(rhs).(*v1.PreviewRetentionRequest)
+		}
+	}
+	return r
+}
+
 func (m *BackupReply) CloneVT() *BackupReply {
 	if m == nil {
 		return (*BackupReply)(nil)
@@ -105,6 +122,15 @@ func (m *BackupReply) CloneVT() *BackupReply {
 			r.Log = vtpb.CloneVT()
 		} else {
 			r.Log = proto.Clone(rhs).(*v1.ReadLogResponse)
+		}
+	}
+	if rhs := m.Preview; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *v1.PreviewRetentionResponse
+		}); ok {
+			r.Preview = vtpb.CloneVT()
+		} else {
+			r.Preview = proto.Clone(rhs).(*v1.PreviewRetentionResponse)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -256,6 +282,37 @@ func (this *Backup_Loss) EqualVT(thatIface isBackup_Kind) bool {
 	return true
 }
 
+func (this *Backup_Preview) EqualVT(thatIface isBackup_Kind) bool {
+	that, ok := thatIface.(*Backup_Preview)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Preview, that.Preview; p != q {
+		if p == nil {
+			p = &v1.PreviewRetentionRequest{}
+		}
+		if q == nil {
+			q = &v1.PreviewRetentionRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*v1.PreviewRetentionRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *BackupReply) EqualVT(that *BackupReply) bool {
 	if this == that {
 		return true
@@ -284,6 +341,15 @@ func (this *BackupReply) EqualVT(that *BackupReply) bool {
 		return false
 	}
 	if this.LossKnown != that.LossKnown {
+		return false
+	}
+	if equal, ok := interface{}(this.Preview).(interface {
+		EqualVT(*v1.PreviewRetentionResponse) bool
+	}); ok {
+		if !equal.EqualVT(that.Preview) {
+			return false
+		}
+	} else if !proto.Equal(this.Preview, that.Preview) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -474,6 +540,45 @@ func (m *Backup_Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Backup_Preview) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Backup_Preview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Preview != nil {
+		if vtmsg, ok := interface{}(m.Preview).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Preview)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *BackupReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -503,6 +608,30 @@ func (m *BackupReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Preview != nil {
+		if vtmsg, ok := interface{}(m.Preview).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Preview)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.LossKnown {
 		i--
@@ -688,6 +817,26 @@ func (m *Backup_Loss) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Backup_Preview) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Preview != nil {
+		if size, ok := interface{}(m.Preview).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Preview)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *BackupReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -719,6 +868,16 @@ func (m *BackupReply) SizeVT() (n int) {
 	}
 	if m.LossKnown {
 		n += 3
+	}
+	if m.Preview != nil {
+		if size, ok := interface{}(m.Preview).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Preview)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -959,6 +1118,63 @@ func (m *Backup) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Backup_Loss{Loss: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preview", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Backup_Preview); ok {
+				if unmarshal, ok := interface{}(oneof.Preview).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Preview); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.PreviewRetentionRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &Backup_Preview{Preview: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1128,6 +1344,50 @@ func (m *BackupReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LossKnown = bool(v != 0)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preview", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Preview == nil {
+				m.Preview = &v1.PreviewRetentionResponse{}
+			}
+			if unmarshal, ok := interface{}(m.Preview).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Preview); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1458,6 +1718,63 @@ func (m *Backup) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Backup_Loss{Loss: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preview", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Backup_Preview); ok {
+				if unmarshal, ok := interface{}(oneof.Preview).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Preview); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.PreviewRetentionRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &Backup_Preview{Preview: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1627,6 +1944,50 @@ func (m *BackupReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LossKnown = bool(v != 0)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preview", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Preview == nil {
+				m.Preview = &v1.PreviewRetentionResponse{}
+			}
+			if unmarshal, ok := interface{}(m.Preview).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Preview); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,6 +56,7 @@ type Command struct {
 	//	*Command_ConfirmKey
 	//	*Command_NarrowKey
 	//	*Command_PutAudit
+	//	*Command_SetRetention
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
@@ -350,6 +351,15 @@ func (x *Command) GetPutAudit() *v1.ListAuditResponse {
 	return nil
 }
 
+func (x *Command) GetSetRetention() *v1.StoredRetention {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetRetention); ok {
+			return x.SetRetention
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetInit() *v1.InitRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Init); ok {
@@ -551,6 +561,10 @@ type Command_PutAudit struct {
 	PutAudit *v1.ListAuditResponse `protobuf:"bytes,128,opt,name=put_audit,json=putAudit,proto3,oneof"` // Of a backup, or of changes that partitions have made.
 }
 
+type Command_SetRetention struct {
+	SetRetention *v1.StoredRetention `protobuf:"bytes,140,opt,name=set_retention,json=setRetention,proto3,oneof"` // With the version that it replaces.
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -631,6 +645,8 @@ func (*Command_ConfirmKey) isCommand_Kind() {}
 func (*Command_NarrowKey) isCommand_Kind() {}
 
 func (*Command_PutAudit) isCommand_Kind() {}
+
+func (*Command_SetRetention) isCommand_Kind() {}
 
 func (*Command_Init) isCommand_Kind() {}
 
@@ -1549,7 +1565,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xb6\x10\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\x80\x11\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1584,7 +1600,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"confirmKey\x12B\n" +
 	"\n" +
 	"narrow_key\x18\x7f \x01(\v2!.intentledger.v1.NarrowKeyRequestH\x00R\tnarrowKey\x12B\n" +
-	"\tput_audit\x18\x80\x01 \x01(\v2\".intentledger.v1.ListAuditResponseH\x00R\bputAudit\x122\n" +
+	"\tput_audit\x18\x80\x01 \x01(\v2\".intentledger.v1.ListAuditResponseH\x00R\bputAudit\x12H\n" +
+	"\rset_retention\x18\x8c\x01 \x01(\v2 .intentledger.v1.StoredRetentionH\x00R\fsetRetention\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
@@ -1714,26 +1731,27 @@ var file_wire_command_proto_goTypes = []any{
 	(*v1.RemoveRequest)(nil),       // 24: intentledger.v1.RemoveRequest
 	(*v1.NarrowKeyRequest)(nil),    // 25: intentledger.v1.NarrowKeyRequest
 	(*v1.ListAuditResponse)(nil),   // 26: intentledger.v1.ListAuditResponse
-	(*v1.InitRequest)(nil),         // 27: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),       // 28: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),        // 29: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),    // 30: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),  // 31: intentledger.v1.ReleaseHoldRequest
-	(*v1.Scope)(nil),               // 32: intentledger.v1.Scope
-	(*v1.Result)(nil),              // 33: intentledger.v1.Result
-	(*AnnouncementAck)(nil),        // 34: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),              // 35: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),        // 36: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),      // 37: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),       // 38: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),   // 39: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil), // 40: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),            // 41: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),            // 42: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),               // 43: intentledger.wire.NodeLoad
-	(*v1.Attempt)(nil),             // 44: intentledger.v1.Attempt
-	(*v1.Finding)(nil),             // 45: intentledger.v1.Finding
-	(*Placement)(nil),              // 46: intentledger.wire.Placement
+	(*v1.StoredRetention)(nil),     // 27: intentledger.v1.StoredRetention
+	(*v1.InitRequest)(nil),         // 28: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),       // 29: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),        // 30: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),    // 31: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),  // 32: intentledger.v1.ReleaseHoldRequest
+	(*v1.Scope)(nil),               // 33: intentledger.v1.Scope
+	(*v1.Result)(nil),              // 34: intentledger.v1.Result
+	(*AnnouncementAck)(nil),        // 35: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),              // 36: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),        // 37: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),      // 38: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),       // 39: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),   // 40: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil), // 41: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),            // 42: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),            // 43: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),               // 44: intentledger.wire.NodeLoad
+	(*v1.Attempt)(nil),             // 45: intentledger.v1.Attempt
+	(*v1.Finding)(nil),             // 46: intentledger.v1.Finding
+	(*Placement)(nil),              // 47: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1760,35 +1778,36 @@ var file_wire_command_proto_depIdxs = []int32{
 	13, // 21: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
 	25, // 22: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
 	26, // 23: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
-	27, // 24: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	28, // 25: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	29, // 26: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	30, // 27: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 28: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	31, // 29: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	32, // 30: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
-	33, // 31: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	34, // 32: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	35, // 33: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	36, // 34: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	37, // 35: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	38, // 36: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	39, // 37: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	40, // 38: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	41, // 39: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	42, // 40: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	43, // 41: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	20, // 42: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	0,  // 43: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	44, // 44: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	45, // 45: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 46: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	46, // 47: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	27, // 24: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
+	28, // 25: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	29, // 26: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	30, // 27: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	31, // 28: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 29: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	32, // 30: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	33, // 31: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
+	34, // 32: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	35, // 33: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	36, // 34: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	37, // 35: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	38, // 36: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	39, // 37: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	40, // 38: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	41, // 39: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	42, // 40: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	43, // 41: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	44, // 42: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	20, // 43: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	0,  // 44: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	45, // 45: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	46, // 46: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 47: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	47, // 48: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1828,6 +1847,7 @@ func file_wire_command_proto_init() {
 		(*Command_ConfirmKey)(nil),
 		(*Command_NarrowKey)(nil),
 		(*Command_PutAudit)(nil),
+		(*Command_SetRetention)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),

@@ -83,6 +83,7 @@ type Directory struct {
 	Placements []*Placement           `protobuf:"bytes,4,rep,name=placements,proto3" json:"placements,omitempty"` // By Raft group. The first is the directory's own.
 	Providers  []*Provider            `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"`
 	Keys       []*StoredKey           `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	Retentions []*v1.StoredRetention  `protobuf:"bytes,140,rep,name=retentions,proto3" json:"retentions,omitempty"` // From level 5.
 	// The runs of the processes that Init counted on. Only they may start a replica with
 	// no history; any other node without data has lost it.
 	Founders      []uint64 `protobuf:"fixed64,8,rep,packed,name=founders,proto3" json:"founders,omitempty"`
@@ -168,6 +169,13 @@ func (x *Directory) GetProviders() []*Provider {
 func (x *Directory) GetKeys() []*StoredKey {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Directory) GetRetentions() []*v1.StoredRetention {
+	if x != nil {
+		return x.Retentions
 	}
 	return nil
 }
@@ -655,7 +663,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xfb\x04\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xbe\x05\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -664,7 +672,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"placements\x18\x04 \x03(\v2\x1c.intentledger.wire.PlacementR\n" +
 	"placements\x129\n" +
 	"\tproviders\x18\x06 \x03(\v2\x1b.intentledger.wire.ProviderR\tproviders\x120\n" +
-	"\x04keys\x18\a \x03(\v2\x1c.intentledger.wire.StoredKeyR\x04keys\x12\x1a\n" +
+	"\x04keys\x18\a \x03(\v2\x1c.intentledger.wire.StoredKeyR\x04keys\x12A\n" +
+	"\n" +
+	"retentions\x18\x8c\x01 \x03(\v2 .intentledger.v1.StoredRetentionR\n" +
+	"retentions\x12\x1a\n" +
 	"\bfounders\x18\b \x03(\x06R\bfounders\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12%\n" +
 	"\x0efounding_level\x18\n" +
@@ -743,27 +754,29 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Provider)(nil),              // 6: intentledger.wire.Provider
 	(*StoredKey)(nil),             // 7: intentledger.wire.StoredKey
 	(*v1.Member)(nil),             // 8: intentledger.v1.Member
-	(*v1.AuditRecord)(nil),        // 9: intentledger.v1.AuditRecord
-	(*v1.SetProviderRequest)(nil), // 10: intentledger.v1.SetProviderRequest
-	(*v1.Key)(nil),                // 11: intentledger.v1.Key
+	(*v1.StoredRetention)(nil),    // 9: intentledger.v1.StoredRetention
+	(*v1.AuditRecord)(nil),        // 10: intentledger.v1.AuditRecord
+	(*v1.SetProviderRequest)(nil), // 11: intentledger.v1.SetProviderRequest
+	(*v1.Key)(nil),                // 12: intentledger.v1.Key
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
 	5,  // 1: intentledger.wire.Directory.placements:type_name -> intentledger.wire.Placement
 	6,  // 2: intentledger.wire.Directory.providers:type_name -> intentledger.wire.Provider
 	7,  // 3: intentledger.wire.Directory.keys:type_name -> intentledger.wire.StoredKey
-	2,  // 4: intentledger.wire.Directory.merged:type_name -> intentledger.wire.Versions
-	3,  // 5: intentledger.wire.Directory.first_keys:type_name -> intentledger.wire.FirstKeyUse
-	9,  // 6: intentledger.wire.Directory.audit:type_name -> intentledger.v1.AuditRecord
-	1,  // 7: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
-	10, // 8: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
-	0,  // 9: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
-	11, // 10: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 4: intentledger.wire.Directory.retentions:type_name -> intentledger.v1.StoredRetention
+	2,  // 5: intentledger.wire.Directory.merged:type_name -> intentledger.wire.Versions
+	3,  // 6: intentledger.wire.Directory.first_keys:type_name -> intentledger.wire.FirstKeyUse
+	10, // 7: intentledger.wire.Directory.audit:type_name -> intentledger.v1.AuditRecord
+	1,  // 8: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
+	11, // 9: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
+	0,  // 10: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
+	12, // 11: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

@@ -18,6 +18,8 @@ func (x *Command) Level() uint32 {
 	switch {
 	case x.Kind == nil, x.GetOp() != nil && x.GetOp().Request == nil, x.GetReview() != nil && x.GetReview().Kind == nil:
 		return UnknownLevel
+	case x.GetSetRetention() != nil, x.GetBackup().GetPreview() != nil:
+		return MoneyLevel
 	case newInRecovery(x), limitsRights(x):
 		return MoneyLevel
 	case namesTurn(x.GetOp()), statesInput(x.GetOp()), x.statesMoney(), setsDeadline(x):

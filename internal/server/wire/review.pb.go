@@ -43,6 +43,7 @@ type Review struct {
 	TokenIsShared bool `protobuf:"varint,9,opt,name=token_is_shared,json=tokenIsShared,proto3" json:"token_is_shared,omitempty"`
 	// With an upkeep: the time that counts towards a retention period. With none, all does.
 	Seen          *SeenTime `protobuf:"bytes,12,opt,name=seen,proto3" json:"seen,omitempty"`
+	Idle          *Idle     `protobuf:"bytes,140,opt,name=idle,proto3" json:"idle,omitempty"` // With an upkeep.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +189,13 @@ func (x *Review) GetSeen() *SeenTime {
 	return nil
 }
 
+func (x *Review) GetIdle() *Idle {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
+}
+
 type isReview_Kind interface {
 	isReview_Kind()
 }
@@ -255,6 +263,51 @@ func (*Review_Backlogs) isReview_Kind() {}
 
 func (*Review_Names) isReview_Kind() {}
 
+// The namespace's retention period is over for a task, unless it has changed since it was examined.
+type Idle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"` // Of its history then.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Idle) Reset() {
+	*x = Idle{}
+	mi := &file_wire_review_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Idle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Idle) ProtoMessage() {}
+
+func (x *Idle) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_review_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Idle.ProtoReflect.Descriptor instead.
+func (*Idle) Descriptor() ([]byte, []int) {
+	return file_wire_review_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Idle) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Asks the partition at the token's route for the claim that has it, in any task of the namespace.
 type TokenQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -266,7 +319,7 @@ type TokenQuery struct {
 
 func (x *TokenQuery) Reset() {
 	*x = TokenQuery{}
-	mi := &file_wire_review_proto_msgTypes[1]
+	mi := &file_wire_review_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +331,7 @@ func (x *TokenQuery) String() string {
 func (*TokenQuery) ProtoMessage() {}
 
 func (x *TokenQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[1]
+	mi := &file_wire_review_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +344,7 @@ func (x *TokenQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenQuery.ProtoReflect.Descriptor instead.
 func (*TokenQuery) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{1}
+	return file_wire_review_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TokenQuery) GetToken() string {
@@ -318,7 +371,7 @@ type BacklogQuery struct {
 
 func (x *BacklogQuery) Reset() {
 	*x = BacklogQuery{}
-	mi := &file_wire_review_proto_msgTypes[2]
+	mi := &file_wire_review_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +383,7 @@ func (x *BacklogQuery) String() string {
 func (*BacklogQuery) ProtoMessage() {}
 
 func (x *BacklogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[2]
+	mi := &file_wire_review_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +396,7 @@ func (x *BacklogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogQuery.ProtoReflect.Descriptor instead.
 func (*BacklogQuery) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{2}
+	return file_wire_review_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BacklogQuery) GetPending() bool {
@@ -376,7 +429,7 @@ type ReviewReply struct {
 
 func (x *ReviewReply) Reset() {
 	*x = ReviewReply{}
-	mi := &file_wire_review_proto_msgTypes[3]
+	mi := &file_wire_review_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +441,7 @@ func (x *ReviewReply) String() string {
 func (*ReviewReply) ProtoMessage() {}
 
 func (x *ReviewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[3]
+	mi := &file_wire_review_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +454,7 @@ func (x *ReviewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewReply.ProtoReflect.Descriptor instead.
 func (*ReviewReply) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{3}
+	return file_wire_review_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReviewReply) GetTask() *v1.DescribeTaskResponse {
@@ -474,7 +527,7 @@ type NameQuery struct {
 
 func (x *NameQuery) Reset() {
 	*x = NameQuery{}
-	mi := &file_wire_review_proto_msgTypes[4]
+	mi := &file_wire_review_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +539,7 @@ func (x *NameQuery) String() string {
 func (*NameQuery) ProtoMessage() {}
 
 func (x *NameQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[4]
+	mi := &file_wire_review_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +552,7 @@ func (x *NameQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameQuery.ProtoReflect.Descriptor instead.
 func (*NameQuery) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{4}
+	return file_wire_review_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NameQuery) GetPrefix() string {
@@ -557,7 +610,7 @@ type NamePlace struct {
 
 func (x *NamePlace) Reset() {
 	*x = NamePlace{}
-	mi := &file_wire_review_proto_msgTypes[5]
+	mi := &file_wire_review_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +622,7 @@ func (x *NamePlace) String() string {
 func (*NamePlace) ProtoMessage() {}
 
 func (x *NamePlace) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[5]
+	mi := &file_wire_review_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +635,7 @@ func (x *NamePlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamePlace.ProtoReflect.Descriptor instead.
 func (*NamePlace) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{5}
+	return file_wire_review_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NamePlace) GetOffset() uint64 {
@@ -619,7 +672,7 @@ type NamePage struct {
 
 func (x *NamePage) Reset() {
 	*x = NamePage{}
-	mi := &file_wire_review_proto_msgTypes[6]
+	mi := &file_wire_review_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +684,7 @@ func (x *NamePage) String() string {
 func (*NamePage) ProtoMessage() {}
 
 func (x *NamePage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[6]
+	mi := &file_wire_review_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +697,7 @@ func (x *NamePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamePage.ProtoReflect.Descriptor instead.
 func (*NamePage) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{6}
+	return file_wire_review_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NamePage) GetTasks() []*NamePlace {
@@ -690,7 +743,7 @@ type WaitingQuery struct {
 
 func (x *WaitingQuery) Reset() {
 	*x = WaitingQuery{}
-	mi := &file_wire_review_proto_msgTypes[7]
+	mi := &file_wire_review_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +755,7 @@ func (x *WaitingQuery) String() string {
 func (*WaitingQuery) ProtoMessage() {}
 
 func (x *WaitingQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[7]
+	mi := &file_wire_review_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +768,7 @@ func (x *WaitingQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingQuery.ProtoReflect.Descriptor instead.
 func (*WaitingQuery) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{7}
+	return file_wire_review_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitingQuery) GetProvider() string {
@@ -779,7 +832,7 @@ type WaitingPlace struct {
 
 func (x *WaitingPlace) Reset() {
 	*x = WaitingPlace{}
-	mi := &file_wire_review_proto_msgTypes[8]
+	mi := &file_wire_review_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +844,7 @@ func (x *WaitingPlace) String() string {
 func (*WaitingPlace) ProtoMessage() {}
 
 func (x *WaitingPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[8]
+	mi := &file_wire_review_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +857,7 @@ func (x *WaitingPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingPlace.ProtoReflect.Descriptor instead.
 func (*WaitingPlace) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{8}
+	return file_wire_review_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitingPlace) GetSinceMs() int64 {
@@ -845,7 +898,7 @@ type WaitingPage struct {
 
 func (x *WaitingPage) Reset() {
 	*x = WaitingPage{}
-	mi := &file_wire_review_proto_msgTypes[9]
+	mi := &file_wire_review_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +910,7 @@ func (x *WaitingPage) String() string {
 func (*WaitingPage) ProtoMessage() {}
 
 func (x *WaitingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[9]
+	mi := &file_wire_review_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +923,7 @@ func (x *WaitingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingPage.ProtoReflect.Descriptor instead.
 func (*WaitingPage) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{9}
+	return file_wire_review_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaitingPage) GetWaiters() []*Waiter {
@@ -938,7 +991,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_wire_review_proto_msgTypes[10]
+	mi := &file_wire_review_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1003,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_review_proto_msgTypes[10]
+	mi := &file_wire_review_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1016,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_wire_review_proto_rawDescGZIP(), []int{10}
+	return file_wire_review_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Waiter) GetClaim() *v1.WaitingClaim {
@@ -1026,7 +1079,7 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\"\xa1\x05\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\"\xcf\x05\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
@@ -1040,8 +1093,11 @@ const file_wire_review_proto_rawDesc = "" +
 	" \x01(\v2\x1f.intentledger.wire.BacklogQueryH\x00R\bbacklogs\x124\n" +
 	"\x05names\x18\v \x01(\v2\x1c.intentledger.wire.NameQueryH\x00R\x05names\x12&\n" +
 	"\x0ftoken_is_shared\x18\t \x01(\bR\rtokenIsShared\x12/\n" +
-	"\x04seen\x18\f \x01(\v2\x1b.intentledger.wire.SeenTimeR\x04seenB\x06\n" +
-	"\x04kind\"K\n" +
+	"\x04seen\x18\f \x01(\v2\x1b.intentledger.wire.SeenTimeR\x04seen\x12,\n" +
+	"\x04idle\x18\x8c\x01 \x01(\v2\x17.intentledger.wire.IdleR\x04idleB\x06\n" +
+	"\x04kind\"\x18\n" +
+	"\x04Idle\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\"K\n" +
 	"\n" +
 	"TokenQuery\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12'\n" +
@@ -1119,63 +1175,65 @@ func file_wire_review_proto_rawDescGZIP() []byte {
 	return file_wire_review_proto_rawDescData
 }
 
-var file_wire_review_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_wire_review_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_review_proto_goTypes = []any{
 	(*Review)(nil),                  // 0: intentledger.wire.Review
-	(*TokenQuery)(nil),              // 1: intentledger.wire.TokenQuery
-	(*BacklogQuery)(nil),            // 2: intentledger.wire.BacklogQuery
-	(*ReviewReply)(nil),             // 3: intentledger.wire.ReviewReply
-	(*NameQuery)(nil),               // 4: intentledger.wire.NameQuery
-	(*NamePlace)(nil),               // 5: intentledger.wire.NamePlace
-	(*NamePage)(nil),                // 6: intentledger.wire.NamePage
-	(*WaitingQuery)(nil),            // 7: intentledger.wire.WaitingQuery
-	(*WaitingPlace)(nil),            // 8: intentledger.wire.WaitingPlace
-	(*WaitingPage)(nil),             // 9: intentledger.wire.WaitingPage
-	(*Waiter)(nil),                  // 10: intentledger.wire.Waiter
-	(*v1.CloseTaskRequest)(nil),     // 11: intentledger.v1.CloseTaskRequest
-	(*v1.ImportRequest)(nil),        // 12: intentledger.v1.ImportRequest
-	(*v1.FenceAttemptRequest)(nil),  // 13: intentledger.v1.FenceAttemptRequest
-	(*v1.DescribeTaskRequest)(nil),  // 14: intentledger.v1.DescribeTaskRequest
-	(*v1.GetHistoryRequest)(nil),    // 15: intentledger.v1.GetHistoryRequest
-	(*SeenTime)(nil),                // 16: intentledger.wire.SeenTime
-	(*v1.DescribeTaskResponse)(nil), // 17: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 18: intentledger.v1.GetHistoryResponse
-	(*v1.ImportResponse)(nil),       // 19: intentledger.v1.ImportResponse
-	(*v1.Claim)(nil),                // 20: intentledger.v1.Claim
-	(*v1.CountWaitingResponse)(nil), // 21: intentledger.v1.CountWaitingResponse
-	(v1.ClaimState)(0),              // 22: intentledger.v1.ClaimState
-	(*v1.WaitingClaim)(nil),         // 23: intentledger.v1.WaitingClaim
+	(*Idle)(nil),                    // 1: intentledger.wire.Idle
+	(*TokenQuery)(nil),              // 2: intentledger.wire.TokenQuery
+	(*BacklogQuery)(nil),            // 3: intentledger.wire.BacklogQuery
+	(*ReviewReply)(nil),             // 4: intentledger.wire.ReviewReply
+	(*NameQuery)(nil),               // 5: intentledger.wire.NameQuery
+	(*NamePlace)(nil),               // 6: intentledger.wire.NamePlace
+	(*NamePage)(nil),                // 7: intentledger.wire.NamePage
+	(*WaitingQuery)(nil),            // 8: intentledger.wire.WaitingQuery
+	(*WaitingPlace)(nil),            // 9: intentledger.wire.WaitingPlace
+	(*WaitingPage)(nil),             // 10: intentledger.wire.WaitingPage
+	(*Waiter)(nil),                  // 11: intentledger.wire.Waiter
+	(*v1.CloseTaskRequest)(nil),     // 12: intentledger.v1.CloseTaskRequest
+	(*v1.ImportRequest)(nil),        // 13: intentledger.v1.ImportRequest
+	(*v1.FenceAttemptRequest)(nil),  // 14: intentledger.v1.FenceAttemptRequest
+	(*v1.DescribeTaskRequest)(nil),  // 15: intentledger.v1.DescribeTaskRequest
+	(*v1.GetHistoryRequest)(nil),    // 16: intentledger.v1.GetHistoryRequest
+	(*SeenTime)(nil),                // 17: intentledger.wire.SeenTime
+	(*v1.DescribeTaskResponse)(nil), // 18: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 19: intentledger.v1.GetHistoryResponse
+	(*v1.ImportResponse)(nil),       // 20: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 21: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 22: intentledger.v1.CountWaitingResponse
+	(v1.ClaimState)(0),              // 23: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 24: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
-	11, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
-	12, // 1: intentledger.wire.Review.import:type_name -> intentledger.v1.ImportRequest
-	13, // 2: intentledger.wire.Review.fence:type_name -> intentledger.v1.FenceAttemptRequest
-	14, // 3: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
-	15, // 4: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
-	7,  // 5: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
-	1,  // 6: intentledger.wire.Review.find:type_name -> intentledger.wire.TokenQuery
-	2,  // 7: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
-	4,  // 8: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
-	16, // 9: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
-	17, // 10: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	18, // 11: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	9,  // 12: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	19, // 13: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	20, // 14: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
-	21, // 15: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
-	6,  // 16: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
-	5,  // 17: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
-	5,  // 18: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
-	5,  // 19: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
-	8,  // 20: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	22, // 21: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
-	10, // 22: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	23, // 23: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
+	13, // 1: intentledger.wire.Review.import:type_name -> intentledger.v1.ImportRequest
+	14, // 2: intentledger.wire.Review.fence:type_name -> intentledger.v1.FenceAttemptRequest
+	15, // 3: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
+	16, // 4: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
+	8,  // 5: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
+	2,  // 6: intentledger.wire.Review.find:type_name -> intentledger.wire.TokenQuery
+	3,  // 7: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
+	5,  // 8: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
+	17, // 9: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
+	1,  // 10: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
+	18, // 11: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	19, // 12: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	10, // 13: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	20, // 14: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	21, // 15: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	22, // 16: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	7,  // 17: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	6,  // 18: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	6,  // 19: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	6,  // 20: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	9,  // 21: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	23, // 22: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	11, // 23: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	24, // 24: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -1196,14 +1254,14 @@ func file_wire_review_proto_init() {
 		(*Review_Backlogs)(nil),
 		(*Review_Names)(nil),
 	}
-	file_wire_review_proto_msgTypes[10].OneofWrappers = []any{}
+	file_wire_review_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_review_proto_rawDesc), len(file_wire_review_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -200,6 +200,9 @@ func (r *restorer) unfinished(ctx context.Context) ([]Partition, error) {
 
 func (r *restorer) loadCatalog(ctx context.Context, catalog *v1.Catalog) error {
 	var parts []*v1.Catalog
+	for retentions := range slices.Chunk(catalog.Retentions, catalogPart) {
+		parts = append(parts, &v1.Catalog{Retentions: retentions})
+	}
 	for providers := range slices.Chunk(catalog.Providers, catalogPart) {
 		parts = append(parts, &v1.Catalog{Providers: providers})
 	}

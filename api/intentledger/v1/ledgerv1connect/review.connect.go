@@ -48,6 +48,12 @@ const (
 	ReviewImportProcedure = "/intentledger.v1.Review/Import"
 	// ReviewFenceAttemptProcedure is the procedure name of the Review's FenceAttempt RPC.
 	ReviewFenceAttemptProcedure = "/intentledger.v1.Review/FenceAttempt"
+	// ReviewGetRetentionProcedure is the procedure name of the Review's GetRetention RPC.
+	ReviewGetRetentionProcedure = "/intentledger.v1.Review/GetRetention"
+	// ReviewPreviewRetentionProcedure is the procedure name of the Review's PreviewRetention RPC.
+	ReviewPreviewRetentionProcedure = "/intentledger.v1.Review/PreviewRetention"
+	// ReviewSetRetentionProcedure is the procedure name of the Review's SetRetention RPC.
+	ReviewSetRetentionProcedure = "/intentledger.v1.Review/SetRetention"
 )
 
 var (
@@ -121,6 +127,27 @@ var (
 			Procedure:  ReviewFenceAttemptProcedure,
 		}
 	})
+	reviewGetRetentionSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("GetRetention"),
+			Procedure:  ReviewGetRetentionProcedure,
+		}
+	})
+	reviewPreviewRetentionSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("PreviewRetention"),
+			Procedure:  ReviewPreviewRetentionProcedure,
+		}
+	})
+	reviewSetRetentionSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("SetRetention"),
+			Procedure:  ReviewSetRetentionProcedure,
+		}
+	})
 )
 
 // ReviewClient is a client for the intentledger.v1.Review service.
@@ -144,6 +171,10 @@ type ReviewClient interface {
 	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
 	// Ends an attempt whose call hangs, as an expired lease would. Needs an operator.
 	FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error)
+	// The namespace's retention period. The last two need an operator.
+	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
+	PreviewRetention(context.Context, *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error)
+	SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error)
 }
 
 // NewReviewClient constructs a client for the intentledger.v1.Review service. Multiple service
@@ -173,6 +204,10 @@ type ReviewHandler interface {
 	Import(context.Context, *v1.ImportRequest) (*v1.ImportResponse, error)
 	// Ends an attempt whose call hangs, as an expired lease would. Needs an operator.
 	FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error)
+	// The namespace's retention period. The last two need an operator.
+	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
+	PreviewRetention(context.Context, *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error)
+	SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error)
 }
 
 // RegisterReviewHandler registers svc as the intentledger.v1.Review implementation on server.
@@ -189,6 +224,9 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewCloseTaskSpec(), Handler: adapter.closeTask},
 		connect.Method{Spec: reviewImportSpec(), Handler: adapter._import},
 		connect.Method{Spec: reviewFenceAttemptSpec(), Handler: adapter.fenceAttempt},
+		connect.Method{Spec: reviewGetRetentionSpec(), Handler: adapter.getRetention},
+		connect.Method{Spec: reviewPreviewRetentionSpec(), Handler: adapter.previewRetention},
+		connect.Method{Spec: reviewSetRetentionSpec(), Handler: adapter.setRetention},
 	)
 }
 
@@ -233,6 +271,18 @@ func (UnimplementedReviewHandler) Import(context.Context, *v1.ImportRequest) (*v
 
 func (UnimplementedReviewHandler) FenceAttempt(context.Context, *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.FenceAttempt is not implemented")
+}
+
+func (UnimplementedReviewHandler) GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.GetRetention is not implemented")
+}
+
+func (UnimplementedReviewHandler) PreviewRetention(context.Context, *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.PreviewRetention is not implemented")
+}
+
+func (UnimplementedReviewHandler) SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.SetRetention is not implemented")
 }
 
 type reviewClient struct {
@@ -314,6 +364,30 @@ func (c *reviewClient) Import(ctx context.Context, req *v1.ImportRequest) (*v1.I
 func (c *reviewClient) FenceAttempt(ctx context.Context, req *v1.FenceAttemptRequest) (*v1.FenceAttemptResponse, error) {
 	var res v1.FenceAttemptResponse
 	if err := c.client.CallUnary(ctx, reviewFenceAttemptSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) GetRetention(ctx context.Context, req *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error) {
+	var res v1.GetRetentionResponse
+	if err := c.client.CallUnary(ctx, reviewGetRetentionSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) PreviewRetention(ctx context.Context, req *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error) {
+	var res v1.PreviewRetentionResponse
+	if err := c.client.CallUnary(ctx, reviewPreviewRetentionSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) SetRetention(ctx context.Context, req *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error) {
+	var res v1.SetRetentionResponse
+	if err := c.client.CallUnary(ctx, reviewSetRetentionSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -435,6 +509,42 @@ func (h reviewHandler) fenceAttempt(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.FenceAttempt(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) getRetention(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetRetentionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetRetention(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) previewRetention(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.PreviewRetentionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.PreviewRetention(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) setRetention(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetRetentionRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetRetention(ctx, &req)
 	if err != nil {
 		return err
 	}
