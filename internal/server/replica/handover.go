@@ -58,6 +58,13 @@ func (r *Replica) handOverAheadOfDisk() {
 	}
 }
 
+// keepLeadIfSuccessorIsGone ends a hand-over early. The group takes no writes while it lasts.
+func (r *Replica) keepLeadIfSuccessorIsGone() {
+	if successor := r.raft.BasicStatus().LeadTransferee; successor != 0 && r.host.Gone(successor) {
+		r.raft.HandTo(r.self)
+	}
+}
+
 // HandTo starts to hand leadership to a member, and reports whether it could.
 func (r *Replica) HandTo(id uint64) bool { return r.handToFirst([]uint64{id}) }
 

@@ -217,6 +217,7 @@ func (r *Replica) askToLead() {
 func (r *Replica) tickLeader(now time.Duration) {
 	quorum := min(r.followers.Quorum(r.quorum.counted(r.config.Voters)), r.followers.Quorum(r.quorum.counted(r.config.Outgoing)))
 	replaceable := len(r.config.Voters) > 1
+	r.keepLeadIfSuccessorIsGone()
 	switch {
 	case quorum == election.Lost || replaceable && r.host.DiskStalled():
 		r.raft.Resign()
