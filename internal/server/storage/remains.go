@@ -16,8 +16,7 @@ import (
 // They give all that can be read, with no promise that it is complete or current.
 type Remains struct {
 	Path     string
-	Folder   string // The data folder that holds them.
-	SetAside bool   // A node has moved them under damaged/.
+	SetAside bool // A node has moved them under damaged/.
 
 	dir folder
 }
@@ -52,10 +51,10 @@ func (f folder) findRemains() (all []*Remains, err error) {
 	if err := f.claim(); err != nil { // It only checks the format of a folder that has one.
 		return nil, err
 	}
-	all = []*Remains{{Path: f.path, Folder: f.path, dir: f}}
+	all = []*Remains{{Path: f.path, dir: f}}
 	err = f.sub(damagedDir).walk(func(in folder, names []string) error {
 		if slices.Contains(names, stateDir) {
-			all = append(all, &Remains{Path: in.path, Folder: f.path, SetAside: true, dir: in})
+			all = append(all, &Remains{Path: in.path, SetAside: true, dir: in})
 		}
 		return nil
 	})
