@@ -33,6 +33,7 @@ const (
 // All that a backup holds besides tasks. A backup's folder stores this message.
 type Catalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retentions    []*StoredRetention     `protobuf:"bytes,140,rep,name=retentions,proto3" json:"retentions,omitempty"`
 	Providers     []*CatalogProvider     `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"`
 	Keys          []*CatalogKey          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Audit         []*AuditRecord         `protobuf:"bytes,125,rep,name=audit,proto3" json:"audit,omitempty"` // Oldest first.
@@ -68,6 +69,13 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
 	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Catalog) GetRetentions() []*StoredRetention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
 }
 
 func (x *Catalog) GetProviders() []*CatalogProvider {
@@ -331,6 +339,7 @@ type LogPosition struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// XXH64 of its data, or 0 if that is unknown.
 	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Stamp         uint64 `protobuf:"fixed64,140,opt,name=stamp,proto3" json:"stamp,omitempty"` // Of the leader that wrote it, from level 5. Otherwise 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +391,13 @@ func (x *LogPosition) GetTerm() uint64 {
 func (x *LogPosition) GetChecksum() uint64 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *LogPosition) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -534,13 +550,16 @@ func (x *CopiedTask) GetChecksum() uint64 {
 
 // It fails with data_loss if the partition does not extend what the caller has copied.
 type ReadTasksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Partition     uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	MinIndex      uint64                 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`       // It is unavailable until the stored histories have come this far.
-	From          *HistoryPosition       `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                                // Absent: the start.
-	Copied        []*CopiedTask          `protobuf:"bytes,5,rep,name=copied,proto3" json:"copied,omitempty"`                            // In order, and none before from. Their bytes are left out.
-	MoreCopied    bool                   `protobuf:"varint,6,opt,name=more_copied,json=moreCopied,proto3" json:"more_copied,omitempty"` // The list is not whole, so the page ends after its last task at the latest.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cluster    string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Partition  uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	MinIndex   uint64                 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`       // It is unavailable until the stored histories have come this far.
+	From       *HistoryPosition       `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                                // Absent: the start.
+	Copied     []*CopiedTask          `protobuf:"bytes,5,rep,name=copied,proto3" json:"copied,omitempty"`                            // In order, and none before from. Their bytes are left out.
+	MoreCopied bool                   `protobuf:"varint,6,opt,name=more_copied,json=moreCopied,proto3" json:"more_copied,omitempty"` // The list is not whole, so the page ends after its last task at the latest.
+	// Asks for chunks in the order in which they were stored, in place of from and copied. A node that cannot
+	// give them leaves by_time out of its answer.
+	ByTime        *ChunksWanted `protobuf:"bytes,140,opt,name=by_time,json=byTime,proto3" json:"by_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,21 +636,150 @@ func (x *ReadTasksRequest) GetMoreCopied() bool {
 	return false
 }
 
+func (x *ReadTasksRequest) GetByTime() *ChunksWanted {
+	if x != nil {
+		return x.ByTime
+	}
+	return nil
+}
+
+type ChunksWanted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *LogPosition           `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`   // The caller has all up to this entry. Absent: it has nothing.
+	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty at first.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunksWanted) Reset() {
+	*x = ChunksWanted{}
+	mi := &file_intentledger_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunksWanted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunksWanted) ProtoMessage() {}
+
+func (x *ChunksWanted) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunksWanted.ProtoReflect.Descriptor instead.
+func (*ChunksWanted) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChunksWanted) GetAfter() *LogPosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ChunksWanted) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ChunkPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []byte                 `protobuf:"bytes,1,opt,name=records,proto3" json:"records,omitempty"`
+	Next          []byte                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"` // Empty after the last page.
+	BytesLeft     uint64                 `protobuf:"varint,3,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
+	Foreign       bool                   `protobuf:"varint,4,opt,name=foreign,proto3" json:"foreign,omitempty"` // The cursor is another replica's, so the caller must start again.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkPage) Reset() {
+	*x = ChunkPage{}
+	mi := &file_intentledger_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkPage) ProtoMessage() {}
+
+func (x *ChunkPage) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkPage.ProtoReflect.Descriptor instead.
+func (*ChunkPage) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChunkPage) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ChunkPage) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ChunkPage) GetBytesLeft() uint64 {
+	if x != nil {
+		return x.BytesLeft
+	}
+	return 0
+}
+
+func (x *ChunkPage) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
+}
+
 type ReadTasksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	Next          *HistoryPosition       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`                                  // Absent after the last page.
 	Stored        *LogPosition           `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`                              // The page shows the log up to here.
 	ServedBy      uint64                 `protobuf:"varint,4,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`         // The id of the leader, if the node had to forward.
-	WritesPerS    uint64                 `protobuf:"varint,5,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"` // Of the node, of late. The caller should rest the more between pages.
+	WritesPerS    uint64                 `protobuf:"varint,5,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"` // Of the node, of late.
 	Stamp         uint64                 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	ByTime        *ChunkPage             `protobuf:"bytes,140,opt,name=by_time,json=byTime,proto3" json:"by_time,omitempty"`
+	RestUs        *uint64                `protobuf:"varint,141,opt,name=rest_us,json=restUs,proto3,oneof" json:"rest_us,omitempty"` // How long to wait before asking for the next page. 0.6.0 does not say.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadTasksResponse) Reset() {
 	*x = ReadTasksResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[9]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +791,7 @@ func (x *ReadTasksResponse) String() string {
 func (*ReadTasksResponse) ProtoMessage() {}
 
 func (x *ReadTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[9]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +804,7 @@ func (x *ReadTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTasksResponse.ProtoReflect.Descriptor instead.
 func (*ReadTasksResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadTasksResponse) GetEntry() []byte {
@@ -701,6 +849,20 @@ func (x *ReadTasksResponse) GetStamp() uint64 {
 	return 0
 }
 
+func (x *ReadTasksResponse) GetByTime() *ChunkPage {
+	if x != nil {
+		return x.ByTime
+	}
+	return nil
+}
+
+func (x *ReadTasksResponse) GetRestUs() uint64 {
+	if x != nil && x.RestUs != nil {
+		return *x.RestUs
+	}
+	return 0
+}
+
 // It fails with data_loss if the log has another entry at that index, or has not come so far.
 type ReadLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +875,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[10]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +887,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[10]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +900,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadLogRequest) GetCluster() string {
@@ -780,7 +942,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[11]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +954,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[11]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +967,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadLogResponse) GetEntries() [][]byte {
@@ -877,7 +1039,7 @@ type ReportLossRequest struct {
 
 func (x *ReportLossRequest) Reset() {
 	*x = ReportLossRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1051,7 @@ func (x *ReportLossRequest) String() string {
 func (*ReportLossRequest) ProtoMessage() {}
 
 func (x *ReportLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[12]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1064,7 @@ func (x *ReportLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportLossRequest) GetCluster() string {
@@ -942,7 +1104,7 @@ type ReportLossResponse struct {
 
 func (x *ReportLossResponse) Reset() {
 	*x = ReportLossResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1116,7 @@ func (x *ReportLossResponse) String() string {
 func (*ReportLossResponse) ProtoMessage() {}
 
 func (x *ReportLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[13]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1129,7 @@ func (x *ReportLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportLossResponse) GetKnown() bool {
@@ -986,7 +1148,7 @@ type EndorseSignerRequest struct {
 
 func (x *EndorseSignerRequest) Reset() {
 	*x = EndorseSignerRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1160,7 @@ func (x *EndorseSignerRequest) String() string {
 func (*EndorseSignerRequest) ProtoMessage() {}
 
 func (x *EndorseSignerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[14]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1173,7 @@ func (x *EndorseSignerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndorseSignerRequest.ProtoReflect.Descriptor instead.
 func (*EndorseSignerRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EndorseSignerRequest) GetKey() []byte {
@@ -1031,7 +1193,7 @@ type EndorseSignerResponse struct {
 
 func (x *EndorseSignerResponse) Reset() {
 	*x = EndorseSignerResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1205,7 @@ func (x *EndorseSignerResponse) String() string {
 func (*EndorseSignerResponse) ProtoMessage() {}
 
 func (x *EndorseSignerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[15]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1218,7 @@ func (x *EndorseSignerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndorseSignerResponse.ProtoReflect.Descriptor instead.
 func (*EndorseSignerResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EndorseSignerResponse) GetCertificate() []byte {
@@ -1083,7 +1245,7 @@ type RestoreCatalogRequest struct {
 
 func (x *RestoreCatalogRequest) Reset() {
 	*x = RestoreCatalogRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1257,7 @@ func (x *RestoreCatalogRequest) String() string {
 func (*RestoreCatalogRequest) ProtoMessage() {}
 
 func (x *RestoreCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[16]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1270,7 @@ func (x *RestoreCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCatalogRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreCatalogRequest) GetCluster() string {
@@ -1134,7 +1296,7 @@ type RestoreCatalogResponse struct {
 
 func (x *RestoreCatalogResponse) Reset() {
 	*x = RestoreCatalogResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1308,7 @@ func (x *RestoreCatalogResponse) String() string {
 func (*RestoreCatalogResponse) ProtoMessage() {}
 
 func (x *RestoreCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[17]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1321,7 @@ func (x *RestoreCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCatalogResponse.ProtoReflect.Descriptor instead.
 func (*RestoreCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreCatalogResponse) GetKeysSkipped() uint32 {
@@ -1183,7 +1345,7 @@ type RestoreTasksRequest struct {
 
 func (x *RestoreTasksRequest) Reset() {
 	*x = RestoreTasksRequest{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[18]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1357,7 @@ func (x *RestoreTasksRequest) String() string {
 func (*RestoreTasksRequest) ProtoMessage() {}
 
 func (x *RestoreTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[18]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1370,7 @@ func (x *RestoreTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTasksRequest.ProtoReflect.Descriptor instead.
 func (*RestoreTasksRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RestoreTasksRequest) GetCluster() string {
@@ -1257,7 +1419,7 @@ type RestoreTasksResponse struct {
 
 func (x *RestoreTasksResponse) Reset() {
 	*x = RestoreTasksResponse{}
-	mi := &file_intentledger_v1_backup_proto_msgTypes[19]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1431,7 @@ func (x *RestoreTasksResponse) String() string {
 func (*RestoreTasksResponse) ProtoMessage() {}
 
 func (x *RestoreTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_backup_proto_msgTypes[19]
+	mi := &file_intentledger_v1_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1444,7 @@ func (x *RestoreTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTasksResponse.ProtoReflect.Descriptor instead.
 func (*RestoreTasksResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RestoreTasksResponse) GetServedBy() uint64 {
@@ -1310,8 +1472,11 @@ var File_intentledger_v1_backup_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xae\x01\n" +
-	"\aCatalog\x12>\n" +
+	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xf1\x01\n" +
+	"\aCatalog\x12A\n" +
+	"\n" +
+	"retentions\x18\x8c\x01 \x03(\v2 .intentledger.v1.StoredRetentionR\n" +
+	"retentions\x12>\n" +
 	"\tproviders\x18\x01 \x03(\v2 .intentledger.v1.CatalogProviderR\tproviders\x12/\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.v1.CatalogKeyR\x04keys\x122\n" +
 	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\"p\n" +
@@ -1330,11 +1495,12 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\x12:\n" +
 	"\x06routes\x18\x03 \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\rR\x05level\x12#\n" +
-	"\rrestored_from\x18\x05 \x01(\tR\frestoredFrom\"S\n" +
+	"\rrestored_from\x18\x05 \x01(\tR\frestoredFrom\"j\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"[\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x15\n" +
+	"\x05stamp\x18\x8c\x01 \x01(\x06R\x05stamp\"[\n" +
 	"\x0fHistoryPosition\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x16\n" +
@@ -1346,7 +1512,7 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\ttombstone\x18\x03 \x01(\bR\ttombstone\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12!\n" +
 	"\fchecked_from\x18\x05 \x01(\x04R\vcheckedFrom\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"\xf3\x01\n" +
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"\xac\x02\n" +
 	"\x10ReadTasksRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1b\n" +
@@ -1354,7 +1520,17 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\v2 .intentledger.v1.HistoryPositionR\x04from\x123\n" +
 	"\x06copied\x18\x05 \x03(\v2\x1b.intentledger.v1.CopiedTaskR\x06copied\x12\x1f\n" +
 	"\vmore_copied\x18\x06 \x01(\bR\n" +
-	"moreCopied\"\xea\x01\n" +
+	"moreCopied\x127\n" +
+	"\aby_time\x18\x8c\x01 \x01(\v2\x1d.intentledger.v1.ChunksWantedR\x06byTime\"Z\n" +
+	"\fChunksWanted\x122\n" +
+	"\x05after\x18\x01 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"r\n" +
+	"\tChunkPage\x12\x18\n" +
+	"\arecords\x18\x01 \x01(\fR\arecords\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x1d\n" +
+	"\n" +
+	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x18\n" +
+	"\aforeign\x18\x04 \x01(\bR\aforeign\"\xcb\x02\n" +
 	"\x11ReadTasksResponse\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x124\n" +
 	"\x04next\x18\x02 \x01(\v2 .intentledger.v1.HistoryPositionR\x04next\x124\n" +
@@ -1362,7 +1538,11 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\tserved_by\x18\x04 \x01(\x04R\bservedBy\x12 \n" +
 	"\fwrites_per_s\x18\x05 \x01(\x04R\n" +
 	"writesPerS\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\"|\n" +
+	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x124\n" +
+	"\aby_time\x18\x8c\x01 \x01(\v2\x1a.intentledger.v1.ChunkPageR\x06byTime\x12\x1d\n" +
+	"\arest_us\x18\x8d\x01 \x01(\x04H\x00R\x06restUs\x88\x01\x01B\n" +
+	"\n" +
+	"\b_rest_us\"|\n" +
 	"\x0eReadLogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x122\n" +
@@ -1426,7 +1606,7 @@ func file_intentledger_v1_backup_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_backup_proto_rawDescData
 }
 
-var file_intentledger_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_intentledger_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*Catalog)(nil),                // 0: intentledger.v1.Catalog
 	(*CatalogProvider)(nil),        // 1: intentledger.v1.CatalogProvider
@@ -1437,57 +1617,64 @@ var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*HistoryPosition)(nil),        // 6: intentledger.v1.HistoryPosition
 	(*CopiedTask)(nil),             // 7: intentledger.v1.CopiedTask
 	(*ReadTasksRequest)(nil),       // 8: intentledger.v1.ReadTasksRequest
-	(*ReadTasksResponse)(nil),      // 9: intentledger.v1.ReadTasksResponse
-	(*ReadLogRequest)(nil),         // 10: intentledger.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 11: intentledger.v1.ReadLogResponse
-	(*ReportLossRequest)(nil),      // 12: intentledger.v1.ReportLossRequest
-	(*ReportLossResponse)(nil),     // 13: intentledger.v1.ReportLossResponse
-	(*EndorseSignerRequest)(nil),   // 14: intentledger.v1.EndorseSignerRequest
-	(*EndorseSignerResponse)(nil),  // 15: intentledger.v1.EndorseSignerResponse
-	(*RestoreCatalogRequest)(nil),  // 16: intentledger.v1.RestoreCatalogRequest
-	(*RestoreCatalogResponse)(nil), // 17: intentledger.v1.RestoreCatalogResponse
-	(*RestoreTasksRequest)(nil),    // 18: intentledger.v1.RestoreTasksRequest
-	(*RestoreTasksResponse)(nil),   // 19: intentledger.v1.RestoreTasksResponse
-	(*AuditRecord)(nil),            // 20: intentledger.v1.AuditRecord
-	(*SetProviderRequest)(nil),     // 21: intentledger.v1.SetProviderRequest
-	(*Key)(nil),                    // 22: intentledger.v1.Key
-	(*GetRoutesResponse)(nil),      // 23: intentledger.v1.GetRoutesResponse
+	(*ChunksWanted)(nil),           // 9: intentledger.v1.ChunksWanted
+	(*ChunkPage)(nil),              // 10: intentledger.v1.ChunkPage
+	(*ReadTasksResponse)(nil),      // 11: intentledger.v1.ReadTasksResponse
+	(*ReadLogRequest)(nil),         // 12: intentledger.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 13: intentledger.v1.ReadLogResponse
+	(*ReportLossRequest)(nil),      // 14: intentledger.v1.ReportLossRequest
+	(*ReportLossResponse)(nil),     // 15: intentledger.v1.ReportLossResponse
+	(*EndorseSignerRequest)(nil),   // 16: intentledger.v1.EndorseSignerRequest
+	(*EndorseSignerResponse)(nil),  // 17: intentledger.v1.EndorseSignerResponse
+	(*RestoreCatalogRequest)(nil),  // 18: intentledger.v1.RestoreCatalogRequest
+	(*RestoreCatalogResponse)(nil), // 19: intentledger.v1.RestoreCatalogResponse
+	(*RestoreTasksRequest)(nil),    // 20: intentledger.v1.RestoreTasksRequest
+	(*RestoreTasksResponse)(nil),   // 21: intentledger.v1.RestoreTasksResponse
+	(*StoredRetention)(nil),        // 22: intentledger.v1.StoredRetention
+	(*AuditRecord)(nil),            // 23: intentledger.v1.AuditRecord
+	(*SetProviderRequest)(nil),     // 24: intentledger.v1.SetProviderRequest
+	(*Key)(nil),                    // 25: intentledger.v1.Key
+	(*GetRoutesResponse)(nil),      // 26: intentledger.v1.GetRoutesResponse
 }
 var file_intentledger_v1_backup_proto_depIdxs = []int32{
-	1,  // 0: intentledger.v1.Catalog.providers:type_name -> intentledger.v1.CatalogProvider
-	2,  // 1: intentledger.v1.Catalog.keys:type_name -> intentledger.v1.CatalogKey
-	20, // 2: intentledger.v1.Catalog.audit:type_name -> intentledger.v1.AuditRecord
-	21, // 3: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
-	22, // 4: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
-	0,  // 5: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
-	23, // 6: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
-	6,  // 7: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
-	7,  // 8: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
-	6,  // 9: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
-	5,  // 10: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
-	5,  // 11: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
-	5,  // 12: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
-	5,  // 13: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
-	0,  // 14: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
-	3,  // 15: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
-	8,  // 16: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
-	10, // 17: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
-	12, // 18: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
-	14, // 19: intentledger.v1.Backup.EndorseSigner:input_type -> intentledger.v1.EndorseSignerRequest
-	16, // 20: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
-	18, // 21: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
-	4,  // 22: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
-	9,  // 23: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
-	11, // 24: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
-	13, // 25: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
-	15, // 26: intentledger.v1.Backup.EndorseSigner:output_type -> intentledger.v1.EndorseSignerResponse
-	17, // 27: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
-	19, // 28: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	22, // 0: intentledger.v1.Catalog.retentions:type_name -> intentledger.v1.StoredRetention
+	1,  // 1: intentledger.v1.Catalog.providers:type_name -> intentledger.v1.CatalogProvider
+	2,  // 2: intentledger.v1.Catalog.keys:type_name -> intentledger.v1.CatalogKey
+	23, // 3: intentledger.v1.Catalog.audit:type_name -> intentledger.v1.AuditRecord
+	24, // 4: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
+	25, // 5: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
+	0,  // 6: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
+	26, // 7: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
+	6,  // 8: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
+	7,  // 9: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
+	9,  // 10: intentledger.v1.ReadTasksRequest.by_time:type_name -> intentledger.v1.ChunksWanted
+	5,  // 11: intentledger.v1.ChunksWanted.after:type_name -> intentledger.v1.LogPosition
+	6,  // 12: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
+	5,  // 13: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
+	10, // 14: intentledger.v1.ReadTasksResponse.by_time:type_name -> intentledger.v1.ChunkPage
+	5,  // 15: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
+	5,  // 16: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
+	5,  // 17: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
+	0,  // 18: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
+	3,  // 19: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
+	8,  // 20: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
+	12, // 21: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
+	14, // 22: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
+	16, // 23: intentledger.v1.Backup.EndorseSigner:input_type -> intentledger.v1.EndorseSignerRequest
+	18, // 24: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
+	20, // 25: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
+	4,  // 26: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
+	11, // 27: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
+	13, // 28: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
+	15, // 29: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
+	17, // 30: intentledger.v1.Backup.EndorseSigner:output_type -> intentledger.v1.EndorseSignerResponse
+	19, // 31: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
+	21, // 32: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_backup_proto_init() }
@@ -1497,15 +1684,17 @@ func file_intentledger_v1_backup_proto_init() {
 	}
 	file_intentledger_v1_admin_proto_init()
 	file_intentledger_v1_ledger_proto_init()
+	file_intentledger_v1_retention_proto_init()
 	file_intentledger_v1_rights_proto_init()
 	file_intentledger_v1_stream_proto_init()
+	file_intentledger_v1_backup_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_backup_proto_rawDesc), len(file_intentledger_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

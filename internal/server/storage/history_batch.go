@@ -261,7 +261,7 @@ func (c *historyChange) delete(key []byte) error {
 // deleteAll looks at every key, but reads no history file.
 func (c *historyChange) deleteAll(keys KeyRange) error {
 	deletion, named := namedDeletion{batch: c.batch, hi: keys.Hi}, true
-	return c.pebbleKV.scanSmall(keys, func(key, small []byte, size int) {
+	return c.scanSmall(keys, func(key, small []byte, size int) {
 		c.bury(key, small)
 		named = named && deletion.add(key, size)
 	})

@@ -8,10 +8,13 @@ import (
 	"strings"
 )
 
+// leastTableSize matters only where history files are made tiny, as in a scale model.
+const leastTableSize = 64 << 10
+
 // open repairs and opens Pebble, and then the history files, which only Pebble's records can list.
 func (h *histories) open(originals folder) error {
 	r := &repair{dir: h.dir, originals: originals, options: h.options}
-	if err := h.pebbleKV.open(r); err != nil {
+	if err := h.pebbleKV.open(r, max(h.fileSize, leastTableSize)); err != nil {
 		return err
 	}
 	defer h.pacer.hurry()()
@@ -80,7 +83,7 @@ func (h *histories) salvageFiles(r *repair, broken []historyFile) error {
 		for _, f := range some {
 			uses[f.number] = nil
 		}
-		err := h.pebbleKV.scanSmall(storedRange(some[0].space, KeyRange{}), func(key, small []byte, _ int) {
+		err := h.scanSmall(storedRange(some[0].space, KeyRange{}), func(key, small []byte, _ int) {
 			at, isPointer := parsePointer(key, small)
 			if _, isBroken := uses[at.number]; isPointer && isBroken {
 				uses[at.number] = append(uses[at.number], historyUse{slices.Clone(key), at})

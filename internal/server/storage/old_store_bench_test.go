@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 var (
 	oldStoreAges = flag.String("ages", "0.1,0.5", "the millions of tasks at which BenchmarkOldStore measures, in rising order")
 	effectBytes  = flag.Int("effect-bytes", 280, "the history of one effect in BenchmarkOldStore; about 1,100 with payloads of 256 bytes")
+	format2      = flag.Bool("format-2", false, "keep the histories in Pebble, in BenchmarkOldStore and BenchmarkScaleModel")
 	cacheMiB     = flag.Int64("cache-mib", 1024, "the limit of the cache in BenchmarkOldStore; a node with 8 GiB gives it this much")
 )
 
@@ -31,6 +33,8 @@ const (
 // the task's name, in checkpoints of one partition at a time.
 type oldStore struct {
 	*testing.B
+	dir            string
+	options        Options
 	disk           *Disk
 	noise          []byte
 	tasks, effects int
@@ -45,11 +49,7 @@ type oldStore struct {
 //
 // Run it with -benchtime 1x and GOMAXPROCS=2. With the default sizes, a million tasks take 450 MB.
 func BenchmarkOldStore(b *testing.B) {
-	dir := filepath.Join(b.TempDir(), "data")
-	disk, err := Options{CacheBytes: *cacheMiB << 20}.Open(dir, dir)
-	check(b, err)
-	s := &oldStore{disk: disk, retried: map[int]bool{}, noise: make([]byte, 1<<20)}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(s.noise)
+	s := newOldStore(b, Options{CacheBytes: *cacheMiB << 20})
 	for age := range strings.SplitSeq(*oldStoreAges, ",") {
 		millions, err := strconv.ParseFloat(age, 64)
 		check(b, err)
@@ -62,8 +62,24 @@ func BenchmarkOldStore(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 		})
 	}
-	check(b, disk.Close())
-	check(b, ForgetWitness(dir))
+}
+
+func newOldStore(b *testing.B, o Options) *oldStore {
+	s := &oldStore{B: b, dir: filepath.Join(b.TempDir(), "data"), options: o, retried: map[int]bool{}, noise: make([]byte, 1<<20)}
+	for i := range s.noise {
+		s.noise[i] = byte(rand.IntN(pointerTag))
+	}
+	s.open()
+	b.Cleanup(func() { check(b, errors.Join(s.disk.Close(), ForgetWitness(s.dir))) })
+	return s
+}
+
+func (s *oldStore) open() {
+	var err error
+	s.disk, err = s.options.Open(s.dir, s.dir)
+	if check(s, err); !*format2 {
+		check(s, s.disk.State.UseHistoryFiles())
+	}
 }
 
 func (s *oldStore) growTo(tasks int) {
@@ -78,7 +94,7 @@ func (s *oldStore) growTo(tasks int) {
 	s.ReportMetric(added/time.Since(began).Seconds(), "tasks/s")
 	s.ReportMetric(float64((cpu-cpuBefore).Microseconds())/added, "cpu-µs/task")
 	s.ReportMetric((written-writtenBefore)/float64(s.effects-effectsBefore), "written-B/effect")
-	s.ReportMetric(float64(s.disk.State.files.pebbleKV.files.bytes())/float64(s.effects), "kept-B/effect")
+	s.ReportMetric(float64(s.disk.State.files.files.bytes())/float64(s.effects), "kept-B/effect")
 	reportLatency(s.B, "write", s.writes)
 }
 

@@ -95,7 +95,7 @@ func newPebble(dir folder, found []error, cacheLimit int64) *pebbleKV {
 }
 
 // open repairs the files, and then opens the store.
-func (p *pebbleKV) open(r *repair) error {
+func (p *pebbleKV) open(r *repair, tableSize int64) error {
 	err := p.await(p.halted, r.run)
 	if p.halted.Err() == nil { // Otherwise the repair may still be running.
 		p.found, p.losses, p.files.finished = append(p.found, r.found...), r.losses, r.files()
@@ -103,7 +103,7 @@ func (p *pebbleKV) open(r *repair) error {
 	if err != nil {
 		return err
 	}
-	sizeLevels(p.options, r.blobBytes())
+	sizeLevels(p.options, tableSize, r.blobBytes())
 	if len(p.losses.Anchors) > 0 {
 		o := p.options.Clone()
 		o.DisableAutomaticCompactions, o.DisableTableStats = true, true

@@ -19,7 +19,7 @@ func TestALookupDoesNotKeepTheSpaceOfADeletedRange(t *testing.T) {
 	}
 	dir := t.TempDir()
 	kv := newPebble(folder{vfs.Default, dir}, nil, 128<<20)
-	check(kv.open(&repair{dir: kv.dir, options: kv.options}))
+	check(kv.open(&repair{dir: kv.dir, options: kv.options}, 32<<20))
 	defer func() { check(kv.Close()) }()
 	b, value := kv.NewBatch(), make([]byte, 4<<10)
 	for i := range 1000 {

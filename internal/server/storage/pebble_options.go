@@ -48,9 +48,9 @@ func pebbleOptions() *pebble.Options {
 	return o
 }
 
-// sizeLevels aims at tables of about 32 MiB. Pebble counts the values in blob files as part of the table that names them.
-func sizeLevels(o *pebble.Options, blobBytes int64) {
-	table, firstLevel := int64(32<<20), int64(256<<20)
+// sizeLevels aims at tables as large as a history file. Pebble counts the values in blob files as part of the table that names them.
+func sizeLevels(o *pebble.Options, table, blobBytes int64) {
+	firstLevel := 8 * table
 	if blobBytes > 1<<30 {
 		table, firstLevel = 256<<20, 512<<20
 	}

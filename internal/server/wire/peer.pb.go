@@ -1602,10 +1602,13 @@ func (x *Learner) GetNonce() uint64 {
 
 // A follower pulls a snapshot page by page.
 type PageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`    // Of the leader that offered it: replicas lay the same state out differently.
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`  // Of the snapshot.
-	Cursor        []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty at first.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Term   uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`    // Of the leader that offered it: replicas lay the same state out differently.
+	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`  // Of the snapshot.
+	Cursor []byte                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty at first.
+	// If set, the follower pulls an earlier leader's snapshot, whose last entry has this term. It asks for
+	// no page, but whether this leader's log continues that snapshot, and that the log be kept.
+	PulledTerm    uint64 `protobuf:"varint,140,opt,name=pulled_term,json=pulledTerm,proto3" json:"pulled_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1661,6 +1664,13 @@ func (x *PageRequest) GetCursor() []byte {
 	return nil
 }
 
+func (x *PageRequest) GetPulledTerm() uint64 {
+	if x != nil {
+		return x.PulledTerm
+	}
+	return 0
+}
+
 type Page struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *PageRequest           `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -1670,6 +1680,8 @@ type Page struct {
 	// one index may show different tasks. Release 0.2.0 sends neither.
 	View          uint64 `protobuf:"varint,4,opt,name=view,proto3" json:"view,omitempty"`
 	Config        []byte `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
+	Continues     bool   `protobuf:"varint,140,opt,name=continues,proto3" json:"continues,omitempty"`                  // The answer to a pulled_term.
+	BytesLeft     uint64 `protobuf:"varint,141,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"` // About how many the later pages hold.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1737,6 +1749,20 @@ func (x *Page) GetConfig() []byte {
 		return x.Config
 	}
 	return nil
+}
+
+func (x *Page) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
+}
+
+func (x *Page) GetBytesLeft() uint64 {
+	if x != nil {
+		return x.BytesLeft
+	}
+	return 0
 }
 
 // Asks for entries whose place the sender's log knows, but whose data it has lost.
@@ -2073,17 +2099,22 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05level\x18\a \x01(\rR\x05level\"/\n" +
 	"\aLearner\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"O\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"q\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x94\x01\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12 \n" +
+	"\vpulled_term\x18\x8c\x01 \x01(\x04R\n" +
+	"pulledTerm\"\xd3\x01\n" +
 	"\x04Page\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.intentledger.wire.PageRequestR\arequest\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x12\n" +
 	"\x04view\x18\x04 \x01(\x04R\x04view\x12\x16\n" +
-	"\x06config\x18\x05 \x01(\fR\x06config\"[\n" +
+	"\x06config\x18\x05 \x01(\fR\x06config\x12\x1d\n" +
+	"\tcontinues\x18\x8c\x01 \x01(\bR\tcontinues\x12\x1e\n" +
+	"\n" +
+	"bytes_left\x18\x8d\x01 \x01(\x04R\tbytesLeft\"[\n" +
 	"\fEntryRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
 	"\aentries\x18\x02 \x03(\v2\x1b.intentledger.wire.PositionR\aentries\"\xd7\x01\n" +

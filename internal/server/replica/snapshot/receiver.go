@@ -13,9 +13,10 @@ import (
 
 const (
 	askAgainAfter = 500 * time.Millisecond
-	// A pull is given up after this much silence,
+	// A pull is given up after this much silence.
 	abandonAfter = 5 * time.Second
-	// or after this much if its sender no longer leads, since the group may be waiting for this replica.
+	// A sender that no longer leads may well be dead, while the group waits for this replica. So it gets only as long
+	// as the pull has taken so far, or this long.
 	abandonDeposedAfter = 1200 * time.Millisecond
 	// The next page travels while one is stored.
 	mostUnstored = 2
@@ -46,6 +47,7 @@ type pull struct {
 	view    uint64            // that the first page was of
 	left    int64             // bytes, by the sender's word
 
+	beganAt, pageAt        time.Duration
 	askedAt, askedLeaderAt time.Duration
 	wait                   bulk.Wait // since the last page
 	unstored               int
@@ -98,7 +100,7 @@ func (r *Receiver) Accept(offer Offer) (started bool) {
 	r.postponed = nil
 	request := &wire.PageRequest{Term: offer.Term, Index: offer.At.Index}
 	r.pull = &pull{Offer: offer, sender: offer, into: r.state.Import(), request: request, stored: request, left: pace.Waiting}
-	r.pull.wait = bulk.WaitFrom(r.host.Now())
+	r.pull.beganAt, r.pull.wait = r.host.Now(), bulk.WaitFrom(r.host.Now())
 	r.askPage()
 	return true
 }
@@ -142,7 +144,7 @@ func (r *Receiver) tickPull(p *pull) {
 	leader, term := r.host.Leader()
 	deposed := p.sender.Term < term
 	if deposed && p.request != nil {
-		patience = abandonDeposedAfter
+		patience = min(max(p.pageAt-p.beganAt, abandonDeposedAfter), abandonAfter)
 	}
 	switch {
 	case p.complete:
@@ -190,7 +192,7 @@ func (r *Receiver) store(p *pull, page *wire.Page, complete func(Offer)) {
 	if len(page.Next) > 0 {
 		next = &wire.PageRequest{Term: p.sender.Term, Index: p.At.Index, Cursor: bytes.Clone(page.Next)}
 	}
-	p.view, p.request, p.left = page.View, next, int64(page.BytesLeft)
+	p.view, p.request, p.left, p.pageAt = page.View, next, int64(page.BytesLeft), r.host.Now()
 	p.unstored++
 	r.state.Report(pace.Rebuild, int64(len(page.Data)), p.left)
 	garbled := false
