@@ -52,9 +52,12 @@ func (t rulebook) repeatedFollowUp(sale *claim, v *claimVerdict) *claim {
 	return nil
 }
 
-// repeatsPartOfCancelled hands a follow-up the part that has its key in a sale which an earlier attempt went on to cancel, if there is one.
-// named is the sale that the request names, or nil.
+// repeatsPartOfCancelled hands a refund or a release the part that has its key in a sale which an earlier attempt went on to cancel, if there is one.
+// named is the sale that the request names, or nil. A capture or an addition has gone with its sale, so the retry must not hear that it is done.
 func (t rulebook) repeatsPartOfCancelled(named *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	if purpose := r.Terms.Purpose; purpose != purposeRefund && purpose != purposeRelease {
+		return false
+	}
 	for _, sale := range t.cancelledBy(v.step, MaxListedCancelled, v.step.began) {
 		if sale.state != compensated || named == nil && !sale.overlaps(&v.slot) || named != nil && named.at != sale.at {
 			continue
