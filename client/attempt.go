@@ -29,6 +29,7 @@ type Attempt struct {
 	standIn *standIn // Set in observe-only mode, where it answers in the ledger's place.
 
 	outcomes outcomes
+	early    atomic.Pointer[earlyGrant]
 
 	over      atomic.Bool  // ended is set.
 	halted    atomic.Bool  // It is frozen or crashed.
@@ -91,6 +92,9 @@ func (a *Attempt) told(err error) {
 func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	if a.standIn != nil {
 		return a.standIn.answer(ctx, op)
+	}
+	if a.begun.Level == 0 && statesTerms(op) {
+		return nil, errOldCluster
 	}
 	res, err := a.client.do(ctx, op, a)
 	if e := refusalOf(err); e != nil && e.Reason == v1.Reason_REASON_FENCED {

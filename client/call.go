@@ -79,6 +79,9 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 			a.standIn.observer.sentNoToken(a.step.Task, g.provider)
 		}
 		withoutToken := unread && g.needed
+		if withoutToken {
+			g.markUnread()
+		}
 		req := &v1.CommitRequest{Attempt: a.ref, Token: g.token, Receipt: s.receipt, Amount: g.charged.Load(), Pending: g.pending, Seen: g.seen}
 		if withoutToken && len(s.receipt) > maxPayload { // No check could find this effect.
 			req.Receipt, finish = nil, nil

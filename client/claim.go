@@ -19,6 +19,9 @@ type order struct {
 
 // claim returns, for each effect, a grant that f has taken or the committed effect in its place.
 func (a *Attempt) claim(f *flight, o order) ([]*v1.ClaimResponse, error) {
+	if granted := a.takeEarlyGrant(f, o); granted != nil {
+		return granted, nil
+	}
 	notesAlong := notesPerClaim
 	if o.grouped {
 		notesAlong = 0 // Any member may be the only one granted, and each would have to carry them.
@@ -108,17 +111,29 @@ func (a *Attempt) claimOp(f *flight, o order, id string, notes []*v1.Decision, w
 }
 
 func (a *Attempt) claimRequest(f *flight, id string, e *Effect) *v1.ClaimRequest {
-	req := &v1.ClaimRequest{
-		Attempt: a.ref, ClaimId: id, Seq: a.nextSeq(), Seen: f.seen, Strict: true, StandsAlone: a.step.StandsAlone,
+	req := a.client.asking(&a.step, e)
+	req.Attempt, req.Seen = a.ref, f.seen
+	a.client.stamp(f.ctx, req, id, a.nextSeq())
+	return req
+}
+
+// asking returns the part of a claim that is the same whenever the step asks for that effect.
+func (c *core) asking(s *Step, e *Effect) *v1.ClaimRequest {
+	return &v1.ClaimRequest{
+		Strict: true, StandsAlone: s.StandsAlone,
 		Intent: e.Intent, Provider: e.Provider, Request: e.Request, IfDiffers: policies[e.IfDiffers], Follows: e.follows(),
 		Budget: e.Budget, Amount: e.Amount, AmountIsZero: e.Amount == 0 && (e.AmountIsZero || e.Price != nil),
-		Needs: e.Needs, PricedOn: e.pricedOn, CancelOnLoss: e.CancelOnLoss, StartUnread: a.startUnread(e),
-		Terms: e.terms(), Turn: e.turn, Tool: a.toolOf(e), WorkerTimeMs: a.client.wallClock().UnixMilli(), TraceId: traceID(f.ctx),
+		Needs: e.Needs, PricedOn: e.pricedOn, CancelOnLoss: e.CancelOnLoss, StartUnread: c.startUnread(e.Provider),
+		Terms: e.terms(), Turn: e.turn, Tool: s.toolOf(e),
 	}
+}
+
+// stamp adds what belongs to one copy of a claim.
+func (c *core) stamp(ctx context.Context, req *v1.ClaimRequest, id string, seq uint64) {
+	req.ClaimId, req.Seq, req.WorkerTimeMs, req.TraceId = id, seq, c.wallClock().UnixMilli(), traceID(ctx)
 	if req.Follows.GetHow() == replacing {
-		req.Follows.Seq = req.Seq
+		req.Follows.Seq = seq
 	}
-	return req
 }
 
 func claimAnswers(res *v1.Result) []*v1.ClaimResponse {

@@ -60,7 +60,7 @@ type core struct {
 	wallClock func() time.Time
 	hooks     Hooks
 
-	tokenProviders sync.Map // The names of the providers that this client has set or served, and that need the token.
+	kinds sync.Map // By name, the ready.Kind of each provider that this client has set or served, and that needs the token.
 
 	open  context.Context // Ends at Close.
 	close context.CancelCauseFunc

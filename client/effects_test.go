@@ -242,7 +242,8 @@ func decisionsOutliveAttempts(t *trip) {
 	t.perform(a, t.a.stay(3, 6))
 	a.Note("why", []byte("already booked"))
 	must(t, a.Finish(t.ctx, nil))
-	equal(t, "a note with no grant is journaled before Finish", strings.HasSuffix(t.writes(t.task), "Claim Decide Finish"), true)
+	finishes := t.where(func(e client.TraceEvent) bool { return len(e.Op.GetFinish().GetDecisions()) == 1 })
+	equal(t, "Finishes that journal a note with no grant", len(finishes), 1)
 }
 
 func badInputChangesNothing(t *trip) {

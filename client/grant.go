@@ -10,6 +10,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client/internal/ready"
 )
 
 // Grant is the right to make one provider call. ReadToken may be called from any goroutine.
@@ -29,25 +30,30 @@ type Grant struct {
 	// Refunded is what was given back of the effects that this one replaces or amends.
 	Refunded int64
 
-	attempt    *Attempt
-	ctx        context.Context // The call's.
-	seen       string
-	token      string
-	provider   string
-	needed     bool // The provider takes no call without the token, so one that was not read was not used.
-	state      atomic.Int32
-	asked      atomic.Bool // The ledger may have a read on record, even if the token was never handed out.
-	charging   sync.Mutex  // One amount is sent at a time, so that the last has the highest seq.
-	charged    atomic.Pointer[int64]
-	unrecorded atomic.Pointer[error] // Why the ledger does not have that amount, if it does not.
-	pending    bool
+	attempt      *Attempt
+	ctx          context.Context // The call's.
+	seen         string
+	token        string
+	provider     string
+	needed       bool // The provider takes no call without the token, so one that was not read was not used.
+	startsUnread bool // The ledger must be told of the read before the token is handed out.
+	state        atomic.Int32
+	asked        atomic.Bool // The ledger may have a read on record, even if the token was never handed out.
+	charging     sync.Mutex  // One amount is sent at a time, so that the last has the highest seq.
+	charged      atomic.Pointer[int64]
+	unrecorded   atomic.Pointer[error] // Why the ledger does not have that amount, if it does not.
+	pending      bool
 	// readGroup, in a batch, reads the tokens of all its items.
 	readGroup func() error
 }
 
-// startUnread asks for a grant that no check completes until its token has been read.
-func (a *Attempt) startUnread(e *Effect) v1.StartUnread {
-	if a.client.needsToken(e.Provider) {
+// startUnread asks for a grant that no check completes until its token has been read. That costs a Mark, which
+// buys nothing at a fencing provider: its check only bars the token of a call that was never sent.
+func (c *core) startUnread(provider string) v1.StartUnread {
+	switch c.kindOf(provider) {
+	case ready.Fencing:
+		return v1.StartUnread_START_UNREAD_UNSPECIFIED
+	case ready.Repeating:
 		return v1.StartUnread_START_UNREAD_ALWAYS
 	}
 	return v1.StartUnread_START_UNREAD_IF_NEEDED
@@ -62,7 +68,8 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 	if g.Currency = cmp.Or(c.Part.GetCurrency(), e.Currency); c.Part.GetStated() {
 		g.Amount = c.Part.Amount
 	}
-	g.needed = granted.Unread
+	g.startsUnread = granted.Unread
+	g.needed = granted.Unread || a.standIn == nil && a.client.kindOf(e.Provider) != ready.Other
 	if !g.needed {
 		return g
 	}
@@ -90,8 +97,8 @@ const (
 //
 // Read it just before sending. At an idempotent or fencing provider, a Call that fails, is
 // interrupted or dies before this has sent nothing, so its claim is voided and no check repeats
-// it. From then on ReadToken fails with ErrSealed, and nothing may be sent. At such a provider
-// the first read waits for one write to the ledger.
+// it. From then on ReadToken fails with ErrSealed, and nothing may be sent. The first read there
+// waits for one write to the ledger, unless this client knows that the provider is fencing.
 func (g *Grant) ReadToken() (string, error) {
 	if g.readGroup != nil {
 		if err := g.readGroup(); err != nil {
@@ -108,7 +115,10 @@ func (g *Grant) read() error {
 	if err := g.unrecorded.Load(); err != nil && g.state.Load() != tokenRead {
 		return *err
 	}
-	if g.needed && g.state.Load() == tokenUnread {
+	if g.needed && !g.startsUnread && g.ctx.Err() != nil && g.sealIfUnused() {
+		return fmt.Errorf("%w: %w", ErrSealed, context.Cause(g.ctx))
+	}
+	if g.startsUnread && g.state.Load() == tokenUnread {
 		// Until the ledger knows of the read, it would void the claim of a call that went out.
 		g.asked.Store(true)
 		if err := g.markRead(); err != nil && g.sealIfUnused() {
@@ -160,6 +170,13 @@ func (g *Grant) markRead() error {
 	req := &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token, Read: true}
 	_, err := g.attempt.do(ctx, &v1.Op{Request: &v1.Op_Mark{Mark: req}})
 	return err
+}
+
+// markUnread is for a call that has returned a receipt without its token. The ledger lists that for a person, if it knows.
+func (g *Grant) markUnread() {
+	if !g.startsUnread {
+		_, _ = g.attempt.report(g.ctx, &v1.Op{Request: &v1.Op_Mark{Mark: &v1.MarkRequest{Attempt: g.attempt.ref, Token: g.token}}})
+	}
 }
 
 func (g *Grant) isFenced() bool { return errors.Is(context.Cause(g.ctx), ErrFenced) }

@@ -54,6 +54,9 @@ type Provider struct {
 	// it refused. It is implied if Check is checks.Idempotent's or checks.Fencing's; set it if you
 	// wrap those or write your own. SetProvider tells the cluster, and so every other process.
 	NeedsToken bool
+	// Fencing says that the check finds a token's effect or bars the token, and never sends the call. It implies
+	// NeedsToken, and checks.Fencing implies it. A client that has set or serves such a provider saves a write on each call.
+	Fencing bool
 	// KeysPerItem says that a batch call takes a token for each item, so a check may repeat one alone.
 	KeysPerItem bool
 	// PendingCheck is how long after its commit a pending effect is first checked. Later checks are
@@ -120,14 +123,19 @@ func (p *Provider) validate() error {
 
 // learnKind covers a provider whose settings were made by someone who did not know its kind.
 func (c *core) learnKind(p *Provider) {
-	if p.NeedsToken || ready.NeedsToken(p.Check) {
-		c.tokenProviders.Store(p.Name, true)
+	switch kind := ready.KindOf(p.Check); {
+	case kind != ready.Repeating && (p.Fencing || kind == ready.Fencing):
+		c.kinds.LoadOrStore(p.Name, ready.Fencing) // Once a check of it may repeat calls, that stands.
+	case kind == ready.Repeating || p.NeedsToken:
+		c.kinds.Store(p.Name, ready.Repeating)
 	}
 }
 
-func (c *core) needsToken(provider string) bool {
-	_, needs := c.tokenProviders.Load(provider)
-	return needs
+func (c *core) kindOf(provider string) ready.Kind {
+	if kind, known := c.kinds.Load(provider); known {
+		return kind.(ready.Kind)
+	}
+	return ready.Other
 }
 
 // SetProvider creates a provider or replaces its settings. A claim must name one that has
@@ -149,7 +157,7 @@ func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 		Name: p.Name, MaxChecks: p.MaxChecks, MaxChecksPerS: p.MaxChecksPerSecond,
 		Capacity: p.Capacity, StormControlOff: p.StormControlOff,
 		BatchSize: p.BatchSize, ChoreTimeoutMs: millis(p.ChoreTimeout),
-		NeedsToken: c.needsToken(p.Name), Version: p.Version,
+		NeedsToken: c.kindOf(p.Name) != ready.Other, Version: p.Version,
 		KeysPerItem: p.KeysPerItem, PendingCheckMs: millis(p.PendingCheck), NothingToUndo: p.NothingToUndo,
 	}
 	if p.LateCallBound > 0 {

@@ -10,11 +10,11 @@ import (
 // nothing. It is taken for a repeat only of its own step's call, and within one attempt, of its own function's.
 
 // toolOf makes another step's call with no request differ, instead of being handed this step's effect.
-func (a *Attempt) toolOf(e *Effect) string {
+func (s *Step) toolOf(e *Effect) string {
 	if e.hasRequest() || len(e.Needs) > 0 { // A charge is told by what it is for, so any step may repeat it.
 		return ""
 	}
-	return "step " + a.step.Name
+	return "step " + s.Name
 }
 
 // hasRequest is also true of a follow-up, which its key names.

@@ -81,7 +81,12 @@ func (*Finished) Error() string { return "the step has already finished" }
 //
 // work's context ends when the attempt is fenced.
 func (c *Client) Run(ctx context.Context, s Step, work func(context.Context, *Attempt) ([]byte, error)) ([]byte, error) {
-	a, err := c.Begin(ctx, s)
+	return c.run(ctx, s, nil, work)
+}
+
+// run takes the effect that work starts with, or nil.
+func (c *Client) run(ctx context.Context, s Step, first *Effect, work func(context.Context, *Attempt) ([]byte, error)) ([]byte, error) {
+	a, err := c.beginStep(ctx, s, first)
 	if err != nil {
 		if done, ok := errors.AsType[*Finished](err); ok {
 			return done.Result, nil
@@ -110,6 +115,10 @@ func (c *Client) Run(ctx context.Context, s Step, work func(context.Context, *At
 // As with a database transaction, ctx governs the whole attempt: when it ends the lease
 // is no longer renewed, so a deadline ends an attempt that hangs.
 func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
+	return c.beginStep(ctx, s, nil)
+}
+
+func (c *Client) beginStep(ctx context.Context, s Step, first *Effect) (*Attempt, error) {
 	if s.Lease < 0 || s.Lease > maxDuration {
 		return nil, invalidf("Step.Lease %v is out of range", s.Lease)
 	}
@@ -132,7 +141,7 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 		return c.beginObserved(ctx, s), nil
 	}
 	_, span := startSpan(ctx, "begin", &s)
-	a, err := c.begin(ctx, s, reopen)
+	a, err := c.begin(ctx, s, reopen, c.earlyClaim(ctx, &s, first))
 	span.end(err)
 	if err == nil {
 		a.resume(saved)
@@ -143,15 +152,19 @@ func (c *Client) Begin(ctx context.Context, s Step) (*Attempt, error) {
 	return a, err
 }
 
-func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, error) {
+func (c *Client) begin(ctx context.Context, s Step, reopen uint64, claim *v1.ClaimRequest) (*Attempt, error) {
 	id, takeover, w := rand.Text(), s.Takeover, newWait(ctx, &s)
 	for via, lost := c, 0; ; {
 		sent := c.leases.now()
-		begun := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{
-			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease), Input: s.Input,
+		req := &v1.BeginRequest{
+			Task: s.Task, Step: s.Name, AttemptId: id, LeaseMs: millis(s.Lease), Input: s.Input, Claim: claim,
 			Takeover: takeover, Rank: s.Rank, Reopen: reopen, Resumes: s.Resumes, Approval: s.Approval, Requires: s.Requires, WaitMs: w.next(),
-		}}}, nil)
+		}
+		begun := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: req}}, nil)
 		res, err := begun.Result, begun.Err
+		if err == nil && len(s.Input) > 0 && res.GetBegin().GetLevel() == 0 {
+			return nil, errOldCluster
+		}
 		sent += begun.shedFor
 		// A lease cannot be renewed until the answer has come, so a slow node can use it up.
 		late := c.leases.now()-sent > s.Lease/2
@@ -160,6 +173,10 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 		}
 		if granted := res.GetBegin(); granted.GetAttempt() != nil && !granted.Done {
 			a := newAttempt(ctx, c, s, granted)
+			if granted.Claim != nil {
+				a.tokens.seq = claim.Seq
+				a.early.Store(&earlyGrant{claim, granted.Claim})
+			}
 			if err = a.startLease(sent, late); err == nil {
 				return a, nil
 			}
@@ -169,10 +186,16 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64) (*Attempt, er
 		mayPass := refusal.GetReason() == v1.Reason_REASON_BUSY || refusal.GetReason() == v1.Reason_REASON_UNRESOLVED
 		switch {
 		case mayPass && w.again(ctx, c.core):
+			claim = nil // Only a step's first attempt gets it.
+		case claim != nil && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) && res != nil):
+			claim = nil // The fault may be the claim's, which is then told as its call's.
 		case late && errors.Is(err, ErrFenced) && lost < maxLostBegins && w.again(ctx, c.core):
 			// That attempt has done nothing. Another may have followed it, which this one must not fence.
 			id, takeover, lost = rand.Text(), false, lost+1
 		case err != nil:
+			if claim != nil && res.GetError() == nil && begun.Sends > 0 {
+				c.withdrawBegin(ctx, req)
+			}
 			return nil, s.explain(err)
 		default:
 			return nil, &Finished{res.GetBegin().GetResult()}
@@ -221,23 +244,31 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 	if a.neverCalled() {
 		return errNoCall
 	}
-	if err := a.sendNotes(ctx, 0, 0); err != nil {
+	notesAlong := 0
+	if a.begun.Level >= ridingLevel {
+		notesAlong = notesPerClaim
+	}
+	if err := a.sendNotes(ctx, notesAlong, maxPayload); err != nil {
 		return err
 	}
+	notes := a.unsentNotes()
 	a.finishing.Add(1)
 	defer a.finishing.Add(-1)
 	op := &v1.Op{Request: &v1.Op_Finish{Finish: &v1.FinishRequest{
-		Attempt: a.ref, Result: result, Seen: f.seen, Requires: a.step.Requires, Calls: calls,
+		Attempt: a.ref, Result: result, Seen: f.seen, Requires: a.step.Requires, Calls: calls, Decisions: notes,
 		LeaveUnfounded: a.step.LeaveUnfounded, AllowUndone: a.step.AllowUndone,
 	}}}
 	w := a.newWait(ctx)
 	for {
 		_, err := a.do(ctx, op)
+		e := refusalOf(err)
+		if err == nil || e != nil && e.Reason != v1.Reason_REASON_FENCED {
+			a.journaled(notes...)
+		}
 		if err == nil {
 			a.markFinished(result)
 			return nil
 		}
-		e := refusalOf(err)
 		// The ledger tells a few dependents at a time, and may cancel those that it has yet to tell.
 		telling := e != nil && e.Reason == v1.Reason_REASON_UNFOUNDED && !slices.ContainsFunc(e.Claims, (*Claim).GetUnfounded)
 		if e == nil || e.Reason != v1.Reason_REASON_UNRESOLVED && !telling {
@@ -263,6 +294,7 @@ func (a *Attempt) Release(ctx context.Context) error {
 	}
 	patient, cancel := linger(ctx)
 	defer cancel()
+	a.giveBack(ctx, a.early.Swap(nil))
 	err := a.idle(patient)
 	finished := a.isFinished()
 	a.end(ErrEnded)

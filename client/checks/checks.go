@@ -56,9 +56,9 @@ func (s Search) checkFencing(ctx context.Context, c *client.Claim) (client.Findi
 }
 
 func init() {
-	ready.Register(Fencing(nil), true)
-	ready.Register(Idempotent{}.Check, true)
-	ready.Register(Lookup(nil), false)
+	ready.Register(Fencing(nil), ready.Fencing)
+	ready.Register(Idempotent{}.Check, ready.Repeating)
+	ready.Register(Lookup(nil), ready.Other)
 }
 
 // Lookup checks a provider that can only be searched. A miss frees the slot once the

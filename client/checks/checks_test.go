@@ -99,17 +99,17 @@ func TestReadyChecksGiveTheKind(t *testing.T) {
 	search := searching(true, nil)
 	for name, c := range map[string]struct {
 		check checks.Func
-		needs bool
+		kind  ready.Kind
 	}{
-		"idempotent":           {checks.Idempotent{KeyLifetime: time.Hour}.Check, true},
-		"idempotent's pointer": {new(checks.Idempotent).Check, true},
-		"fencing":              {checks.Fencing(search), true},
-		"lookup":               {checks.Lookup(search), false},
-		"opaque":               {checks.Opaque, false},
-		"none":                 {nil, false},
+		"idempotent":           {checks.Idempotent{KeyLifetime: time.Hour}.Check, ready.Repeating},
+		"idempotent's pointer": {new(checks.Idempotent).Check, ready.Repeating},
+		"fencing":              {checks.Fencing(search), ready.Fencing},
+		"lookup":               {checks.Lookup(search), ready.Other},
+		"opaque":               {checks.Opaque, ready.Other},
+		"none":                 {nil, ready.Other},
 	} {
-		if got := ready.NeedsToken(c.check); got != c.needs {
-			t.Errorf("%s: needs the token: got %v", name, got)
+		if got := ready.KindOf(c.check); got != c.kind {
+			t.Errorf("%s: got kind %v", name, got)
 		}
 	}
 }

@@ -204,3 +204,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestStepsOfOneCallPassTheAudit(t *testing.T) {
+	t.Parallel()
+	run(t, "../../workloads/one-call.json").mustBeClean(t)
+}

@@ -1620,7 +1620,12 @@ type BeginRequest struct {
 	Approval string `protobuf:"bytes,71,opt,name=approval,proto3" json:"approval,omitempty"`
 	// As in a Finish, which must meet both lists. If the attempt is released while these are unmet, what the
 	// step has done is listed. It is ignored below cluster level 5.
-	Requires      []*Intent `protobuf:"bytes,50,rep,name=requires,proto3" json:"requires,omitempty"`
+	Requires []*Intent `protobuf:"bytes,50,rep,name=requires,proto3" json:"requires,omitempty"`
+	// A claim that the attempt would send next, to be granted in the same write. Its attempt, seen and wait_ms are ignored.
+	// Only a step's first attempt gets it, and only if it would be granted at once. Otherwise it changes nothing.
+	Claim *ClaimRequest `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Journaled for the new attempt, as with revise. The answer's decisions show whether they were.
+	Decisions     []*Decision `protobuf:"bytes,101,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1751,20 @@ func (x *BeginRequest) GetRequires() []*Intent {
 	return nil
 }
 
+func (x *BeginRequest) GetClaim() *ClaimRequest {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *BeginRequest) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
 type BeginResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Attempt   *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // Absent when done.
@@ -1758,9 +1777,12 @@ type BeginResponse struct {
 	View      string   `protobuf:"bytes,6,opt,name=view,proto3" json:"view,omitempty"`
 	Cancelled []*Claim `protobuf:"bytes,7,rep,name=cancelled,proto3" json:"cancelled,omitempty"` // Effects that earlier attempts cancelled, replaced or swapped, oldest first.
 	// What a retry's model should read before it acts, or empty. A repeat of the Begin gives it as of now.
-	Briefing      string        `protobuf:"bytes,8,opt,name=briefing,proto3" json:"briefing,omitempty"`
-	Briefed       []string      `protobuf:"bytes,9,rep,name=briefed,proto3" json:"briefed,omitempty"` // The tokens that the briefing shows as standing.
-	Paused        []*PausedTurn `protobuf:"bytes,70,rep,name=paused,proto3" json:"paused,omitempty"`  // The step's paused turns, oldest first.
+	Briefing string        `protobuf:"bytes,8,opt,name=briefing,proto3" json:"briefing,omitempty"`
+	Briefed  []string      `protobuf:"bytes,9,rep,name=briefed,proto3" json:"briefed,omitempty"` // The tokens that the briefing shows as standing.
+	Paused   []*PausedTurn `protobuf:"bytes,70,rep,name=paused,proto3" json:"paused,omitempty"`  // The step's paused turns, oldest first.
+	// The grant of the request's claim. If it is absent, as always below cluster level 5, send that claim by itself.
+	Claim         *ClaimResponse `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
+	Level         uint32         `protobuf:"varint,101,opt,name=level,proto3" json:"level,omitempty"` // The cluster's. It is 0 from a leader of 0.6.0, which ignores all fields of level 5.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1885,20 @@ func (x *BeginResponse) GetPaused() []*PausedTurn {
 		return x.Paused
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetClaim() *ClaimResponse {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type RenewRequest struct {
@@ -2135,6 +2171,7 @@ type FinishRequest struct {
 	Calls          []*CallOutcome `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	LeaveUnfounded bool           `protobuf:"varint,6,opt,name=leave_unfounded,json=leaveUnfounded,proto3" json:"leave_unfounded,omitempty"` // Finish although claims are unfounded by this step. They stay listed until another step mends them.
 	AllowUndone    bool           `protobuf:"varint,70,opt,name=allow_undone,json=allowUndone,proto3" json:"allow_undone,omitempty"`         // Finish although a call of a turn was rejected, or was paused and never made.
+	Decisions      []*Decision    `protobuf:"bytes,100,rep,name=decisions,proto3" json:"decisions,omitempty"`                                // Journaled first, as with revise, even if the Finish is then refused. From cluster level 5 on.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2216,6 +2253,13 @@ func (x *FinishRequest) GetAllowUndone() bool {
 		return x.AllowUndone
 	}
 	return false
+}
+
+func (x *FinishRequest) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
 }
 
 type CallOutcome struct {
@@ -6380,7 +6424,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xf5\x02\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xe3\x03\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -6395,7 +6439,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x05input\x18< \x01(\fR\x05input\x12!\n" +
 	"\fresumes_turn\x18F \x01(\tR\vresumesTurn\x12\x1a\n" +
 	"\bapproval\x18G \x01(\tR\bapproval\x123\n" +
-	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\"\x93\x03\n" +
+	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x123\n" +
+	"\x05claim\x18d \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x127\n" +
+	"\tdecisions\x18e \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\"\xdf\x03\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x16\n" +
@@ -6406,7 +6452,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\tcancelled\x18\a \x03(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n" +
 	"\bbriefing\x18\b \x01(\tR\bbriefing\x12\x18\n" +
 	"\abriefed\x18\t \x03(\tR\abriefed\x123\n" +
-	"\x06paused\x18F \x03(\v2\x1b.intentledger.v1.PausedTurnR\x06paused\"D\n" +
+	"\x06paused\x18F \x03(\v2\x1b.intentledger.v1.PausedTurnR\x06paused\x124\n" +
+	"\x05claim\x18d \x01(\v2\x1e.intentledger.v1.ClaimResponseR\x05claim\x12\x14\n" +
+	"\x05level\x18e \x01(\rR\x05level\"D\n" +
 	"\fRenewRequest\x124\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.intentledger.v1.AttemptR\battempts\"y\n" +
 	"\rRenewResponse\x120\n" +
@@ -6421,7 +6469,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\bdecision\x18\x02 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\x12\x16\n" +
 	"\x06revise\x18\x03 \x01(\bR\x06revise\"G\n" +
 	"\x0eDecideResponse\x125\n" +
-	"\bdecision\x18\x01 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\"\xa4\x02\n" +
+	"\bdecision\x18\x01 \x01(\v2\x19.intentledger.v1.DecisionR\bdecision\"\xdd\x02\n" +
 	"\rFinishRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x12\n" +
@@ -6429,7 +6477,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\brequires\x18\x04 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x122\n" +
 	"\x05calls\x18\x05 \x03(\v2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12'\n" +
 	"\x0fleave_unfounded\x18\x06 \x01(\bR\x0eleaveUnfounded\x12!\n" +
-	"\fallow_undone\x18F \x01(\bR\vallowUndone\"\x9e\x01\n" +
+	"\fallow_undone\x18F \x01(\bR\vallowUndone\x127\n" +
+	"\tdecisions\x18d \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\"\x9e\x01\n" +
 	"\vCallOutcome\x12*\n" +
 	"\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n" +
 	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n" +
@@ -7024,154 +7073,158 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	88,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
 	15,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
 	15,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
-	14,  // 11: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	25,  // 12: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	17,  // 13: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	17,  // 14: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	44,  // 15: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
-	14,  // 16: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	14,  // 17: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	14,  // 18: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	14,  // 19: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	25,  // 20: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	25,  // 21: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	14,  // 22: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 23: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	29,  // 24: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
-	3,   // 25: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	15,  // 26: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	14,  // 27: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 28: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 29: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	25,  // 30: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	49,  // 31: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	20,  // 32: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	18,  // 33: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	5,   // 34: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	34,  // 35: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
-	4,   // 36: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	89,  // 37: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
-	37,  // 38: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
-	14,  // 39: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 40: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	33,  // 41: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	6,   // 42: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
-	14,  // 43: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 44: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	37,  // 45: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
-	46,  // 46: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	14,  // 47: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 48: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
-	6,   // 49: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
-	14,  // 50: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 51: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	46,  // 52: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	84,  // 53: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	51,  // 54: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	33,  // 55: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	51,  // 56: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	50,  // 57: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	15,  // 58: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	17,  // 59: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	17,  // 60: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	17,  // 61: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	17,  // 62: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	14,  // 63: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 64: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 65: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	17,  // 66: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	14,  // 67: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	17,  // 68: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	14,  // 69: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	7,   // 70: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	59,  // 71: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	37,  // 72: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
-	20,  // 73: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	17,  // 74: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	8,   // 75: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	89,  // 76: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
-	17,  // 77: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	85,  // 78: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	9,   // 79: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	86,  // 80: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
-	65,  // 81: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
-	15,  // 82: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
-	10,  // 83: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
-	63,  // 84: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	17,  // 85: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	65,  // 86: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
-	15,  // 87: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
-	71,  // 88: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	17,  // 89: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	15,  // 90: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	75,  // 91: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	87,  // 92: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	74,  // 93: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	17,  // 94: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	80,  // 95: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	11,  // 96: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	17,  // 97: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	12,  // 98: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	81,  // 99: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	17,  // 100: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	13,  // 101: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	17,  // 102: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	17,  // 103: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	15,  // 104: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	17,  // 105: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	21,  // 106: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	23,  // 107: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	26,  // 108: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	28,  // 109: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	31,  // 110: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	33,  // 111: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	47,  // 112: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	35,  // 113: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	52,  // 114: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	54,  // 115: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	56,  // 116: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	58,  // 117: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	61,  // 118: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	38,  // 119: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	40,  // 120: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	42,  // 121: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	64,  // 122: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	67,  // 123: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	69,  // 124: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	90,  // 125: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	72,  // 126: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	76,  // 127: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	78,  // 128: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	82,  // 129: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	22,  // 130: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	24,  // 131: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	27,  // 132: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	30,  // 133: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	32,  // 134: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	51,  // 135: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	48,  // 136: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	45,  // 137: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	53,  // 138: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	55,  // 139: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	57,  // 140: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	60,  // 141: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	62,  // 142: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	39,  // 143: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	41,  // 144: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	43,  // 145: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	66,  // 146: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	68,  // 147: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	70,  // 148: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	91,  // 149: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	73,  // 150: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	77,  // 151: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	79,  // 152: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	83,  // 153: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	130, // [130:154] is the sub-list for method output_type
-	106, // [106:130] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	33,  // 11: intentledger.v1.BeginRequest.claim:type_name -> intentledger.v1.ClaimRequest
+	25,  // 12: intentledger.v1.BeginRequest.decisions:type_name -> intentledger.v1.Decision
+	14,  // 13: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	25,  // 14: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	17,  // 15: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	17,  // 16: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	44,  // 17: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
+	51,  // 18: intentledger.v1.BeginResponse.claim:type_name -> intentledger.v1.ClaimResponse
+	14,  // 19: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	14,  // 20: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	14,  // 21: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	14,  // 22: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	25,  // 23: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	25,  // 24: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	14,  // 25: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 26: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	29,  // 27: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	25,  // 28: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
+	3,   // 29: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
+	15,  // 30: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	14,  // 31: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 32: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 33: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	25,  // 34: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	49,  // 35: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	20,  // 36: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	18,  // 37: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	5,   // 38: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	34,  // 39: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	4,   // 40: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
+	89,  // 41: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
+	37,  // 42: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
+	14,  // 43: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 44: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	33,  // 45: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	6,   // 46: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
+	14,  // 47: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 48: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	37,  // 49: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
+	46,  // 50: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	14,  // 51: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 52: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
+	6,   // 53: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
+	14,  // 54: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 55: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	46,  // 56: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	84,  // 57: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	51,  // 58: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	33,  // 59: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	51,  // 60: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	50,  // 61: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	15,  // 62: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	17,  // 63: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	17,  // 64: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	17,  // 65: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	17,  // 66: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	14,  // 67: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 68: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 69: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	17,  // 70: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	14,  // 71: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	17,  // 72: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	14,  // 73: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	7,   // 74: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	59,  // 75: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	37,  // 76: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
+	20,  // 77: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	17,  // 78: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	8,   // 79: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	89,  // 80: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
+	17,  // 81: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	85,  // 82: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	9,   // 83: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	86,  // 84: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
+	65,  // 85: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	15,  // 86: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	10,  // 87: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	63,  // 88: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	17,  // 89: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	65,  // 90: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	15,  // 91: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	71,  // 92: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	17,  // 93: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	15,  // 94: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	75,  // 95: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	87,  // 96: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	74,  // 97: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	17,  // 98: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	80,  // 99: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	11,  // 100: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	17,  // 101: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	12,  // 102: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	81,  // 103: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	17,  // 104: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	13,  // 105: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	17,  // 106: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	17,  // 107: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	15,  // 108: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	17,  // 109: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	21,  // 110: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	23,  // 111: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	26,  // 112: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	28,  // 113: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	31,  // 114: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	33,  // 115: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	47,  // 116: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	35,  // 117: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	52,  // 118: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	54,  // 119: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	56,  // 120: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	58,  // 121: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	61,  // 122: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	38,  // 123: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	40,  // 124: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	42,  // 125: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	64,  // 126: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	67,  // 127: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	69,  // 128: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	90,  // 129: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	72,  // 130: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	76,  // 131: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	78,  // 132: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	82,  // 133: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	22,  // 134: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	24,  // 135: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	27,  // 136: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	30,  // 137: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	32,  // 138: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	51,  // 139: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	48,  // 140: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	45,  // 141: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	53,  // 142: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	55,  // 143: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	57,  // 144: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	60,  // 145: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	62,  // 146: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	39,  // 147: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	41,  // 148: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	43,  // 149: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	66,  // 150: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	68,  // 151: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	70,  // 152: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	91,  // 153: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	73,  // 154: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	77,  // 155: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	79,  // 156: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	83,  // 157: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	134, // [134:158] is the sub-list for method output_type
+	110, // [110:134] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }

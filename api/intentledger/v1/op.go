@@ -1,6 +1,9 @@
 package ledgerv1
 
-import "reflect"
+import (
+	"cmp"
+	"reflect"
+)
 
 // The methods here go by the fields that a request has, so a new operation needs no case in them.
 
@@ -53,12 +56,12 @@ func (x *Op) WaitMs() uint32 {
 	return 0
 }
 
-// ClaimedAt names the provider of a Claim or a ClaimAll. It is empty for any other operation.
+// ClaimedAt names the provider of a Claim, a ClaimAll or a Begin's claim. It is empty for any other operation.
 func (x *Op) ClaimedAt() string {
 	if group := x.GetClaimAll(); group != nil {
 		return group.first().GetProvider()
 	}
-	return x.GetClaim().GetProvider()
+	return cmp.Or(x.GetClaim(), x.GetBegin().GetClaim()).GetProvider()
 }
 
 // GetAttempt returns that of the group's claims, which must all have the same.

@@ -7,17 +7,30 @@ package ready
 
 import "reflect"
 
-// needsToken has every ready check. It is written only while packages are initialized.
-var needsToken = map[uintptr]bool{}
+// Kind is what the SDK must know of a provider when it claims there.
+type Kind int
 
-// Register records a ready check, and whether every call to its providers carries the token.
-func Register(check any, token bool) { needsToken[reflect.ValueOf(check).Pointer()] = token }
+// The kinds, from the least that is known to the most that is guarded against.
+const (
+	// Other providers may take a call without its token, as far as anyone has said.
+	Other Kind = iota
+	// Fencing ones need the token, and their check never sends the call.
+	Fencing
+	// Repeating ones need the token, and their check may send the call.
+	Repeating
+)
+
+// kinds has every ready check. It is written only while packages are initialized.
+var kinds = map[uintptr]Kind{}
+
+// Register records a ready check, and the kind of its providers.
+func Register(check any, kind Kind) { kinds[reflect.ValueOf(check).Pointer()] = kind }
 
 // Is reports whether check is a value of a method that was registered.
 func Is(check any) bool {
-	_, registered := needsToken[reflect.ValueOf(check).Pointer()]
+	_, registered := kinds[reflect.ValueOf(check).Pointer()]
 	return registered
 }
 
-// NeedsToken reports whether check is a ready one whose providers take no call without the token.
-func NeedsToken(check any) bool { return needsToken[reflect.ValueOf(check).Pointer()] }
+// KindOf is Other for a check that is not a ready one.
+func KindOf(check any) Kind { return kinds[reflect.ValueOf(check).Pointer()] }

@@ -29,9 +29,14 @@ type agent struct {
 
 func (g *agent) run(rank uint64) {
 	defer func() { g.gone = true }()
-	began := g.begin(&v1.BeginRequest{
+	request := &v1.BeginRequest{
 		LeaseMs: pick[uint32](g.dice, 400, 700, 1200), Takeover: g.chance(0.5), WaitMs: g.waitMs(), Rank: pick(g.dice, 0, rank),
-	})
+	}
+	if g.joins() && g.changes == nil && g.wants == nil && g.chance(0.6) {
+		g.runOneCall(request)
+		return
+	}
+	began := g.begin(request)
 	if began == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -193,7 +194,7 @@ func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
 		w.task.open = append(w.task.open, w)
 	}
 	providerSet := m.history.dir != nil && slices.ContainsFunc(m.history.dir.Providers, func(p *wire.Provider) bool {
-		return p.Settings.Name == op.GetClaim().GetProvider()+op.GetPollChores().GetProvider()
+		return p.Settings.Name == op.ClaimedAt()+op.GetPollChores().GetProvider()
 	})
 	return func(p *process, reply *wire.Reply) {
 		for _, w := range windows {
@@ -219,9 +220,9 @@ func unknownProvider(r *v1.Result) bool {
 
 func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
 	result := &v1.Result{Response: got.Result.GetResponse()}
-	if result.GetClaim().GetNeedsToken() { // That is the directory's word, which the promises judge.
+	if result.GetClaim().GetNeedsToken() || result.GetBegin().GetClaim().GetNeedsToken() { // That is the directory's word, which the promises judge.
 		result = result.CloneVT()
-		result.GetClaim().NeedsToken = false
+		cmp.Or(result.GetClaim(), result.GetBegin().GetClaim()).NeedsToken = false
 	}
 	if result.GetGetStanding() != nil {
 		result = result.CloneVT()

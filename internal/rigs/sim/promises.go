@@ -78,7 +78,7 @@ func (p *promises) sending(op *v1.Op) func(*v1.Result) {
 	judge := func(*v1.Result) {}
 	switch r := op.Request.(type) {
 	case *v1.Op_Begin:
-		judge = p.beginning(r.Begin)
+		judge = p.joining(r.Begin)
 	case *v1.Op_Claim:
 		judge = p.claiming(r.Claim)
 	case *v1.Op_GetTask:
@@ -98,7 +98,7 @@ func (p *promises) sending(op *v1.Op) func(*v1.Result) {
 	}
 	write, closed, learn := p.writing(op), p.meetingClosure(op), p.noteEffects(op)
 	return func(result *v1.Result) {
-		if closed(result) {
+		if op.GetBegin().GetClaim() != nil && unknownProvider(result) || closed(result) { // The model judges the first.
 			return
 		}
 		judge(result)
@@ -116,7 +116,7 @@ func (p *promises) sending(op *v1.Op) func(*v1.Result) {
 
 func claimsIn(r *v1.Result) []*v1.Claim {
 	claims := slices.Concat(r.GetBegin().GetInherited(), r.GetGetTask().GetOpen(), r.GetSettle().GetClaims(), r.GetError().GetRefusal().GetClaims(),
-		[]*v1.Claim{r.GetClaim().GetClaim(), r.GetCommit().GetClaim(), r.GetFail().GetClaim(), r.GetResolve().GetClaim()})
+		[]*v1.Claim{r.GetClaim().GetClaim(), r.GetBegin().GetClaim().GetClaim(), r.GetCommit().GetClaim(), r.GetFail().GetClaim(), r.GetResolve().GetClaim()})
 	for _, e := range r.GetListEffects().GetEffects() {
 		claims = append(claims, e.Claim)
 	}

@@ -34,6 +34,8 @@ type order struct {
 	provider *provider
 	amount   int64 // the most that it may cost
 	request  string
+
+	unreadAtBegin bool // Its only claim went with a Begin, and started unread. Its agent may never have heard of it.
 }
 
 // slot is an intent as a person means it, however it was spelled.

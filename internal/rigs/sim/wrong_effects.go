@@ -116,7 +116,7 @@ func (s *stepRecord) reopening(finish uint64) {
 
 // judgeCall demands that no call is made for a tool that never asked for its token.
 func (p *promises) judgeCall(b *booking) {
-	if c := p.token(b.trip.task, b.token); c.unread && !c.readAsked {
+	if c := p.token(b.trip.task, b.token); (c.unread || b.unreadAtBegin) && !c.readAsked {
 		p.fail(checkWrongEffect, "%s acts at %v, though its tool never read the token", b.token, b.provider)
 	}
 }

@@ -86,6 +86,7 @@ func (x *call) begin(r *v1.BeginRequest) *v1.Result {
 		}
 		s = x.newStep(r.Step)
 		x.grantAttempt(s, r)
+		x.journalAlong(s, r.Decisions)
 	}
 	return x.beginResult(s, r)
 }

@@ -13,7 +13,7 @@ import (
 // this order, so the busiest come first.
 var operations = [...]Operation{
 	describe(Operation{Name: "Begin", Priority: NewWork, Access: Writes, Home: AtTask},
-		rules[*v1.BeginRequest]{check: (*checker).begin, apply: (*call).beginOnTurn, blocked: rulebook.beginWaits}),
+		rules[*v1.BeginRequest]{check: (*checker).begin, apply: (*call).beginJoined, blocked: rulebook.beginWaits}),
 	describe(Operation{Name: "Claim", Priority: Ongoing, Access: Writes, Home: AtTask},
 		rules[*v1.ClaimRequest]{check: (*checker).claim, apply: claimInTurn.apply, blocked: claimInTurn.blocked}),
 	describe(Operation{Name: "Commit", Priority: Urgent, Access: Writes, Home: AtTask},
@@ -21,7 +21,7 @@ var operations = [...]Operation{
 	describe(Operation{Name: "Decide", Priority: Ongoing, Access: Writes, Home: AtTask},
 		rules[*v1.DecideRequest]{check: (*checker).decide, apply: (*call).decide}),
 	describe(Operation{Name: "Finish", Priority: Urgent, Access: Writes, Home: AtTask},
-		rules[*v1.FinishRequest]{check: (*checker).finish, apply: (*call).finish}),
+		rules[*v1.FinishRequest]{check: (*checker).finish, apply: (*call).finishJoined}),
 	describe(Operation{Name: "Mark", Priority: Urgent, Access: Writes, Home: AtTask},
 		rules[*v1.MarkRequest]{check: (*checker).mark, apply: (*call).mark}),
 	describe(Operation{Name: "Release", Priority: Urgent, Access: Writes, Home: AtTask},

@@ -195,6 +195,7 @@ func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 		}
 	}
 	x.oweHeirs(s)
+	x.journalAlong(s, r.Decisions)
 	return x.beginResult(s, r)
 }
 

@@ -48,6 +48,7 @@ func (c *checker) finish(r *v1.FinishRequest) {
 	c.view("seen", r.GetSeen())
 	c.requires(r.GetRequires())
 	each(c, "calls", r.GetCalls(), MaxCallOutcomes, c.callOutcome)
+	c.decisions(r.GetDecisions())
 }
 
 func (c *checker) release(r *v1.ReleaseRequest) { c.attempt(r.GetAttempt()) }
@@ -112,6 +113,8 @@ func (c *checker) begin(r *v1.BeginRequest) {
 	c.view("resumes", r.GetResumes())
 	c.payload("input", r.GetInput())
 	c.resumedTurn(r)
+	c.decisions(r.GetDecisions())
+	c.claimAtBegin(r.GetClaim())
 	c.atMost("lease_ms", r.GetLeaseMs(), MaxLeaseMs)
 	if c.ok() {
 		r.LeaseMs = cmp.Or(r.LeaseMs, DefaultLeaseMs)
@@ -151,10 +154,7 @@ func (c *checker) call(r *v1.ClaimRequest) {
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
 	c.claimTerms(r)
-	each(c, "decisions", r.GetDecisions(), MaxClaimDecisions, func(d *v1.Decision) {
-		c.name(".key", d.GetKey())
-		c.payload(".value", d.GetValue())
-	})
+	c.decisions(r.GetDecisions())
 	c.needs("needs", r.GetNeeds())
 	if _, ok := parseTraceID(r.GetTraceId()); !ok {
 		c.fail("trace_id", "must be 32 lower-case hex digits, or empty")

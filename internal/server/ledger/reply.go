@@ -81,7 +81,7 @@ func (x *call) beginResult(s *step, request *v1.BeginRequest) *v1.Result {
 	}
 	result := answers.Begins.Get()
 	r := result.GetBegin()
-	r.Done, r.Result = s.done(), x.payload(s.result)
+	r.Done, r.Result, r.Level = s.done(), x.payload(s.result), x.env.Level
 	if !r.Done {
 		r.Attempt = answers.Attempts.Get()
 		r.Attempt.Task, r.Attempt.Step, r.Attempt.Epoch = x.key.Name, s.name, s.epoch

@@ -86,6 +86,7 @@ func (x *call) beginAtFinishedStep(s *step, r *v1.BeginRequest) *v1.Result {
 		return x.beginResult(s, r)
 	case r.Reopen == s.epoch:
 		x.reopen(s, r)
+		x.journalAlong(s, r.Decisions)
 		return x.beginResult(s, r)
 	}
 	result := x.refuseUndone(s, undone, "%s/%s finished, but since then %v; its result no longer holds, and it runs again only if it is reopened",

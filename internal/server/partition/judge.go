@@ -205,6 +205,7 @@ func (p *Partition) showNeedsToken(command *wire.Command, result *v1.Result) {
 		}
 	}
 	show(result.GetClaim())
+	show(result.GetBegin().GetClaim())
 	for _, member := range result.GetClaimAll().GetClaims() {
 		show(member)
 	}

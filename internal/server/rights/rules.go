@@ -16,7 +16,11 @@ const minAgentRetentionMs = 7 * 24 * 3_600_000
 // It runs before the request is validated, so any part may be missing.
 func (j *judge) request(request any) {
 	switch r := request.(type) {
-	case *v1.BeginRequest, *v1.RenewRequest, *v1.DecideRequest, *v1.FinishRequest, *v1.ReleaseRequest, *v1.EndTurnCallRequest:
+	case *v1.BeginRequest:
+		if j.runsSteps(); r.GetClaim() != nil {
+			j.claim(r.Claim)
+		}
+	case *v1.RenewRequest, *v1.DecideRequest, *v1.FinishRequest, *v1.ReleaseRequest, *v1.EndTurnCallRequest:
 		j.runsSteps()
 	case *v1.ClaimRequest:
 		j.claim(r)

@@ -22,6 +22,8 @@ func (x *Command) Level() uint32 {
 		return MoneyLevel
 	case newInRecovery(x), limitsRights(x):
 		return MoneyLevel
+	case len(x.GetOp().GetFinish().GetDecisions()) > 0:
+		return MoneyLevel
 	case namesTurn(x.GetOp()), statesInput(x.GetOp()), x.statesMoney(), setsDeadline(x):
 		return MoneyLevel
 	}

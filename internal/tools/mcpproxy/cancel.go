@@ -235,7 +235,7 @@ func (p *Proxy) cancelAgain(ctx context.Context, gone *client.Claim, standing []
 func (p *Proxy) undo(ctx context.Context, claim *client.Claim, all []*client.Claim) *mcp.CallToolResult {
 	p.session.noteChanges(claim.Task, claim)
 	step := client.Step{Task: claim.Task, Name: "cancel/" + claim.Token}
-	err := p.attempt(ctx, step, func(*client.Undone) bool { return true }, func(a *client.Attempt) error {
+	err := p.attempt(ctx, step, p.ledger.Begin, func(*client.Undone) bool { return true }, func(a *client.Attempt) error {
 		_, err := a.Cancel(ctx, claim.Token)
 		return err
 	})

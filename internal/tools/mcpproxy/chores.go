@@ -15,6 +15,9 @@ func (p *provider) needsToken() bool {
 	return p.Check != nil && (p.Check.KeyLifetime.Duration > 0 || p.Check.Barred != nil)
 }
 
+// fences reports whether its check bars tokens, and never repeats a call.
+func (p *provider) fences() bool { return p.needsToken() && p.Check.KeyLifetime.Duration == 0 }
+
 // duties does one provider's chores through the upstream's tools.
 type duties struct {
 	*Proxy

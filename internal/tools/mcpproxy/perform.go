@@ -78,7 +78,7 @@ func (p *Proxy) perform(agent context.Context, t *tool, params *mcp.CallToolPara
 		return c.record(c.tool, *c.answer, g)
 	}
 	var done client.Performed
-	err = p.attempt(ctx, c.step, c.mayReopen, func(a *client.Attempt) (err error) {
+	err = p.attempt(ctx, c.step, c.begin, c.mayReopen, func(a *client.Attempt) (err error) {
 		done, err = c.run(ctx, a)
 		overtaken := c.isOvertaken(done) && (c.tool.Amends == nil || done.AmendedTo.Amount != c.effect.Amount)
 		if (overtaken || err != nil && !errors.Is(err, client.ErrUndone)) && ctx.Err() == nil {
@@ -157,6 +157,16 @@ func (t *tool) withToken(args object, token any) object {
 		return args
 	}
 	return with(args, t.Token, token)
+}
+
+// begin claims along with the Begin, unless run has something to do first even in a step's first attempt.
+func (c *call) begin(ctx context.Context, step client.Step) (*client.Attempt, error) {
+	setsTask := c.config.Deadline != nil && !c.session.hasSettings(step.Task)
+	looksFirst := c.tool.Amends != nil || len(c.effect.Needs) > 0 || c.paysForAll() || c.added[keepAsIs] != ""
+	if setsTask || looksFirst {
+		return c.ledger.Begin(ctx, step)
+	}
+	return c.ledger.BeginWith(ctx, step, c.effect)
 }
 
 func (c *call) run(ctx context.Context, a *client.Attempt) (client.Performed, error) {

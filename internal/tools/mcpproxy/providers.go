@@ -43,7 +43,7 @@ func (p *Proxy) providerNamed(name string) client.Provider {
 	conf := p.config.Providers[name]
 	return client.Provider{
 		Name: name, LateCallBound: conf.LateCallBound.Duration, Timeout: p.config.Timeout.Duration,
-		Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS, NeedsToken: conf.needsToken(),
+		Capacity: conf.Capacity, MaxChecksPerSecond: conf.MaxChecksPerS, NeedsToken: conf.needsToken(), Fencing: conf.fences(),
 		PendingCheck: conf.PendingCheck.Duration, NothingToUndo: conf.NothingToUndo,
 	}
 }

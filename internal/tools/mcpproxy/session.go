@@ -154,9 +154,12 @@ func (s *session) madeChanges(task string, effects ...*client.Claim) (all bool) 
 // maxReopens bounds how often one call reopens its step. Other proxies may be reopening it too.
 const maxReopens = 3
 
+// A beginning starts an attempt, as client.Begin does.
+type beginning func(context.Context, client.Step) (*client.Attempt, error)
+
 // attempt does work in an attempt at a step. If the ledger says that the step is undone, and mayReopen
 // agrees, it reopens the step and does the work again.
-func (p *Proxy) attempt(ctx context.Context, step client.Step, mayReopen func(*client.Undone) bool, work func(*client.Attempt) error) error {
+func (p *Proxy) attempt(ctx context.Context, step client.Step, begin beginning, mayReopen func(*client.Undone) bool, work func(*client.Attempt) error) error {
 	select {
 	case <-p.providersSet: // Until then, the cluster may have weaker settings than the file.
 	case <-ctx.Done():
@@ -166,7 +169,7 @@ func (p *Proxy) attempt(ctx context.Context, step client.Step, mayReopen func(*c
 	view, save := p.session.resume(step.Task)
 	step.Resumes = view
 	for reopens := 0; ; reopens++ {
-		a, err := p.ledger.Begin(ctx, step)
+		a, err := begin(ctx, step)
 		if err == nil {
 			err = work(a)
 			// The agent need not wait for this write. The next attempt at the step does, in the ledger.

@@ -164,7 +164,7 @@ func (a *attempt) hold(h holding) {
 // scanning 200,000 stacks would stall the generator at every collection.
 func (a *attempt) think(then func()) {
 	d := a.dice.Fork(forThinking)
-	if thinking := a.step.trip.shape.Think.Draw(&d); thinking > 0 {
+	if thinking := a.step.trip.shape.Think.Draw(&d); thinking > 0 && !a.isOneCall() {
 		a.f.hold(a.step.trip.task, a.f.Now()+thinking, then)
 	} else {
 		then()

@@ -67,20 +67,11 @@ func (a *attempt) observe(t client.TraceEvent) {
 			a.f.audit.Record(a.step.trip.task.number, reopen)
 		}
 		a.observeBegin(e, t.Result)
+		if granted := t.Result.GetBegin().GetClaim(); granted != nil {
+			a.observeClaim(e, op.Begin.Claim, granted)
+		}
 	case *v1.Op_Claim:
-		if follows := op.Claim.Follows; follows.GetHow() == v1.Succession_SUCCESSION_REPLACE {
-			cancel := e
-			cancel.What, cancel.Token = audit.Cancel, audit.TokenOf(follows.Token)
-			a.record(cancel)
-		}
-		if answer := t.Result.GetClaim(); answer.GetGranted() && op.Claim.Dry == nil {
-			e.What, e.Intent, e.Amount = audit.Claim, intentOf(op.Claim.Intent), op.Claim.Amount
-			e.Provider = slices.Index(a.f.names, op.Claim.Provider)
-			a.record(shown(e, answer.Claim))
-			a.hold(holding{answer.Claim.GetToken(), e.Provider})
-		} else {
-			a.saw(e, audit.Saw, answer.GetClaim())
-		}
+		a.observeClaim(e, op.Claim, t.Result.GetClaim())
 	case *v1.Op_Commit:
 		e.Token = audit.TokenOf(op.Commit.Token)
 		a.answered(e, audit.Commit, t.Result.GetCommit().GetClaim())
@@ -103,6 +94,22 @@ func (a *attempt) observe(t client.TraceEvent) {
 	for _, c := range t.Result.GetError().GetRefusal().GetClaims() {
 		a.saw(e, audit.Saw, c)
 	}
+}
+
+func (a *attempt) observeClaim(e audit.Event, r *v1.ClaimRequest, answer *v1.ClaimResponse) {
+	if r.Follows.GetHow() == v1.Succession_SUCCESSION_REPLACE {
+		cancel := e
+		cancel.What, cancel.Token = audit.Cancel, audit.TokenOf(r.Follows.Token)
+		a.record(cancel)
+	}
+	if !answer.GetGranted() || r.Dry != nil {
+		a.saw(e, audit.Saw, answer.GetClaim())
+		return
+	}
+	e.What, e.Intent, e.Amount = audit.Claim, intentOf(r.Intent), r.Amount
+	e.Provider = slices.Index(a.f.names, r.Provider)
+	a.record(shown(e, answer.Claim))
+	a.hold(holding{answer.Claim.GetToken(), e.Provider})
 }
 
 func (a *attempt) observeBegin(e audit.Event, result *v1.Result) {

@@ -69,7 +69,7 @@ func (a *attempt) begin() (*client.Attempt, error) {
 	step := client.Step{Task: a.step.trip.task.name, Name: a.step.id.String(), Lease: a.f.w.Lease, Reopen: a.delivery.reopen}
 	step.AllowUndone = true // A trip goes on without what is over its budget, and the audit judges what it is left with.
 	for {
-		sdk, err := a.worker.Begin(a, step)
+		sdk, err := a.beginOnce(step)
 		if undone, ok := errors.AsType[*client.Undone](err); ok && (len(undone.Result) == 0 || a.delivery.redo.reopens(undone)) {
 			step.Reopen = undone
 			continue
@@ -112,8 +112,10 @@ func (a *attempt) stop(err error, reopen *client.Undone) {
 
 // work is what follows the thinking.
 func (a *attempt) work(ctx context.Context) error {
-	d := a.dice.Fork(forChoices, 1)
-	a.sdk.Note("choice", d.Pad(nil, a.step.trip.shape.DecisionBytes.Draw(&d)))
+	if !a.isOneCall() {
+		d := a.dice.Fork(forChoices, 1)
+		a.sdk.Note("choice", d.Pad(nil, a.step.trip.shape.DecisionBytes.Draw(&d)))
+	}
 	if a.closing != nil {
 		return a.closeTrip(ctx)
 	}

@@ -32,6 +32,7 @@ const (
 	forCall
 	forWorker
 	forWebhooks
+	forOneCall
 )
 
 // task ends when its last hold is let go. Whatever may yet send for it has one.

@@ -33,7 +33,7 @@ func (f *Firm) lateCallBound(index int) time.Duration {
 func (f *Firm) describe(index int) client.Provider {
 	p := f.providers[index]
 	d := client.Provider{Name: f.names[index], StormControlOff: f.StormControlOff}
-	d.NeedsToken = p.Kind == workload.Idempotent || p.Kind == workload.Fencing
+	d.NeedsToken, d.Fencing = p.Kind == workload.Idempotent, p.Kind == workload.Fencing
 	if !f.HideCapacity {
 		d.Capacity = uint32(p.Capacity)
 	}

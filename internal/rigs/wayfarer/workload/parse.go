@@ -123,6 +123,7 @@ func (w *Workload) readShape(o *object) {
 		Hold:          o.chance("hold", 0),
 		Refund:        o.chance("refund", 0),
 		Change:        o.chance("change", 0),
+		OneCall:       o.chance("one_call", 0),
 		SharedTasks:   o.count("shared_tasks", 0, 0, maxParts),
 		DecisionBytes: o.counts("decision_bytes", 256, 0, maxPayload),
 		RequestBytes:  o.counts("request_bytes", 256, 0, maxPayload),

@@ -60,7 +60,7 @@ type Shape struct {
 	Think, Gap                               Times
 	Nights, Budget, Contend                  float64
 	Hold, Refund                             float64
-	Pay, Change                              float64
+	Pay, Change, OneCall                     float64
 	SharedTasks                              int
 	DecisionBytes, RequestBytes, ResultBytes Counts
 	Reads, OldReads                          float64

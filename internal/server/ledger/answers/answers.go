@@ -69,6 +69,7 @@ func Recycle(result *v1.Result) {
 		Attempts.keep(result.GetBegin().Attempt)
 		Decisions.keep(result.GetBegin().Decisions...)
 		recycleClaims(result.GetBegin().Inherited...)
+		recycleClaims(result.GetBegin().Claim.GetClaim())
 		*result.GetBegin(), home = v1.BeginResponse{}, Begins
 	case result.GetDecide() != nil:
 		Decisions.keep(result.GetDecide().Decision)

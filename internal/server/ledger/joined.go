@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A Begin may bring the claim that would follow it, so that a step of one call takes two writes: this one, and a Commit
+// that finishes. The claim is judged by the usual rule. Unless that grants it at once, it leaves no trace, and its caller
+// sends it again by itself. So a Begin never waits for a claim, and has no second refusal to report.
+
+// beginJoined is Begin, with the claim that it may bring.
+func (x *call) beginJoined(r *v1.BeginRequest) *v1.Result {
+	if r.Claim == nil || x.env.Level < wire.MoneyLevel {
+		return x.beginOnTurn(r)
+	}
+	isFirst := x.findStep(r.Step) == nil
+	return x.wording(func() *v1.Result {
+		result := x.beginOnTurn(r)
+		if begun := result.GetBegin(); begun.GetAttempt() != nil {
+			begun.Claim = x.claimAtBegin(r.Claim, begun, isFirst)
+		}
+		return result
+	})
+}
+
+// claimAtBegin returns the grant, or nil. A retry gets none, since it must first look at what it has inherited. A repeat
+// of the Begin is shown the grant that the first copy got, and never gets a new one: its caller may have gone on since.
+func (x *call) claimAtBegin(r *v1.ClaimRequest, begun *v1.BeginResponse, isFirst bool) *v1.ClaimResponse {
+	r.Attempt, r.Seen = begun.Attempt, begun.View
+	defer func() { r.Attempt, r.Seen = nil, "" }() // The answer's parts are reused.
+	v := x.judgeClaim(r)
+	if isFirst && v.ruling == claimGranted || v.ruling == claimRepeated && v.claim.state == claimed {
+		return x.actOnClaim(r, &v, grantedAlone).GetClaim()
+	}
+	return nil
+}
+
+// journalAlong journals the decisions that ride on a Begin or a Finish. It reports whether they fit.
+func (x *call) journalAlong(s *step, decisions []*v1.Decision) bool {
+	if len(decisions) == 0 || x.env.Level < wire.MoneyLevel {
+		return true
+	}
+	if !s.hasRoomFor(decisions, true) {
+		return false
+	}
+	for _, d := range decisions {
+		x.journal(s, d, true)
+	}
+	return true
+}
+
+// finishJoined is Finish, after the decisions that it may bring.
+func (x *call) finishJoined(r *v1.FinishRequest) *v1.Result {
+	if len(r.Decisions) > 0 {
+		if s := x.findStep(r.Attempt.Step); s.runs(r.Attempt.Epoch) && !x.journalAlong(s, r.Decisions) {
+			return x.noRoom("decisions", s)
+		}
+	}
+	return x.finish(r)
+}
+
+func (c *checker) claimAtBegin(r *v1.ClaimRequest) {
+	if r == nil || !c.ok() {
+		return
+	}
+	if r.Dry != nil || r.Turn != nil || len(r.PricedOn) > 0 {
+		c.fail("claim", "can have no dry, turn or priced_on in a Begin; send it by itself")
+		return
+	}
+	r.Attempt, r.Seen = nil, ""
+	c.name("claim_id", r.ClaimId)
+	if c.call(r); !c.ok() {
+		c.problem = "claim." + c.problem
+	}
+}
+
+func (c *checker) decisions(decisions []*v1.Decision) {
+	each(c, "decisions", decisions, MaxClaimDecisions, func(d *v1.Decision) {
+		c.name(".key", d.GetKey())
+		c.payload(".value", d.GetValue())
+	})
+}
