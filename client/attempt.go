@@ -93,7 +93,7 @@ func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	if a.standIn != nil {
 		return a.standIn.answer(ctx, op)
 	}
-	if a.begun.Level == 0 && statesTerms(op) {
+	if a.begun.Level < fullLevel && statesTerms(op) {
 		return nil, errOldCluster
 	}
 	res, err := a.client.do(ctx, op, a)

@@ -162,7 +162,7 @@ func (c *Client) begin(ctx context.Context, s Step, reopen uint64, claim *v1.Cla
 		}
 		begun := via.exchange(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: req}}, nil)
 		res, err := begun.Result, begun.Err
-		if err == nil && len(s.Input) > 0 && res.GetBegin().GetLevel() == 0 {
+		if err == nil && len(s.Input) > 0 && res.GetBegin().GetLevel() < fullLevel {
 			return nil, errOldCluster
 		}
 		sent += begun.shedFor
@@ -245,7 +245,7 @@ func (a *Attempt) finish(ctx context.Context, result []byte) error {
 		return errNoCall
 	}
 	notesAlong := 0
-	if a.begun.Level >= ridingLevel {
+	if a.begun.Level >= fullLevel {
 		notesAlong = notesPerClaim
 	}
 	if err := a.sendNotes(ctx, notesAlong, maxPayload); err != nil {

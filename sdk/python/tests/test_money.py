@@ -6,6 +6,7 @@ import pytest
 from conftest import eventually
 
 import intentledger as il
+from intentledger._core.cluster import Cluster
 from intentledger.testing import FakeProvider
 
 ROOM, PAYMENT = il.Intent("lodging"), il.Intent("payment")
@@ -224,3 +225,21 @@ def test_an_observer_lets_a_refund_of_an_unknown_sale_go_out(task, hotel, cards)
         shop = Shop(observer, task, hotel, cards)
         shop.step(shop.card("refund", 80, key="return-1"))
         assert (observer.observed, cards.paid()) == ({"unjudged": 1}, -80)
+
+
+def test_what_a_node_of_0_6_would_ignore_is_refused(ledger, task, hotel, monkeypatch):
+    do = Cluster.do
+
+    async def without_level(self, request, response, **options):
+        answer = await do(self, request, response, **options)
+        if hasattr(answer, "level"):
+            answer.level = 0
+        return answer
+
+    monkeypatch.setattr(Cluster, "do", without_level)
+    with pytest.raises(il.Invalid, match="finish the upgrade"):
+        ledger.begin(task, "job", input="a message")
+    with ledger.begin(task, "pay") as attempt:
+        with pytest.raises(il.Invalid, match="finish the upgrade"):
+            attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider, purpose="charge", amount=1)
+        assert attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider).receipt == "a room"

@@ -122,7 +122,8 @@ export class Caller {
     const { codec } = this.life.bridge;
     const { receipt: value, pending } = unwrap(accepted);
     const receipt = encode(codec, "receipt", value);
-    const result = lastWord?.(decodeReceipt(codec, receipt));
+    // A pending effect may fail before a resent Commit is answered, so its step finishes with a request of its own.
+    const result = pending ? undefined : lastWord?.(decodeReceipt(codec, receipt));
     const finishing = result && { finish: true, result, seen: this.life.seen, requires: this.life.step.requires };
     const request = { token: granted.claim.token, receipt, amount, pending, ...finishing };
     const answer = this.life.report("commit", request, flight).then(must);

@@ -19,6 +19,7 @@ from .cluster import Cluster, R
 from .drift import DriftGuard
 from .latch import Latch
 from .leases import Lease
+from .level import refuse_old_node
 from .record import CallRecord
 from .scope import GRACE, Scope
 from .wait import Wait
@@ -160,6 +161,8 @@ class AttemptState:
         self, scope: Scope, resumes: str = "", *, resumes_turn: str = "", approval: str = ""
     ) -> pb.BeginResponse:
         """Repeats the Begin, whose answer is as of now. It may name a saved view, or a paused turn."""
+        if approval or resumes_turn:
+            refuse_old_node(self.begun)
         lease_ms = millis("lease", self.step.lease)
         request = pb.BeginRequest(
             task=self.ref.task, step=self.ref.step, attempt_id=self._id, lease_ms=lease_ms, resumes=resumes

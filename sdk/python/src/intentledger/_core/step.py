@@ -28,6 +28,7 @@ from ..errors import (
 from .attempt import AttemptState, Step
 from .cluster import Cluster
 from .leases import RENEW_TIMEOUT, Lease
+from .level import refuse_old_node
 from .link import TICK
 from .resolve import adopt, adopt_inherited, clear
 from .scope import GRACE, Scope, spawn
@@ -80,6 +81,8 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
         )
         try:
             answer = await scope.wait(cluster.do(request, pb.BeginResponse, elsewhere=lost % 2 == 1))
+            if asked:
+                refuse_old_node(answer)
             if answer.done:
                 raise Finished(decode(answer.result))
             a = AttemptState(cluster, step, attempt_id, answer, sent)
