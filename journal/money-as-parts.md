@@ -35,8 +35,26 @@ The byte of a moved fact's state had four spare bits. Two say whether the fact h
 7 bytes. A fact with neither bit is from before level 5, and a claim's last such fact stands for all that it had moved. Its first new fact points back to
 that one. So nothing is converted, and an upgrade writes nothing. `TestAnEffectThatStandsAloneCostsNoMoreThanItDid` passes unchanged.
 
-Totals and budgets are still kept by the fold, from the same statuses that the entries are the differences of. Adding entries up for each answer would have needed a second index.
-Tests hold the two equal instead.
+**Totals are running balances, and are not added up from entries.** The plan was that every reader sums entries. As built, a sale's totals are worked out once, and stored in the fact that moves them.
+Its entry is that balance less the one before. Totals, budgets and shared accounts read the balance, and `TestEntriesMatchTheProvidersBooks` holds them equal to the entries. Summing would add code or change answers:
+
+| Reader | Why it does not sum entries |
+| --- | --- |
+| `GetStanding` | A page shows some sales, and no fees. It would need an index of entries by sale, to arrive at the stored balance. |
+| A budget | It also counts reservations, which move no money. A FOUND effect has an entry, but 0.6.0 shows it as reserved, and stored budgets must keep their figures. |
+| Both | Facts from before level 5 have no entries, so the present code would stay for them. |
+
+**What a lone booking costs.** This is `BenchmarkEffect/leader/new`: five commands with their answers, and the save. Cachegrind counted the instructions, since times on a shared machine varied by half.
+
+| | 0.6.0 | With the new rules | And three savings |
+| --- | --: | --: | --: |
+| Instructions | 39,552 | 44,268 | 39,264 |
+| The same, with no answers worded | 31,472 | 35,509 | 33,602 |
+| Allocations, and their bytes | 2; 1,414 | 2; 1,415 | |
+| Bytes on disk beyond the payloads | 129.2 | | 129.2 |
+| Median of 30 alternating runs, with the range, in µs | 7.3 (5.5 to 8.9) | | 7.1 (5.6 to 8.6) |
+
+No rule stood out: the 12% were some 60 tests of 20 to 200 instructions. So the savings are elsewhere. An answer no longer decodes the fact that was just written, the codec's varints are inlined, and a token is parsed by table.
 
 **A failed part leaves the totals at once,** whether its purpose was stated or guessed. 0.6.0 kept it in, and then tried to tell from a person's corrected total which part
 the difference was for. That function and its three bugs are gone. One guess was wrong here: the first version also took a guessed part out while its sale was being cancelled.

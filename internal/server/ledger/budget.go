@@ -16,12 +16,11 @@ func (t folder) charge(c *claim, sign int) {
 	}
 	b := t.budgets.Open(c.budget)
 	b.Holders += sign
+	sum := &b.Spent
 	if c.commitSeq == 0 {
-		increase := max(c.amount-t.graph.at(c.at).credit, 0) // An amendment's base has spent the rest.
-		b.Reserved.Add(budgets.SumOf(int64(sign) * increase))
-	} else {
-		b.Spent.Add(budgets.SumOf(int64(sign) * c.amount))
+		sum = &b.Reserved
 	}
+	sum.Add(budgets.SumOf(int64(sign) * t.heldInBudget(c)))
 }
 
 func (t folder) chargeFee(c *claim, fee int64) {

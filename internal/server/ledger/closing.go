@@ -163,7 +163,7 @@ func (x *call) fenceAhead(cmd *wire.Command) {
 // upkeep command.
 func (t *taskState) Stalled() bool {
 	switch {
-	case t.rests():
+	case t.rests(), t.graph == nil && t.closure == nil && t.due == nil && t.active.loose == nil:
 		return false
 	case t.graph != nil && len(t.graph.losses) > 0, t.fencing(), t.looseEndsNeedUpkeep():
 		return true

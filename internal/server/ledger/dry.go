@@ -105,7 +105,7 @@ func (t rulebook) budgetChange(d *dryRun, budget string) (change budgets.Sum) {
 }
 
 // heldInBudget is what a claim that holds its slot counts for. An amendment that is not committed reserves only its increase.
-func (t rulebook) heldInBudget(c *claim) int64 {
+func (t *taskState) heldInBudget(c *claim) int64 {
 	if c.commitSeq != 0 {
 		return c.amount
 	}

@@ -27,6 +27,14 @@ func (t *factLog) write(f *fact) {
 	c := t.env.encoder()
 	f.code(&c)
 	t.extend(t.env.encoded(c), f.payload)
+	t.env.written = writtenFact{t, f.at, t.history.Last(len(f.payload))}
+}
+
+// A writtenFact is the latest of the call under way. Its answer usually shows that payload, and need not decode the fact for it.
+type writtenFact struct {
+	log     *factLog
+	at      offset
+	payload []byte
 }
 
 // extend copies whole facts, given in two parts, to the end of the history.
@@ -105,6 +113,9 @@ func (t *factLog) readKind(at offset, kind factKind, f *fact) {
 func (t *factLog) payload(at offset) []byte {
 	if at == 0 {
 		return nil
+	}
+	if written := &t.env.written; written.at == at && written.log == t {
+		return written.payload
 	}
 	if _, resident := t.history.BlockAt(at); !resident {
 		return t.recallPayload(at)

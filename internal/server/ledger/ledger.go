@@ -86,6 +86,7 @@ type Env struct {
 	visits int // Counts the steps and claims that loops have looked at, so that a test can see one that scans.
 
 	scratch []byte // Reused for encoding. Nothing refers to it between two encodings.
+	written writtenFact
 
 	requests jsonValues
 	awake    awakeTasks

@@ -3,6 +3,8 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/binary"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -40,23 +42,28 @@ func parseToken(text string) (k token, ok bool) {
 		return k, false
 	}
 	// By hand, since the library's decoder allocates, and skips line breaks.
-	var pending, bits, n uint
-	for _, char := range []byte(text) {
-		switch {
-		case char >= 'A' && char <= 'Z':
-			pending = pending<<5 | uint(char-'A')
-		case char >= '2' && char <= '7':
-			pending = pending<<5 | uint(char-'2'+26)
-		default:
-			return k, false
-		}
-		bits += 5
-		if bits >= 8 {
-			bits -= 8
-			k[n] = byte(pending >> bits)
-			n++
-		}
+	var high, low uint64 // The first 12 characters, and the last 8.
+	var invalid uint8
+	for _, char := range []byte(text[:12]) {
+		high, invalid = high<<5|uint64(tokenDigits[char]), invalid|tokenDigits[char]
 	}
-	k[n] = byte(pending << 4)
+	for _, char := range []byte(text[12:]) {
+		low, invalid = low<<5|uint64(tokenDigits[char]), invalid|tokenDigits[char]
+	}
+	if invalid == noDigit {
+		return k, false
+	}
+	binary.BigEndian.PutUint64(k[:], high<<4|low>>36)
+	binary.BigEndian.PutUint32(k[8:], uint32(low>>4))
+	k[12] = byte(low << 4)
 	return k, true
 }
+
+const noDigit = 0xff
+
+var tokenDigits = func() (digits [256]uint8) {
+	for char := range digits {
+		digits[char] = uint8(strings.IndexByte("ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", byte(char))) // Or noDigit.
+	}
+	return digits
+}()

@@ -84,6 +84,15 @@ func (h *Buffer) Append(head, payload []byte, mostBlockBytes int) {
 	h.end = b.End()
 }
 
+// Last returns the last n bytes of the latest Append, or nil for none.
+func (h *Buffer) Last(n int) []byte {
+	if n == 0 {
+		return nil
+	}
+	data := h.blocks[len(h.blocks)-1].Data
+	return data[len(data)-n : len(data) : len(data)]
+}
+
 // AddSaved puts a chunk from the store at the end, and keeps it.
 func (h *Buffer) AddSaved(chunk []byte) {
 	h.add(chunk)

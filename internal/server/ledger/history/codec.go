@@ -18,6 +18,8 @@ func Corrupt(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
 }
 
+var errEndsEarly, errMalformed = Corrupt("a record ends early"), Corrupt("a number is malformed")
+
 // A Codec either writes or reads values. Each stored type has one method, code, that lists
 // its fields for both, so the two cannot disagree.
 //
@@ -39,7 +41,7 @@ func Decoder(buf []byte) Codec { return Codec{Buf: buf, Reading: true} }
 // Take reads n bytes without copying them.
 func (c *Codec) Take(n uint64) []byte {
 	if n > uint64(len(c.Buf)) {
-		panic(Corrupt("a record ends early"))
+		panic(errEndsEarly)
 	}
 	b := c.Buf[:n:n]
 	c.Buf = c.Buf[n:]
@@ -48,31 +50,40 @@ func (c *Codec) Take(n uint64) []byte {
 
 // Uint codes an unsigned varint.
 func (c *Codec) Uint(p *uint64) {
-	if !c.Reading {
-		v := *p
-		for ; v >= 0x80; v >>= 7 { // Unlike binary.AppendUvarint, this stores only Buf's length while there is room.
-			c.Buf = append(c.Buf, byte(v)|0x80)
+	if c.Reading {
+		*p = c.readUint()
+	} else {
+		c.writeUint(*p)
+	}
+}
+
+// readUint and writeUint are small enough to be inlined, which saves a call for each field of a fact.
+func (c *Codec) readUint() (v uint64) {
+	for i, b := range c.Buf {
+		v |= uint64(b&0x7f) << (7 * i & 63)
+		if b < 0x80 && (i < 9 || i == 9 && b < 2) { // A tenth byte has room for one bit.
+			c.Buf = c.Buf[i+1:]
+			return v
 		}
-		c.Buf = append(c.Buf, byte(v))
-		return
 	}
-	if len(c.Buf) > 0 && c.Buf[0] < 0x80 { // Most are one byte.
-		*p, c.Buf = uint64(c.Buf[0]), c.Buf[1:]
-		return
+	panic(errMalformed)
+}
+
+// Unlike binary.AppendUvarint, this stores only Buf's length while there is room.
+func (c *Codec) writeUint(v uint64) {
+	for ; v >= 0x80; v >>= 7 {
+		c.Buf = append(c.Buf, byte(v)|0x80)
 	}
-	v, n := binary.Uvarint(c.Buf)
-	if n <= 0 {
-		panic(Corrupt("a number is malformed"))
-	}
-	*p, c.Buf = v, c.Buf[n:]
+	c.Buf = append(c.Buf, byte(v))
 }
 
 // Int codes a signed varint.
 func (c *Codec) Int(p *int64) {
-	zigzag := uint64(*p<<1) ^ uint64(*p>>63)
-	c.Uint(&zigzag)
 	if c.Reading {
+		zigzag := c.readUint()
 		*p = int64(zigzag>>1) ^ -int64(zigzag&1)
+	} else {
+		c.writeUint(uint64(*p<<1) ^ uint64(*p>>63))
 	}
 }
 
@@ -144,11 +155,11 @@ func (c *Codec) Word32(p *uint32) {
 
 // Alias codes text. What it reads shares the record's memory, which must never change.
 func (c *Codec) Alias(p *string) {
-	n := uint64(len(*p))
-	c.Uint(&n)
 	if c.Reading {
+		n := c.readUint()
 		*p = unsafe.String(unsafe.SliceData(c.Take(n)), n)
 	} else {
+		c.writeUint(uint64(len(*p)))
 		c.Buf = append(c.Buf, *p...)
 	}
 }
@@ -163,16 +174,19 @@ func (c *Codec) Text(p *string) {
 
 // Ref codes the offset of an earlier fact, within the fact at holder.
 func (c *Codec) Ref(p *Offset, holder Offset) {
-	var distance uint64
-	if *p != 0 {
-		distance = uint64(holder-*p) + 1
-	}
-	c.Uint(&distance)
-	if c.Reading && distance != 0 {
+	switch {
+	case !c.Reading && *p == 0:
+		c.writeUint(0)
+	case !c.Reading:
+		c.writeUint(uint64(holder-*p) + 1)
+	default:
+		distance := c.readUint()
 		if distance > uint64(holder) {
 			panic(Corrupt("the fact at %d refers to one before the first", holder))
 		}
-		*p = holder - Offset(distance-1)
+		if distance != 0 {
+			*p = holder - Offset(distance-1)
+		}
 	}
 }
 
