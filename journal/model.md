@@ -167,6 +167,7 @@ Seed 7016330 already agreed when it was traced. Its trip has a release after an 
 
 The next 100,000 trips had 13 disagreements, each of its own kind. Six were the ledger's mistakes, RU1 to RU6 in [bugs/](bugs/).
 RU1 had been suspected from reading the code. RU5 showed only as one claim more in a refusal, and hid a step that finished untold.
+The two runs after that had 3 and 7. Of those, RU7 and RU8 were the ledger's, and neither moved money.
 
 | seed | the model was wrong: it | why the ledger is right |
 | --- | --- | --- |
@@ -177,3 +178,9 @@ RU1 had been suspected from reading the code. RU5 showed only as one claim more 
 | 8187250 | took a room for seen, since a refusal had shown it being cancelled | The hotel may refuse, and the caller thinks it gone. |
 | 8131443 | judged a turn's cancel without the turn's view | The cancel itself would be STALE. |
 | 8145378 | forgot, in its forks, what a refused turn had listed | The model disagreed with itself. |
+| 8261142, 8300270 | took a group's repeat of a room that had since moved for a new booking | Each claim of a group is judged as if the others came first. |
+| 8325715 | let a repeat in a group account for a room that a strict claim beside it differs from | The group would book beside a room that its caller does not want. |
+| 8204209 | handed a repeat past a FOUND amendment | That has changed the room in place. |
+| 8362410 | let a step finish by keeping a disputed seat | The seat may have ended. |
+| 8379049 | waived a disputed charge, though its seat was rebooked after the dispute | Both keep the law, and the listing is the safer. |
+| 8375226, 8392855 | lacked two rules: a turn's old price, and a pending refund that fails after a cancellation | The protocol states both, and each stops wrong money. |

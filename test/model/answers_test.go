@@ -16,6 +16,7 @@ type answer struct {
 	named  []*claim // A refusal's claims. The model leaves it nil where the protocol does not say.
 	view   *view
 	effect *claim // What was granted or handed.
+	part   *claim // The part of that which a repeat has made.
 }
 
 func say(format string, args ...any) answer { return answer{text: fmt.Sprintf(format, args...)} }

@@ -23,11 +23,16 @@ func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
 			isNew := m.filling(other.Intent) == nil && (s.live == nil || trial.repeatedBy(&plea{ClaimRequest: other, by: s.live}) == nil)
 			if isNew {
 				p.beside += other.Amount
+			}
+			if m.filling(other.Intent) == nil {
 				p.needsItsGroup = p.needsItsGroup || slices.ContainsFunc(member.Needs, func(n *v1.Need) bool { return n.Intent != nil && overlap(n.Intent, other.Intent) })
 			}
 			if isNew || goesFirst || !trial.handsOver(other, r.Claims) {
 				p.group = append(p.group, other)
 			}
+		}
+		for _, n := range m.differedFrom(filter(r.Claims, func(o *v1.ClaimRequest) bool { return o != member })) {
+			s.live.accounted[trial.claims[n]], s.live.atOdds[trial.claims[n]] = false, true
 		}
 		s.counts = counts // The caller has not seen what the others are handed.
 		if reply := trial.claim(p); reply.refused() {
@@ -38,6 +43,19 @@ func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
 	}
 	m.saw("a group was granted")
 	return m.grantGroup(r.Claims)
+}
+
+// differedFrom returns the effects, by number, that strict claims are handed and differ from. No other claim of their group accounts for those.
+func (m *record) differedFrom(members []*v1.ClaimRequest) (effects []int) {
+	for _, member := range filter(members, func(r *v1.ClaimRequest) bool {
+		return r.Strict && r.IfDiffers == clientDecides && m.filling(r.Intent) != nil
+	}) {
+		trial, p := m.fork(), &plea{ClaimRequest: member, group: members}
+		if reply := trial.claim(p); strings.HasSuffix(reply.text, "differs true") && slices.Contains(trial.owed(p.by), reply.effect) {
+			effects = append(effects, reply.effect.n)
+		}
+	}
+	return effects
 }
 
 // handsOver makes a claim of a group whose slot is filled. One that is refused leaves no trace, since it may come later.
@@ -101,18 +119,39 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 	trial.triesTurn = true
 	trial.lostToAmendment = nil
 	passes := true
+	var replies []answer
 	for _, call := range m.repeatsFirst(a, r.Calls) {
 		reply := trial.makeCall(r, call)
 		if reply.text == "UNRESOLVED" {
 			return m.refuse("UNRESOLVED", "a call of a turn")
 		}
 		passes = passes && !reply.refused() && !strings.HasSuffix(reply.text, "differs true")
+		replies = append(replies, reply)
 	}
-	reply := say("passes %v", passes)
+	reply := say("passes %v", passes && !mayUseOldPrice(replies, v))
 	reply.logged = m.noteTurn(judgedTurn{r.Attempt, trial.running(r.Attempt).refusedAsUndone, trial.lostToAmendment})
 	reply.view = &v
 	m.saw("a turn " + reply.text)
 	return reply
+}
+
+// mayUseOldPrice reports whether a turn repeats a booking as it was before an amendment, and has a new claim for that with another amount than what stands.
+func mayUseOldPrice(turn []answer, v view) bool {
+	isRepeatedAsItWas := func(b *claim) bool {
+		return !v.shown[b.n] && slices.ContainsFunc(turn, func(r answer) bool {
+			return r.effect == b && r.part != nil && (r.part.amount != b.amount || !r.part.intent().EqualVT(b.intent()))
+		})
+	}
+	return slices.ContainsFunc(turn, func(r answer) bool {
+		if !strings.HasPrefix(r.text, "granted") {
+			return false
+		}
+		var price int64
+		for _, b := range r.effect.bases {
+			price += b.amount
+		}
+		return r.effect.asked.Needs != nil && r.effect.amount != price && slices.ContainsFunc(r.effect.bases, isRepeatedAsItWas)
+	})
 }
 
 // A judgedTurn leaves nothing but what its refusals as UNDONE do.

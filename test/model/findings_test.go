@@ -171,7 +171,9 @@ func (m *record) end(c *claim) {
 	c.ended, c.pending = true, false
 	stands := m.latest(c)
 	switch {
-	case !stands.holds():
+	case !stands.holds(): // Its cancellation gave back only the rest, if this is a refund that has failed.
+		failedRefund := c.in(compensated) && c.how == amend && c.committedPending && !c.confirmed && c.amount < c.base.amount
+		c.loose[cancelUnproven] = c.loose[cancelUnproven] || failedRefund
 	case stands.how == amend && stands.wasCommitted():
 		m.saw("disputed")
 		if c.how == amend && stands.in(committed) && !stands.kept {

@@ -127,7 +127,7 @@ func (m *record) handRepeat(p *plea, c *claim) answer {
 
 // hand gives a claim one part of an effect.
 func (m *record) hand(p *plea, part *claim, differs bool) answer {
-	a, stands := p.by, m.latest(part)
+	a, stands, made := p.by, m.latest(part), part
 	if p.how == amend {
 		stands = m.asLeftBy(a.step, part)
 	}
@@ -153,7 +153,7 @@ func (m *record) hand(p *plea, part *claim, differs bool) answer {
 		}
 	}
 	a.seq[stands] = max(a.seq[stands], p.Seq)
-	return answer{text: handedText(part, stands, differs), effect: stands}
+	return answer{text: handedText(part, stands, differs), effect: stands, part: made}
 }
 
 func (m *record) keepUnasked(a *attempt, stands *claim) {

@@ -86,7 +86,7 @@ func (c *claim) learn(amount *int64, pending bool) {
 // makeEffect commits a claim, and completes the swap or the amendment that it is.
 func (m *record) makeEffect(c *claim) {
 	wasFound := c.in(found)
-	c.state, c.committedAt = committed, m.clock
+	c.state, c.committedAt, c.committedPending = committed, m.clock, c.pending
 	m.commits = append(m.commits, c)
 	switch b := c.base; {
 	case c.how == swap && b.in(committed):

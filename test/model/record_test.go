@@ -110,6 +110,7 @@ type claim struct {
 	unread, read       bool
 	amountUnknown      bool
 	pending, final     bool
+	committedPending   bool
 	confirmed          bool // By a report.
 	ended, disputed    bool
 	cancelDropped      bool // A close has stopped its cancellation, which a worker may have had.

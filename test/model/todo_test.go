@@ -68,7 +68,8 @@ func (m *record) covered(intent *v1.Intent) bool {
 func (m *record) makesGood(a *attempt, failure, later *v1.CallOutcome) bool {
 	kept := later.End == callKept
 	if failure.End == cancelFailed {
-		return kept && m.latest(m.byToken(later.Token)) == m.latest(m.byToken(failure.Token)) && m.latest(m.byToken(later.Token)).in(committed)
+		c := m.latest(m.byToken(failure.Token))
+		return kept && m.latest(m.byToken(later.Token)) == c && c.in(committed) && !c.disputed
 	}
 	if failure.End != callFailed || !kept && later.End != callObtained {
 		return false

@@ -116,7 +116,11 @@ func (m *record) doWithoutAtFinish(a *attempt, leavesPayment bool) {
 			return ch.isByStep(a.step) && ch.rank == a.step.rank && !gone.in(amended) && concerns
 		})
 		othersDoing := c.canceller != nil && c.canceller.step != a.step && c.canceller.step.finishedAt == 0
-		bookedSince := slices.ContainsFunc(m.toPayFor(c), func(b *claim) bool { return b.original().claimedAt > c.leftAt })
+		doubtedAt := c.leftAt // Its provider may have ended it before, or another step have tried to.
+		for _, ch := range filter(m.everChanged, func(ch *change) bool { return ch.effect == c && !ch.isByStep(a.step) }) {
+			doubtedAt = min(doubtedAt, ch.at)
+		}
+		bookedSince := slices.ContainsFunc(m.toPayFor(c), func(b *claim) bool { return b.original().claimedAt > doubtedAt })
 		switch {
 		case !itsDoing || othersDoing:
 		case !m.isLost(c), c.withdrawnBy == a && !leavesPayment && !bookedSince:

@@ -379,8 +379,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	x.countOnPart(s, part)
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r) || followsUp(r) ||
 		len(r.PricedOn) > 0 && x.differs(effect, r)
-	usesUp := part != nil && s.awaitsRepeat(part) && !decidesItself(r) // A client that decides for itself may have repeated it, and left it open.
-	if part != nil && couldPassForNew && (usesUp || s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
+	if part != nil && couldPassForNew && (s.awaitsRepeat(part) || s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	if part == nil && s.awaitsRepeat(effect) && x.keepsOwnBase(r, v) { // Or a second copy would replace what the first has kept.
