@@ -123,6 +123,7 @@ func (c *core) asking(s *Step, e *Effect) *v1.ClaimRequest {
 		Strict: true, StandsAlone: s.StandsAlone,
 		Intent: e.Intent, Provider: e.Provider, Request: e.Request, IfDiffers: policies[e.IfDiffers], Follows: e.follows(),
 		Budget: e.Budget, Amount: e.Amount, AmountIsZero: e.Amount == 0 && (e.AmountIsZero || e.Price != nil),
+		Accounts: slices.Clone(e.Accounts), Exclusive: e.Exclusive,
 		Needs: e.Needs, PricedOn: e.pricedOn, CancelOnLoss: e.CancelOnLoss, StartUnread: c.startUnread(e.Provider),
 		Terms: e.terms(), Turn: e.turn, Tool: s.toolOf(e),
 	}

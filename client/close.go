@@ -19,6 +19,8 @@ type Closing struct {
 	// Retention shrinks the task to a tombstone once it has been settled for this long. 0
 	// means never. Less than a week needs an operator's key.
 	Retention time.Duration
+	// ReleaseAccounts stops the task from counting against its accounts, and frees its exclusive slots. It needs an operator's key.
+	ReleaseAccounts bool
 }
 
 // CloseTask ends a task for good: its live attempts are fenced, and a later Begin or Run is
@@ -29,6 +31,7 @@ func (c *Client) CloseTask(ctx context.Context, task string, how Closing) (*v1.C
 		return nil, invalidf("Closing.Retention %v is out of range", how.Retention)
 	}
 	req := &v1.CloseTaskRequest{Task: task, Cancel: how.Cancel, Note: how.Note, RetentionMs: uint64(how.Retention.Milliseconds())}
+	req.ReleaseAccounts = how.ReleaseAccounts
 	var res *v1.CloseTaskResponse
 	err := c.review(ctx, task, func(ctx context.Context, review ledgerv1connect.ReviewClient) (err error) {
 		res, err = review.CloseTask(ctx, req)

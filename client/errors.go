@@ -29,7 +29,7 @@ var (
 	ErrConflict = errors.New("conflict")
 	// ErrDrift means that effects of earlier attempts must first be kept or cancelled.
 	ErrDrift = errors.New("an inherited effect is not accounted for")
-	// ErrOverBudget means that the amount does not fit the budget.
+	// ErrOverBudget means that the amount does not fit the budget, or a shared account.
 	ErrOverBudget = errors.New("over budget")
 	// ErrKept means that the provider will not undo the effect.
 	ErrKept = errors.New("the provider keeps the effect")
@@ -57,7 +57,7 @@ var (
 var (
 	// ErrInvalid is bad input. Nothing changed.
 	ErrInvalid = errors.New("invalid argument")
-	// ErrNotFound is an unknown provider, budget or token.
+	// ErrNotFound is an unknown provider, budget, account or token.
 	ErrNotFound = errors.New("not found")
 	// ErrDenied is a wrong key or certificate, or a key whose role does not allow the request.
 	ErrDenied = errors.New("access denied")
@@ -95,7 +95,9 @@ type Error struct {
 	RetryAfter time.Duration
 	Version    uint64 // Of a provider's settings, if SetProvider had another.
 
-	Missing []*Intent // With Finish's ErrUnmet: what is still to be done.
+	Missing []*Intent   // With Finish's ErrUnmet: what is still to be done.
+	Account *Account    // With ErrOverBudget: the shared account that has no room, if it is not the task's budget.
+	Holder  *SlotHolder // With ErrConflict: the other task that holds an exclusive slot.
 
 	details *v1.Refusal // nil unless the ledger refused.
 	parked  bool
@@ -182,6 +184,8 @@ func errorOf(e *v1.Error) *Error {
 		Standing:   e.GetRefusal().GetStanding(),
 		Version:    e.GetRefusal().GetVersion(),
 		Missing:    e.GetRefusal().GetMissing(),
+		Account:    e.GetRefusal().GetAccount(),
+		Holder:     e.GetRefusal().GetHolder(),
 		details:    e.GetRefusal(),
 		RetryAfter: time.Duration(e.GetRefusal().GetRetryAfterMs()) * time.Millisecond,
 	}

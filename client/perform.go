@@ -30,6 +30,12 @@ type Effect struct {
 	Of           string
 	ReleasesRest bool // With Capture: the provider gives up the rest of the hold.
 	Net          bool // Amount already leaves out earlier refunds.
+	// Accounts are limits that many tasks share, such as a card's. Amount must fit each, or it is ErrOverBudget.
+	Accounts []string
+	// Exclusive holds the Intent's slot against the exclusive effects of all other tasks. The Intent needs a Subject.
+	// If another task has the slot, that is ErrConflict, and Error.Holder names it.
+	Exclusive bool
+
 	// AmountIsZero says that an Amount of 0 is meant. Otherwise an effect that needs priced ones counts as
 	// having an unknown amount until its call has answered, and no check repeats it.
 	AmountIsZero bool

@@ -86,7 +86,7 @@ func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimRespo
 	call := &v1.ImportRequest{
 		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: rand.Text()[:tokenLength], Observed: true, Note: "made in observe-only mode",
 		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs, CancelOnLoss: r.CancelOnLoss,
-		ClaimedAmount: new(r.Amount), Tool: r.Tool, Terms: r.Terms,
+		ClaimedAmount: new(r.Amount), Tool: r.Tool, Terms: r.Terms, Accounts: r.Accounts, Exclusive: r.Exclusive,
 	}
 	answer := &v1.ClaimResponse{Granted: true, Claim: &Claim{Token: call.Token}}
 	for _, need := range r.Needs {

@@ -37,6 +37,7 @@ func runTaskClose(ctx context.Context, args []string) error {
 	var retention period
 	f.Var(&retention, "retention", "erase all but a tombstone once the task has been settled for this `TIME` (default: never)")
 	f.BoolVar(&request.ShortenRetention, "shorten", false, "if the task was closed with a longer retention or none, replace that; needs an operator's key")
+	f.BoolVar(&request.ReleaseAccounts, "release-accounts", false, "stop counting it against shared limits, and free its exclusive slots; needs an operator's key")
 	noWait := f.Bool("no-wait", false, "return as soon as the task is closed")
 	unknown := f.Bool("unknown", false, "close the name even if nothing is recorded for it")
 	asJSON := f.Bool("json", false, "print JSON")

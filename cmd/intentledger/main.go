@@ -24,6 +24,7 @@ var commands = []command{
 	{"task", "find a task, show it, what stands in it or its history, or close it", runTask},
 	{"provider", "set and list providers", runProvider},
 	{"retention", "show or set when a namespace's idle tasks are erased", runRetention},
+	{"account", "set and show the limits and slots that tasks share", runAccount},
 	{"certs", "make the certificates and the first key of a cluster", runCerts},
 	{"key", "create, list, narrow, revoke and confirm API keys", runKey},
 	{"audit", "list who has changed keys, providers and limits", runAudit},

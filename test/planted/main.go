@@ -38,18 +38,18 @@ func main() {
 }
 
 func run(seeds uint64, filter string) error {
-	forSimulator, forModel := named(bugs, filter), named(lawBugs, filter)
-	if len(forSimulator)+len(forModel) == 0 {
+	forSimulator, forStays, forModel := named(bugs, filter), named(accountBugs, filter), named(lawBugs, filter)
+	if len(forSimulator)+len(forStays)+len(forModel) == 0 {
 		return fmt.Errorf("no bug's name contains %q", filter)
 	}
-	return errors.Join(catchByModel(forModel), catchBySimulator(forSimulator, seeds))
+	return errors.Join(catchByModel(forModel), catchBySimulator(forSimulator, 1, seeds), catchBySimulator(forStays, firstSeedWithStays, seeds))
 }
 
 func named(all []bug, part string) []bug {
 	return slices.DeleteFunc(slices.Clone(all), func(b bug) bool { return !strings.Contains(b.name, part) })
 }
 
-func catchBySimulator(chosen []bug, seeds uint64) error {
+func catchBySimulator(chosen []bug, first, seeds uint64) error {
 	if len(chosen) == 0 {
 		return nil
 	}
@@ -58,7 +58,7 @@ func catchBySimulator(chosen []bug, seeds uint64) error {
 	hunts.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerHunt, 1))
 	for i, b := range chosen {
 		hunts.Go(func() (err error) {
-			caughtAt[i], err = b.report(seeds)
+			caughtAt[i], err = b.report(first, seeds)
 			return err
 		})
 	}
@@ -66,20 +66,20 @@ func catchBySimulator(chosen []bug, seeds uint64) error {
 		return err
 	}
 	last := slices.Max(caughtAt)
-	seed, check, err := bug{}.hunt(last)
+	seed, check, err := bug{}.hunt(first, last-first+1)
 	if err != nil {
 		return err
 	}
 	if check != "" {
 		return fmt.Errorf("the unplanted build fails seed %d too, on %s", seed, check)
 	}
-	fmt.Printf("All %d bugs were caught, and the unplanted build passes seeds 1 to %d.\n", len(chosen), last)
+	fmt.Printf("All %d bugs were caught, and the unplanted build passes seeds %d to %d.\n", len(chosen), first, last)
 	return nil
 }
 
 // report prints what becomes of a bug, and returns the seed that catches it.
-func (b bug) report(seeds uint64) (uint64, error) {
-	seed, check, err := b.hunt(seeds)
+func (b bug) report(first, seeds uint64) (uint64, error) {
+	seed, check, err := b.hunt(first, seeds)
 	switch {
 	case err != nil:
 		fmt.Printf("BROKEN  %-58s %v\n", b.name, err)
@@ -101,7 +101,7 @@ func (b bug) overlay() []overlay.Edit {
 }
 
 // hunt returns the first seed that fails and the check that it breaks, or no check if none does.
-func (b bug) hunt(seeds uint64) (seed uint64, check string, err error) {
+func (b bug) hunt(first, seeds uint64) (seed uint64, check string, err error) {
 	scratch, err := os.MkdirTemp("", "planted")
 	if err != nil {
 		return 0, "", err
@@ -111,7 +111,7 @@ func (b bug) hunt(seeds uint64) (seed uint64, check string, err error) {
 	if err != nil {
 		return 0, "", err
 	}
-	out, err := exec.Command(binary, "-seeds", fmt.Sprint(seeds)).CombinedOutput()
+	out, err := exec.Command(binary, "-seed", fmt.Sprint(first), "-seeds", fmt.Sprint(seeds)).CombinedOutput()
 	if err == nil {
 		return 0, "", nil
 	}

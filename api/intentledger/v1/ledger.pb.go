@@ -1079,9 +1079,11 @@ type Claim struct {
 	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
 	// The token of the first claim of the room or payment that this claim continues, across amendments,
 	// replacements and cancellations. Empty if it is itself the first.
-	Lineage       string `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	StoppedStep   string `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
-	Part          *Part  `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
+	Lineage       string   `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	StoppedStep   string   `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
+	Part          *Part    `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
+	Accounts      []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`                         // The limits that it counts against.
+	Exclusive     bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1396,20 @@ func (x *Claim) GetPart() *Part {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *Claim) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *Claim) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 // The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
@@ -2494,9 +2510,15 @@ type ClaimRequest struct {
 	// Those of the caller's other such tools. This call is no repeat of one of theirs. It may be of a variant that it does not know.
 	OtherVariants []uint32 `protobuf:"varint,27,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	// JSON in the shape of the request, with true for each string that is a decimal number. Those are compared by value.
-	Decimals      []byte   `protobuf:"bytes,28,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	Terms         *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // A follow-up takes no follows, and has the budget of its sale.
-	Turn          *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`   // The call of an open turn that this is for. In a group, the first claim's counts.
+	Decimals []byte   `protobuf:"bytes,28,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	Terms    *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // A follow-up takes no follows, and has the budget of its sale.
+	Turn     *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`   // The call of an open turn that this is for. In a group, the first claim's counts.
+	// Limits that many tasks share. The amount must fit each, or the claim is OVER_BUDGET. A follow-up or an
+	// amendment also has those of its sale. From cluster level 5 on.
+	Accounts []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// No other task of the namespace may have an exclusive claim whose intent overlaps this one's: CONFLICT. The
+	// intent needs a subject. wait_ms waits for a holder that is under way or in doubt.
+	Exclusive     bool `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2739,6 +2761,20 @@ func (x *ClaimRequest) GetTurn() *TurnRef {
 		return x.Turn
 	}
 	return nil
+}
+
+func (x *ClaimRequest) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 type Priced struct {
@@ -5571,6 +5607,9 @@ type SetProviderRequest struct {
 	IfVersion *uint64 `protobuf:"varint,13,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// Its effects, such as mails, need no undoing. A close that cancels passes them, and lists none of them.
 	NothingToUndo bool `protobuf:"varint,50,opt,name=nothing_to_undo,json=nothingToUndo,proto3" json:"nothing_to_undo,omitempty"`
+	// The namespace's compulsory accounts. They go only with the name "(account rules)", which is no provider's.
+	// To drop one takes the current version.
+	AccountRules  []*AccountRule `protobuf:"bytes,110,rep,name=account_rules,json=accountRules,proto3" json:"account_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5701,6 +5740,13 @@ func (x *SetProviderRequest) GetNothingToUndo() bool {
 		return x.NothingToUndo
 	}
 	return false
+}
+
+func (x *SetProviderRequest) GetAccountRules() []*AccountRule {
+	if x != nil {
+		return x.AccountRules
+	}
+	return nil
 }
 
 type SetProviderResponse struct {
@@ -6195,18 +6241,21 @@ type Refusal struct {
 	Claims       []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"` // The claims in the way.
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With UNDONE, whose claims are the effects that no longer stand, or that are a later step's:
-	Result        []byte    `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`                         // The old one. A unary call leaves out one of over 2 KiB.
-	Finish        uint64    `protobuf:"varint,5,opt,name=finish,proto3" json:"finish,omitempty"`                        // For BeginRequest.reopen.
-	Standing      []*Claim  `protobuf:"bytes,6,rep,name=standing,proto3" json:"standing,omitempty"`                     // COMMITTED effects of the same kinds and subjects. Also with a CONFLICT over a succession.
-	Version       uint64    `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                      // With SetProvider's CONFLICT: the current one.
-	Advice        string    `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`                         // What to tell a model: what happened, and what to do next. Empty if it is not a model's to handle.
-	MayPass       bool      `protobuf:"varint,9,opt,name=may_pass,json=mayPass,proto3" json:"may_pass,omitempty"`       // The same request may succeed later with no help from its caller. wait_ms waits for that.
-	View          string    `protobuf:"bytes,10,opt,name=view,proto3" json:"view,omitempty"`                            // With STALE: the view to send as seen, once the caller has been told of this refusal.
-	ChangedBy     []string  `protobuf:"bytes,11,rep,name=changed_by,json=changedBy,proto3" json:"changed_by,omitempty"` // With UNDONE: the steps that made the changes. A person's change is an empty name.
-	Missing       []*Intent `protobuf:"bytes,12,rep,name=missing,proto3" json:"missing,omitempty"`                      // With a Finish's UNMET.
-	Cancelled     *Claim    `protobuf:"bytes,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                  // The effect that this step has already cancelled to make room for the claim.
-	Finished      bool      `protobuf:"varint,14,opt,name=finished,proto3" json:"finished,omitempty"`                   // With UNDONE: the step had finished. Its result may be empty.
-	Ahead         []string  `protobuf:"bytes,70,rep,name=ahead,proto3" json:"ahead,omitempty"`                          // With UNRESOLVED, for a call that waits in its turn: the ids of the first calls that it waits for.
+	Result        []byte      `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`                                                                 // The old one. A unary call leaves out one of over 2 KiB.
+	Finish        uint64      `protobuf:"varint,5,opt,name=finish,proto3" json:"finish,omitempty"`                                                                // For BeginRequest.reopen.
+	Standing      []*Claim    `protobuf:"bytes,6,rep,name=standing,proto3" json:"standing,omitempty"`                                                             // COMMITTED effects of the same kinds and subjects. Also with a CONFLICT over a succession.
+	Version       uint64      `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                                                              // With SetProvider's CONFLICT: the current one.
+	Advice        string      `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`                                                                 // What to tell a model: what happened, and what to do next. Empty if it is not a model's to handle.
+	MayPass       bool        `protobuf:"varint,9,opt,name=may_pass,json=mayPass,proto3" json:"may_pass,omitempty"`                                               // The same request may succeed later with no help from its caller. wait_ms waits for that.
+	View          string      `protobuf:"bytes,10,opt,name=view,proto3" json:"view,omitempty"`                                                                    // With STALE: the view to send as seen, once the caller has been told of this refusal.
+	ChangedBy     []string    `protobuf:"bytes,11,rep,name=changed_by,json=changedBy,proto3" json:"changed_by,omitempty"`                                         // With UNDONE: the steps that made the changes. A person's change is an empty name.
+	Missing       []*Intent   `protobuf:"bytes,12,rep,name=missing,proto3" json:"missing,omitempty"`                                                              // With a Finish's UNMET.
+	Cancelled     *Claim      `protobuf:"bytes,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                                                          // The effect that this step has already cancelled to make room for the claim.
+	Finished      bool        `protobuf:"varint,14,opt,name=finished,proto3" json:"finished,omitempty"`                                                           // With UNDONE: the step had finished. Its result may be empty.
+	Ahead         []string    `protobuf:"bytes,70,rep,name=ahead,proto3" json:"ahead,omitempty"`                                                                  // With UNRESOLVED, for a call that waits in its turn: the ids of the first calls that it waits for.
+	Account       *Account    `protobuf:"bytes,110,opt,name=account,proto3" json:"account,omitempty"`                                                             // With OVER_BUDGET: the shared account that has no room.
+	Holder        *SlotHolder `protobuf:"bytes,111,opt,name=holder,proto3" json:"holder,omitempty"`                                                               // With CONFLICT: the other task that holds an exclusive slot.
+	HolderState   ClaimState  `protobuf:"varint,112,opt,name=holder_state,json=holderState,proto3,enum=intentledger.v1.ClaimState" json:"holder_state,omitempty"` // Of its claim. UNSPECIFIED if that is not granted yet, or could not be read.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6346,11 +6395,32 @@ func (x *Refusal) GetAhead() []string {
 	return nil
 }
 
+func (x *Refusal) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *Refusal) GetHolder() *SlotHolder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
+}
+
+func (x *Refusal) GetHolderState() ClaimState {
+	if x != nil {
+		return x.HolderState
+	}
+	return ClaimState_CLAIM_STATE_UNSPECIFIED
+}
+
 var File_intentledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/money.proto\"G\n" +
+	"\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1eintentledger/v1/accounts.proto\x1a\x1bintentledger/v1/money.proto\"G\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n" +
@@ -6361,7 +6431,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x99\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd3\n" +
 	"\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
@@ -6409,7 +6479,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOut\x12\x18\n" +
 	"\alineage\x182 \x01(\tR\alineage\x12!\n" +
 	"\fstopped_step\x183 \x01(\tR\vstoppedStep\x12)\n" +
-	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04partB\x0e\n" +
+	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\x12\x1a\n" +
+	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
+	"\texclusive\x18o \x01(\bR\texclusiveB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
@@ -6488,7 +6560,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xe4\b\n" +
+	"\x0fReleaseResponse\"\x9e\t\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -6521,7 +6593,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n" +
 	"\bdecimals\x18\x1c \x01(\fR\bdecimals\x12,\n" +
 	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05terms\x12,\n" +
-	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\"6\n" +
+	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\x12\x1a\n" +
+	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
+	"\texclusive\x18o \x01(\bR\texclusive\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +
@@ -6742,7 +6816,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\brefunded\x18* \x01(\x03R\brefunded\"T\n" +
 	"\x0eStandingEffect\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n" +
-	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xae\x04\n" +
+	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xf1\x04\n" +
 	"\x12SetProviderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6762,7 +6836,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x10pending_check_ms\x18\f \x01(\rR\x0ependingCheckMs\x12\"\n" +
 	"\n" +
 	"if_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n" +
-	"\x0fnothing_to_undo\x182 \x01(\bR\rnothingToUndoB\x15\n" +
+	"\x0fnothing_to_undo\x182 \x01(\bR\rnothingToUndo\x12A\n" +
+	"\raccount_rules\x18n \x03(\v2\x1c.intentledger.v1.AccountRuleR\faccountRulesB\x15\n" +
 	"\x13_late_call_bound_msB\r\n" +
 	"\v_if_version\"/\n" +
 	"\x13SetProviderResponse\x12\x18\n" +
@@ -6802,7 +6877,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\rSettleRequest\x124\n" +
 	"\bfindings\x18\x01 \x03(\v2\x18.intentledger.v1.FindingR\bfindings\"@\n" +
 	"\x0eSettleResponse\x12.\n" +
-	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\x8f\x04\n" +
+	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\xb8\x05\n" +
 	"\aRefusal\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n" +
 	"\x06claims\x18\x02 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x12$\n" +
@@ -6820,7 +6895,10 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\amissing\x18\f \x03(\v2\x17.intentledger.v1.IntentR\amissing\x124\n" +
 	"\tcancelled\x18\r \x01(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n" +
 	"\bfinished\x18\x0e \x01(\bR\bfinished\x12\x14\n" +
-	"\x05ahead\x18F \x03(\tR\x05ahead*\xa8\x02\n" +
+	"\x05ahead\x18F \x03(\tR\x05ahead\x122\n" +
+	"\aaccount\x18n \x01(\v2\x18.intentledger.v1.AccountR\aaccount\x123\n" +
+	"\x06holder\x18o \x01(\v2\x1b.intentledger.v1.SlotHolderR\x06holder\x12>\n" +
+	"\fholder_state\x18p \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\vholderState*\xa8\x02\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -7058,8 +7136,11 @@ var file_intentledger_v1_ledger_proto_goTypes = []any{
 	nil,                         // 87: intentledger.v1.GetStandingResponse.TotalsEntry
 	(*Part)(nil),                // 88: intentledger.v1.Part
 	(*Terms)(nil),               // 89: intentledger.v1.Terms
-	(*ListEntriesRequest)(nil),  // 90: intentledger.v1.ListEntriesRequest
-	(*ListEntriesResponse)(nil), // 91: intentledger.v1.ListEntriesResponse
+	(*AccountRule)(nil),         // 90: intentledger.v1.AccountRule
+	(*Account)(nil),             // 91: intentledger.v1.Account
+	(*SlotHolder)(nil),          // 92: intentledger.v1.SlotHolder
+	(*ListEntriesRequest)(nil),  // 93: intentledger.v1.ListEntriesRequest
+	(*ListEntriesResponse)(nil), // 94: intentledger.v1.ListEntriesResponse
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	16,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
@@ -7161,70 +7242,74 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	87,  // 96: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
 	74,  // 97: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
 	17,  // 98: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	80,  // 99: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	11,  // 100: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	17,  // 101: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	12,  // 102: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	81,  // 103: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	17,  // 104: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	13,  // 105: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	17,  // 106: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	17,  // 107: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	15,  // 108: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	17,  // 109: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	21,  // 110: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	23,  // 111: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	26,  // 112: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	28,  // 113: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	31,  // 114: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	33,  // 115: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	47,  // 116: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	35,  // 117: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	52,  // 118: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	54,  // 119: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	56,  // 120: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	58,  // 121: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	61,  // 122: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	38,  // 123: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	40,  // 124: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	42,  // 125: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	64,  // 126: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	67,  // 127: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	69,  // 128: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	90,  // 129: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	72,  // 130: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	76,  // 131: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	78,  // 132: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	82,  // 133: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	22,  // 134: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	24,  // 135: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	27,  // 136: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	30,  // 137: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	32,  // 138: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	51,  // 139: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	48,  // 140: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	45,  // 141: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	53,  // 142: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	55,  // 143: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	57,  // 144: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	60,  // 145: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	62,  // 146: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	39,  // 147: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	41,  // 148: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	43,  // 149: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	66,  // 150: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	68,  // 151: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	70,  // 152: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	91,  // 153: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	73,  // 154: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	77,  // 155: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	79,  // 156: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	83,  // 157: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	134, // [134:158] is the sub-list for method output_type
-	110, // [110:134] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	90,  // 99: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
+	80,  // 100: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	11,  // 101: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	17,  // 102: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	12,  // 103: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	81,  // 104: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	17,  // 105: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	13,  // 106: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	17,  // 107: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	17,  // 108: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	15,  // 109: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	17,  // 110: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	91,  // 111: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
+	92,  // 112: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
+	0,   // 113: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
+	21,  // 114: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	23,  // 115: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	26,  // 116: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	28,  // 117: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	31,  // 118: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	33,  // 119: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	47,  // 120: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	35,  // 121: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	52,  // 122: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	54,  // 123: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	56,  // 124: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	58,  // 125: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	61,  // 126: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	38,  // 127: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	40,  // 128: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	42,  // 129: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	64,  // 130: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	67,  // 131: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	69,  // 132: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	93,  // 133: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	72,  // 134: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	76,  // 135: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	78,  // 136: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	82,  // 137: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	22,  // 138: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	24,  // 139: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	27,  // 140: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	30,  // 141: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	32,  // 142: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	51,  // 143: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	48,  // 144: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	45,  // 145: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	53,  // 146: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	55,  // 147: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	57,  // 148: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	60,  // 149: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	62,  // 150: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	39,  // 151: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	41,  // 152: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	43,  // 153: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	66,  // 154: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	68,  // 155: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	70,  // 156: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	94,  // 157: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	73,  // 158: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	77,  // 159: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	79,  // 160: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	83,  // 161: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	138, // [138:162] is the sub-list for method output_type
+	114, // [114:138] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -7232,6 +7317,7 @@ func file_intentledger_v1_ledger_proto_init() {
 	if File_intentledger_v1_ledger_proto != nil {
 		return
 	}
+	file_intentledger_v1_accounts_proto_init()
 	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}

@@ -1513,10 +1513,12 @@ func (*ListProvidersRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListProvidersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Providers     []*SetProviderRequest  `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"` // By name.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Providers           []*SetProviderRequest  `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"` // By name.
+	AccountRules        []*AccountRule         `protobuf:"bytes,110,rep,name=account_rules,json=accountRules,proto3" json:"account_rules,omitempty"`
+	AccountRulesVersion uint64                 `protobuf:"varint,111,opt,name=account_rules_version,json=accountRulesVersion,proto3" json:"account_rules_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListProvidersResponse) Reset() {
@@ -1556,6 +1558,20 @@ func (x *ListProvidersResponse) GetProviders() []*SetProviderRequest {
 	return nil
 }
 
+func (x *ListProvidersResponse) GetAccountRules() []*AccountRule {
+	if x != nil {
+		return x.AccountRules
+	}
+	return nil
+}
+
+func (x *ListProvidersResponse) GetAccountRulesVersion() uint64 {
+	if x != nil {
+		return x.AccountRulesVersion
+	}
+	return 0
+}
+
 // The first close stands. One that asks for the same effects and retention succeeds, and any
 // other is CONFLICT, unless it has shorten_retention. The answer has the first one's actor and note. An unknown task can be closed too.
 type CloseTaskRequest struct {
@@ -1568,8 +1584,11 @@ type CloseTaskRequest struct {
 	RetentionMs uint64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// If the task was closed with a longer retention or none, this one takes its place. Needs an operator, and level 2.
 	ShortenRetention bool `protobuf:"varint,5,opt,name=shorten_retention,json=shortenRetention,proto3" json:"shorten_retention,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The task stops counting against its accounts, and gives up its exclusive slots, though its effects may stand.
+	// It may have been closed before. Needs an operator.
+	ReleaseAccounts bool `protobuf:"varint,110,opt,name=release_accounts,json=releaseAccounts,proto3" json:"release_accounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CloseTaskRequest) Reset() {
@@ -1633,6 +1652,13 @@ func (x *CloseTaskRequest) GetRetentionMs() uint64 {
 func (x *CloseTaskRequest) GetShortenRetention() bool {
 	if x != nil {
 		return x.ShortenRetention
+	}
+	return false
+}
+
+func (x *CloseTaskRequest) GetReleaseAccounts() bool {
+	if x != nil {
+		return x.ReleaseAccounts
 	}
 	return false
 }
@@ -1863,6 +1889,10 @@ type ImportRequest struct {
 	OtherVariants []uint32 `protobuf:"varint,21,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	Decimals      []byte   `protobuf:"bytes,22,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	Terms         *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // Of a sale. Record a follow-up with Report.
+	// As in a ClaimRequest. The effect exists, so it counts even past a limit, or in another task's slot.
+	Accounts      []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Exclusive     bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	MadeAtMs      int64    `protobuf:"varint,112,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Unix time, which picks the accounts' periods. 0: now.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2088,27 @@ func (x *ImportRequest) GetTerms() *Terms {
 	return nil
 }
 
+func (x *ImportRequest) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
+}
+
+func (x *ImportRequest) GetMadeAtMs() int64 {
+	if x != nil {
+		return x.MadeAtMs
+	}
+	return 0
+}
+
 type ImportResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Claim    *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`        // As it is now.
@@ -2221,7 +2272,7 @@ var File_intentledger_v1_review_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1fintentledger/v1/retention.proto\")\n" +
+	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1fintentledger/v1/retention.proto\")\n" +
 	"\x13DescribeTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\"\xdb\x01\n" +
 	"\x14DescribeTaskResponse\x12\x14\n" +
@@ -2318,15 +2369,18 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\bTaskName\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
-	"\x14ListProvidersRequest\"Z\n" +
+	"\x14ListProvidersRequest\"\xd1\x01\n" +
 	"\x15ListProvidersResponse\x12A\n" +
-	"\tproviders\x18\x01 \x03(\v2#.intentledger.v1.SetProviderRequestR\tproviders\"\xa2\x01\n" +
+	"\tproviders\x18\x01 \x03(\v2#.intentledger.v1.SetProviderRequestR\tproviders\x12A\n" +
+	"\raccount_rules\x18n \x03(\v2\x1c.intentledger.v1.AccountRuleR\faccountRules\x122\n" +
+	"\x15account_rules_version\x18o \x01(\x04R\x13accountRulesVersion\"\xcd\x01\n" +
 	"\x10CloseTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12!\n" +
 	"\fretention_ms\x18\x04 \x01(\x04R\vretentionMs\x12+\n" +
-	"\x11shorten_retention\x18\x05 \x01(\bR\x10shortenRetention\"G\n" +
+	"\x11shorten_retention\x18\x05 \x01(\bR\x10shortenRetention\x12)\n" +
+	"\x10release_accounts\x18n \x01(\bR\x0freleaseAccounts\"G\n" +
 	"\x11CloseTaskResponse\x122\n" +
 	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\x98\x03\n" +
 	"\aClosure\x12\x16\n" +
@@ -2347,7 +2401,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\fshrunk_at_ms\x18\r \x01(\x03R\n" +
 	"shrunkAtMs\x12\x1d\n" +
 	"\n" +
-	"for_person\x18\x0e \x01(\x04R\tforPerson\"\x86\x06\n" +
+	"for_person\x18\x0e \x01(\x04R\tforPerson\"\xde\x06\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +
@@ -2372,7 +2426,11 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\ftool_variant\x18\x14 \x01(\rR\vtoolVariant\x12%\n" +
 	"\x0eother_variants\x18\x15 \x03(\rR\rotherVariants\x12\x1a\n" +
 	"\bdecimals\x18\x16 \x01(\fR\bdecimals\x12,\n" +
-	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05termsB\x11\n" +
+	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05terms\x12\x1a\n" +
+	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
+	"\texclusive\x18o \x01(\bR\texclusive\x12\x1c\n" +
+	"\n" +
+	"made_at_ms\x18p \x01(\x03R\bmadeAtMsB\x11\n" +
 	"\x0f_claimed_amount\"t\n" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
@@ -2440,7 +2498,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rWAIT_DISPUTED\x10\x0e\x12\x10\n" +
 	"\fWAIT_PENDING\x10\x0f\x12\x13\n" +
 	"\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n" +
-	"\x0eWAIT_LOOSE_END\x10\x112\x9a\t\n" +
+	"\x0eWAIT_LOOSE_END\x10\x112\xf6\v\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +
 	"\n" +
@@ -2455,7 +2513,13 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\fFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponse\x12[\n" +
 	"\fGetRetention\x12$.intentledger.v1.GetRetentionRequest\x1a%.intentledger.v1.GetRetentionResponse\x12g\n" +
 	"\x10PreviewRetention\x12(.intentledger.v1.PreviewRetentionRequest\x1a).intentledger.v1.PreviewRetentionResponse\x12[\n" +
-	"\fSetRetention\x12$.intentledger.v1.SetRetentionRequest\x1a%.intentledger.v1.SetRetentionResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
+	"\fSetRetention\x12$.intentledger.v1.SetRetentionRequest\x1a%.intentledger.v1.SetRetentionResponse\x12U\n" +
+	"\n" +
+	"SetAccount\x12\".intentledger.v1.SetAccountRequest\x1a#.intentledger.v1.SetAccountResponse\x12U\n" +
+	"\n" +
+	"GetAccount\x12\".intentledger.v1.GetAccountRequest\x1a#.intentledger.v1.GetAccountResponse\x12[\n" +
+	"\fListAccounts\x12$.intentledger.v1.ListAccountsRequest\x1a%.intentledger.v1.ListAccountsResponse\x12O\n" +
+	"\bGetSlots\x12 .intentledger.v1.GetSlotsRequest\x1a!.intentledger.v1.GetSlotsResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_intentledger_v1_review_proto_rawDescOnce sync.Once
@@ -2505,17 +2569,26 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*SetTaskRequest)(nil),           // 30: intentledger.v1.SetTaskRequest
 	(ClaimState)(0),                  // 31: intentledger.v1.ClaimState
 	(*SetProviderRequest)(nil),       // 32: intentledger.v1.SetProviderRequest
-	(*Intent)(nil),                   // 33: intentledger.v1.Intent
-	(*Need)(nil),                     // 34: intentledger.v1.Need
-	(*Follows)(nil),                  // 35: intentledger.v1.Follows
-	(*Terms)(nil),                    // 36: intentledger.v1.Terms
-	(*Attempt)(nil),                  // 37: intentledger.v1.Attempt
-	(*GetRetentionRequest)(nil),      // 38: intentledger.v1.GetRetentionRequest
-	(*PreviewRetentionRequest)(nil),  // 39: intentledger.v1.PreviewRetentionRequest
-	(*SetRetentionRequest)(nil),      // 40: intentledger.v1.SetRetentionRequest
-	(*GetRetentionResponse)(nil),     // 41: intentledger.v1.GetRetentionResponse
-	(*PreviewRetentionResponse)(nil), // 42: intentledger.v1.PreviewRetentionResponse
-	(*SetRetentionResponse)(nil),     // 43: intentledger.v1.SetRetentionResponse
+	(*AccountRule)(nil),              // 33: intentledger.v1.AccountRule
+	(*Intent)(nil),                   // 34: intentledger.v1.Intent
+	(*Need)(nil),                     // 35: intentledger.v1.Need
+	(*Follows)(nil),                  // 36: intentledger.v1.Follows
+	(*Terms)(nil),                    // 37: intentledger.v1.Terms
+	(*Attempt)(nil),                  // 38: intentledger.v1.Attempt
+	(*GetRetentionRequest)(nil),      // 39: intentledger.v1.GetRetentionRequest
+	(*PreviewRetentionRequest)(nil),  // 40: intentledger.v1.PreviewRetentionRequest
+	(*SetRetentionRequest)(nil),      // 41: intentledger.v1.SetRetentionRequest
+	(*SetAccountRequest)(nil),        // 42: intentledger.v1.SetAccountRequest
+	(*GetAccountRequest)(nil),        // 43: intentledger.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),      // 44: intentledger.v1.ListAccountsRequest
+	(*GetSlotsRequest)(nil),          // 45: intentledger.v1.GetSlotsRequest
+	(*GetRetentionResponse)(nil),     // 46: intentledger.v1.GetRetentionResponse
+	(*PreviewRetentionResponse)(nil), // 47: intentledger.v1.PreviewRetentionResponse
+	(*SetRetentionResponse)(nil),     // 48: intentledger.v1.SetRetentionResponse
+	(*SetAccountResponse)(nil),       // 49: intentledger.v1.SetAccountResponse
+	(*GetAccountResponse)(nil),       // 50: intentledger.v1.GetAccountResponse
+	(*ListAccountsResponse)(nil),     // 51: intentledger.v1.ListAccountsResponse
+	(*GetSlotsResponse)(nil),         // 52: intentledger.v1.GetSlotsResponse
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	23, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
@@ -2535,44 +2608,53 @@ var file_intentledger_v1_review_proto_depIdxs = []int32{
 	28, // 14: intentledger.v1.FindClaimResponse.claim:type_name -> intentledger.v1.Claim
 	18, // 15: intentledger.v1.ListTasksResponse.tasks:type_name -> intentledger.v1.TaskName
 	32, // 16: intentledger.v1.ListProvidersResponse.providers:type_name -> intentledger.v1.SetProviderRequest
-	23, // 17: intentledger.v1.CloseTaskResponse.closure:type_name -> intentledger.v1.Closure
-	33, // 18: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
-	34, // 19: intentledger.v1.ImportRequest.needs:type_name -> intentledger.v1.Need
-	35, // 20: intentledger.v1.ImportRequest.follows:type_name -> intentledger.v1.Follows
-	36, // 21: intentledger.v1.ImportRequest.terms:type_name -> intentledger.v1.Terms
-	28, // 22: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
-	37, // 23: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
-	3,  // 24: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
-	5,  // 25: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
-	8,  // 26: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
-	11, // 27: intentledger.v1.Review.CountWaiting:input_type -> intentledger.v1.CountWaitingRequest
-	14, // 28: intentledger.v1.Review.FindClaim:input_type -> intentledger.v1.FindClaimRequest
-	16, // 29: intentledger.v1.Review.ListTasks:input_type -> intentledger.v1.ListTasksRequest
-	19, // 30: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	21, // 31: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	24, // 32: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
-	26, // 33: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
-	38, // 34: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
-	39, // 35: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
-	40, // 36: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
-	4,  // 37: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 38: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 39: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 40: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
-	15, // 41: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
-	17, // 42: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
-	20, // 43: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	22, // 44: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	25, // 45: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	27, // 46: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
-	41, // 47: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
-	42, // 48: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
-	43, // 49: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
-	37, // [37:50] is the sub-list for method output_type
-	24, // [24:37] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	33, // 17: intentledger.v1.ListProvidersResponse.account_rules:type_name -> intentledger.v1.AccountRule
+	23, // 18: intentledger.v1.CloseTaskResponse.closure:type_name -> intentledger.v1.Closure
+	34, // 19: intentledger.v1.ImportRequest.intent:type_name -> intentledger.v1.Intent
+	35, // 20: intentledger.v1.ImportRequest.needs:type_name -> intentledger.v1.Need
+	36, // 21: intentledger.v1.ImportRequest.follows:type_name -> intentledger.v1.Follows
+	37, // 22: intentledger.v1.ImportRequest.terms:type_name -> intentledger.v1.Terms
+	28, // 23: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
+	38, // 24: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
+	3,  // 25: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
+	5,  // 26: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
+	8,  // 27: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
+	11, // 28: intentledger.v1.Review.CountWaiting:input_type -> intentledger.v1.CountWaitingRequest
+	14, // 29: intentledger.v1.Review.FindClaim:input_type -> intentledger.v1.FindClaimRequest
+	16, // 30: intentledger.v1.Review.ListTasks:input_type -> intentledger.v1.ListTasksRequest
+	19, // 31: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	21, // 32: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	24, // 33: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	26, // 34: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
+	39, // 35: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
+	40, // 36: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
+	41, // 37: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
+	42, // 38: intentledger.v1.Review.SetAccount:input_type -> intentledger.v1.SetAccountRequest
+	43, // 39: intentledger.v1.Review.GetAccount:input_type -> intentledger.v1.GetAccountRequest
+	44, // 40: intentledger.v1.Review.ListAccounts:input_type -> intentledger.v1.ListAccountsRequest
+	45, // 41: intentledger.v1.Review.GetSlots:input_type -> intentledger.v1.GetSlotsRequest
+	4,  // 42: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 43: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 44: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 45: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
+	15, // 46: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
+	17, // 47: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
+	20, // 48: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	22, // 49: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	25, // 50: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	27, // 51: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	46, // 52: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
+	47, // 53: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
+	48, // 54: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
+	49, // 55: intentledger.v1.Review.SetAccount:output_type -> intentledger.v1.SetAccountResponse
+	50, // 56: intentledger.v1.Review.GetAccount:output_type -> intentledger.v1.GetAccountResponse
+	51, // 57: intentledger.v1.Review.ListAccounts:output_type -> intentledger.v1.ListAccountsResponse
+	52, // 58: intentledger.v1.Review.GetSlots:output_type -> intentledger.v1.GetSlotsResponse
+	42, // [42:59] is the sub-list for method output_type
+	25, // [25:42] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_review_proto_init() }
@@ -2580,6 +2662,7 @@ func file_intentledger_v1_review_proto_init() {
 	if File_intentledger_v1_review_proto != nil {
 		return
 	}
+	file_intentledger_v1_accounts_proto_init()
 	file_intentledger_v1_ledger_proto_init()
 	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_retention_proto_init()

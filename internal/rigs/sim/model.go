@@ -85,6 +85,9 @@ func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked jud
 	}
 	for _, judged := range asked.commands {
 		c := judged.command
+		if c.GetReview().GetSetAccount() != nil {
+			continue
+		}
 		name := calls.TaskOf(c)
 		if expiry := c.GetExpiry(); expiry != nil {
 			m.judgeExpiry(by, expiry.Attempt)
@@ -100,6 +103,7 @@ func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked jud
 		m.env.Level, m.env.Floor, m.env.Held, m.env.MayLinger = judged.level, judged.floor, judged.held, judged.mayLinger
 		m.env.CannotCancel = func(_, provider string) bool { return slices.Contains(judged.cannotCancel, provider) }
 		m.env.NeedsToken = func(_, _ string) bool { return judged.needsToken }
+		m.env.Accounts.Answer = judged.accounts
 		outcome := judged.release.apply(t.Task, c, asked.unixMs)
 		for _, w := range t.open {
 			if w.read == nil && w.matches(c) {
@@ -108,6 +112,9 @@ func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked jud
 		}
 		if outcome.Changed {
 			t.noteChange()
+		}
+		if outcome.Changed && m.hostel != nil {
+			m.hostel.judgeChange(t)
 		}
 	}
 }
@@ -161,7 +168,7 @@ func (t *modelTask) answer(c *wire.Command) *wire.Reply {
 
 // expect is called when a call reaches a node, and returns what judges its reply.
 func (m *model) expect(c *wire.Command) func(*process, *wire.Reply) {
-	if m.restoring {
+	if m.restoring || c.GetReview().AccountName() != "" { // An account trails its tasks, so only the audit judges it.
 		return func(*process, *wire.Reply) {}
 	}
 	op, review := c.GetOp(), c.GetReview()

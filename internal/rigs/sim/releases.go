@@ -51,6 +51,7 @@ type judgedCommand struct {
 	// The providers whose workers have no cancel function, by the leader's copy of the directory.
 	cannotCancel []string
 	needsToken   bool // The setting of the provider that the command claims at.
+	accounts     *ledger.AccountAnswer
 }
 
 func (c judgedCommand) String() string { return sprintf("%v", c.command) }
@@ -64,6 +65,9 @@ type probe struct {
 func (p *probe) Apply(env *ledger.Env, t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outcome {
 	judged := judgedCommand{command: decode[wire.Command](wire.Encode(c)), release: p.process.runs, level: env.Level, floor: env.Floor, held: env.Held}
 	judged.mayLinger = env.MayLinger
+	if answer := env.Accounts.Answer; answer != nil {
+		judged.accounts = new(*answer)
+	}
 	for _, provider := range p.process.w.providers {
 		if env.CannotCancel(c.Namespace, provider.settings.Name) {
 			judged.cannotCancel = append(judged.cannotCancel, provider.settings.Name)

@@ -74,6 +74,7 @@ func (a *actor) restoreAllDisks() {
 	for _, t := range a.trips {
 		a.reconcile(t)
 	}
+	auditAccounts := a.reconcileStays()
 	a.released = true
 	a.demand(healWithin, func() string {
 		if reply := a.try(a.anyServer(), releaseCommand(), patience); reply.GetReleaseHold() == nil {
@@ -84,6 +85,7 @@ func (a *actor) restoreAllDisks() {
 	for _, t := range a.trips {
 		a.retryAfterRestore(t)
 	}
+	auditAccounts()
 }
 
 // ask is do without the promises, which a restore is allowed to break.

@@ -58,6 +58,7 @@ const (
 	checkBound        = "bound"
 	checkBudget       = "budget"
 	checkMoney        = "money"
+	checkAccounts     = "accounts"
 	checkLinearizable = "linearizability"
 	checkAgreement    = "agreement"
 	checkRights       = "rights"
@@ -82,6 +83,9 @@ func Run(seed uint64, o Options) Result {
 		a.startClients()
 		if hasOutings(seed) {
 			a.employ("outing desk", (*actor).planOutings)
+		}
+		if hasStays(seed) {
+			a.employ("warden", (*actor).openHostel)
 		}
 		a.spawn("nemesis", (*actor).makeTrouble)
 		if seed%5 == 4 {

@@ -32,7 +32,8 @@ type world struct {
 	promises  *promises
 	firm
 	tourism
-	till *till // nil unless the run has bills
+	till   *till   // nil unless the run has bills
+	hostel *hostel // nil unless it has stays
 	office
 	restoration
 	clocks
@@ -48,6 +49,9 @@ func newWorld(seed uint64, o Options) *world {
 	w.rejoins = seed%2 == 1
 	w.touring = seed%4 >= 2
 	w.crowded = hasCrowds(seed)
+	if hasStays(seed) {
+		w.shapeForStays()
+	}
 	if o.Length != 0 {
 		w.length = o.Length
 	}

@@ -28,7 +28,7 @@ func (d draft) addProvider(namespace string, asked *v1.SetProviderRequest) *v1.R
 			"that all namespaces share are taken", held, OwnProviders, SharedProviders)
 	}
 	asked.Version = 1
-	d.Providers = append(d.Providers, &wire.Provider{Namespace: namespace, Settings: asked})
+	d.Providers = append(d.Providers, &wire.Provider{Namespace: namespace, Settings: asked, Spreading: len(asked.AccountRules) > 0})
 	d.extend(d.Directory)
 	return providerSet(asked)
 }

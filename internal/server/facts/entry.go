@@ -9,6 +9,7 @@
 //	      3 | provider: bytes                                                 a wire.Provider, from level 2
 //	      4 | as 1                                                            a Change that leaves its task Idle, from level 2
 //	      5 | as 1                                                            one that leaves it Live, from level 2
+//	      7 | new: byte | key: bytes | value: bytes                           a Record, from level 5
 //
 // A uint is a varint, and bytes are a uint length and then that many. An entry of format 1 is a
 // protocol buffer, which never starts with 0.
@@ -32,6 +33,7 @@ const (
 	itemIdle     = 4
 	itemLive     = 5
 	itemStamp    = 6
+	itemPlain    = 7
 )
 
 // A Listing says how the store must list a task after a change, so that a follower need not fold it.
@@ -55,6 +57,16 @@ type Change struct {
 	Listing Listing
 }
 
+// A Record is the new value of a key that belongs to no task. An empty value deletes the key.
+type Record struct {
+	Key   string
+	Value []byte
+	New   bool // The key was absent before the entry.
+}
+
+// KeyBytes must not be written to.
+func (r Record) KeyBytes() []byte { return unsafe.Slice(unsafe.StringData(r.Key), len(r.Key)) }
+
 // Entry is the decoded form.
 type Entry struct {
 	Level uint32 // The cluster's, when the entry was judged.
@@ -66,6 +78,7 @@ type Entry struct {
 	Record []byte
 	// Providers has an encoded wire.Provider for each change of settings that a partition takes over.
 	Providers [][]byte
+	Accounts  []Record
 }
 
 // IsFormat1 reports whether an entry holds commands, which only package format1 can read.
@@ -110,6 +123,10 @@ func (e *Entry) appendTo(data []byte) []byte {
 	}
 	for _, provider := range e.Providers {
 		data = protowire.AppendBytes(append(data, itemProvider), provider)
+	}
+	for _, r := range e.Accounts {
+		data = protowire.AppendString(append(data, itemPlain, byte(protowire.EncodeBool(r.New))), r.Key)
+		data = protowire.AppendBytes(data, r.Value)
 	}
 	return data
 }
@@ -157,6 +174,8 @@ func (e *Entry) Decode(data []byte) error {
 			e.Record = r.bytes()
 		case itemProvider:
 			e.Providers = append(e.Providers, r.bytes())
+		case itemPlain:
+			e.Accounts = append(e.Accounts, Record{New: r.uint() != 0, Key: r.text(), Value: r.bytes()})
 		default:
 			return fmt.Errorf("the entry has an item of the unknown kind %d", item)
 		}

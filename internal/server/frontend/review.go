@@ -55,6 +55,9 @@ func (v reviewService) CloseTask(ctx context.Context, r *v1.CloseTaskRequest) (*
 }
 
 func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.ImportResponse, error) {
+	if err := v.checkAccounts(ctx, r); err != nil {
+		return nil, err
+	}
 	other, err := v.claimElsewhere(ctx, r)
 	if err != nil {
 		return nil, err
@@ -169,6 +172,10 @@ func (v reviewService) ListProviders(ctx context.Context, _ *v1.ListProvidersReq
 		return nil, err
 	}
 	response := &v1.ListProvidersResponse{Providers: directory.Providers(reply.Directory, requestOf(ctx).who.ledgerNamespace())}
+	if i := slices.IndexFunc(response.Providers, func(p *v1.SetProviderRequest) bool { return p.Name == v1.AccountRulesName }); i >= 0 {
+		response.AccountRules, response.AccountRulesVersion = response.Providers[i].AccountRules, response.Providers[i].Version
+		response.Providers = slices.Delete(response.Providers, i, i+1)
+	}
 	slices.SortFunc(response.Providers, func(a, b *v1.SetProviderRequest) int { return cmp.Compare(a.Name, b.Name) })
 	return response, nil
 }

@@ -11,6 +11,7 @@ import (
 
 // charge adds a claim to its budget as its status demands, or takes it out.
 func (t folder) charge(c *claim, sign int) {
+	t.chargeAccounts(c, sign)
 	if c.budget == "" || !c.state.holds() {
 		return
 	}
@@ -24,6 +25,7 @@ func (t folder) charge(c *claim, sign int) {
 }
 
 func (t folder) chargeFee(c *claim, fee int64) {
+	t.chargeFeeToAccounts(c, fee)
 	if c.budget != "" && fee != 0 {
 		t.budgets.Open(c.budget).Spent.Add(budgets.SumOf(fee))
 	}

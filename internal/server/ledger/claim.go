@@ -46,6 +46,7 @@ const (
 	claimGroupNeedsTooMuch
 	claimKeepsNothing
 	claimMisstated // See misstatement.
+	claimStoppedByAccount
 )
 
 type claimVerdict struct {
@@ -75,6 +76,7 @@ type claimVerdict struct {
 	stated       *stated          // This and the next are for its grant.
 	atGrant      status
 	misstatement *misstatement
+	accounts     *accountVerdict // Nil for most.
 
 	// What is known of a claim in a group or a turn.
 	grouped, unpriced, plannedTwice bool
@@ -270,7 +272,7 @@ func (t rulebook) closestEffect(effects []*claim, s *step, r *v1.ClaimRequest) *
 
 // waitable is false if a settled claim overlaps as well, since waiting could not help.
 func (v claimVerdict) waitable() bool {
-	return v.ruling == claimAwaitsBudget || v.objection.waitable() ||
+	return v.ruling == claimAwaitsBudget || v.objection.waitable() || v.ruling == claimStoppedByAccount && MayPass(v.accounts.no) ||
 		v.ruling == claimGated || v.ruling == claimBaseUnsettled || v.ruling == claimUnmet && v.unmet.waitable() ||
 		v.ruling == claimOverlaps && !slices.ContainsFunc(v.others, func(c *claim) bool { return c.state != claimed })
 }
@@ -288,6 +290,7 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, from origin) *v1.
 		return wire.Failed(denied)
 	}
 	r = v.asJudged(r)
+	x.ruleOnAccounts(r, v)
 	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers() && x.env.MayLinger && r.Turn == nil
 	switch s := v.step; {
 	case x.lingers: // It will be judged again, and only the judgement that answers it may leave a trace.
@@ -300,6 +303,7 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, from origin) *v1.
 		x.grant(r, v, from)
 	case v.ruling == claimCancelsFirst:
 		x.cancelForReplacement(s, v.base)
+		x.reserve(x.claimAt(v.base.at), v.accounts, r.Amount)
 	case v.ruling == claimExists:
 		x.handOver(r, v)
 		x.repeatRelease(s, v.claim)
@@ -316,6 +320,9 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, from origin) {
 	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace, toolID: toolID{hashTool(r.Tool), r.ToolVariant}}
 	granted.spelled, granted.spelling, granted.seq = true, r.Spelling, uint32(min(r.Seq, math.MaxUint32))
 	granted.stated = v.stated
+	if v.accounts != nil {
+		granted.stated = withStakes(v.stated, v.accounts.stakes, r.Amount)
+	}
 	granted.needsToken = x.env.NeedsToken != nil && x.env.NeedsToken(x.key.Namespace, r.Provider)
 	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: v.atGrant, terms: granted}, s, nil)
 	c := s.claims[len(s.claims)-1].resident

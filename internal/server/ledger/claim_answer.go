@@ -120,6 +120,8 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "this claim_id was handed an effect, and %v; a new call needs a new claim_id", c)
 	case claimMisstated:
 		return x.refuseMisstated(v)
+	case claimStoppedByAccount:
+		return x.refuseAtAccount(v)
 	case claimKeepsNothing:
 		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, or is cancelled by this turn, so it cannot be kept", v.others[0])
 	}

@@ -111,6 +111,13 @@ func (x *call) close(r *v1.CloseTaskRequest) *v1.Result {
 	case cl.retentionMs != r.RetentionMs:
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s was closed before, with a retention_ms of %d", x.key.Name, cl.retentionMs)
 	}
+	switch {
+	case !r.ReleaseAccounts:
+	case x.tomb == nil:
+		x.releaseAccounts()
+	case len(x.positions.inOrder()) > 0:
+		return x.refuse(v1.Reason_REASON_CLOSED, nil, "%s is a tombstone, which never changes, so its accounts cannot be released", x.key.Name)
+	}
 	return x.done()
 }
 

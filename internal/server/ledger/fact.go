@@ -61,6 +61,7 @@ const formatVersion = 2
 //	14 noted     attempt: ref, claim: ref                                     a wire.Note
 //	15 marked    attempt: ref, claim: ref, seq of a Mark: uint
 //	20 turn      attempt: ref                                                 a wire.TurnFact
+//	21 account                                                                  a wire.AccountFact
 //
 // From level 5 on, kinds 2, 6 and 7 may also hold money: see fact_money.go. Any may name its key: see author.go.
 //
@@ -198,6 +199,7 @@ func (f *fact) code(c *codec) {
 		if f.kind == factSequenced || f.kind == factMarked {
 			c.Uint(&f.number)
 		}
+	case factAccount:
 	case factTurn:
 		c.Ref(&f.attempt, f.at)
 	case factLinked:

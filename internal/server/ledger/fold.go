@@ -36,6 +36,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	}
 	x.task.folder().fold(f, s, c, x.env.Observer)
 	x.task.folder().noteWatch(f)
+	x.task.folder().tellAccounts(f)
 	if f.kind == factMoved {
 		x.noteChange(c, &was, f)
 		x.noteUnfounded(c, &was, f.cause)
@@ -69,7 +70,7 @@ func (t folder) refold(f *fact, o Observer) {
 	var s *step
 	var c *claim
 	switch f.kind {
-	case factBorn, factSet, factClosed, factPassed, factRelated, factNoted:
+	case factBorn, factSet, factClosed, factPassed, factRelated, factNoted, factAccount:
 	case factBegan:
 		if f.epoch > 1 { // After a restore, even a step's first epoch is.
 			s = t.findStep(f.name)
@@ -92,6 +93,7 @@ func (t folder) refold(f *fact, o Observer) {
 // history means the same under the rules of any release. The names in f must be the history's own.
 func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 	t.facts++
+	t.positions.beginFact()
 	if f.onlyNotesTime() {
 		t.quietFrom = cmp.Or(t.quietFrom, f.at)
 	} else {
@@ -139,6 +141,8 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 		s.setSeq(marksOf(f.claim), f.number)
 	case factRelated:
 		t.foldRelated(f)
+	case factAccount:
+		t.foldAccountFact(f)
 	case factTurn:
 		s.foldTurn(f)
 	case factClosed:

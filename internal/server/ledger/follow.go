@@ -60,6 +60,7 @@ func (t *Task) Follow(from uint64, facts []byte) error {
 			at = t.read(at, &f)
 			t.folder().refold(&f, t.env.Observer)
 			t.folder().noteWatch(&f)
+			t.folder().tellAccounts(&f)
 			finished = finished || f.finishesStep()
 			t.env.awake.nowMs = t.bornMs + f.ms
 		}
@@ -77,7 +78,9 @@ func IsTombstone(exported []byte) bool { return len(exported) > 0 && exported[0]
 func (t *Task) followTombstone(record []byte) {
 	t.tomb, t.closure = &tombstone{}, &closure{}
 	c := history.Decoder(record[1:])
+	t.positions.beginFact()
 	t.archivist().codeTombstone(&c)
+	t.folder().tellAccounts(&fact{}) // A restore may bring a tombstone with none of its facts.
 	x := t.callAt(t.tomb.shrunkAtMs)
 	x.shrink()
 }

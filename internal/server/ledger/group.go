@@ -87,6 +87,9 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 	if !x.groupFitsReply(verdicts) {
 		return x.errorf(connect.CodeInvalidArgument, "claims: the effects that they meet and need have over %d bytes; send smaller groups", MaxGroupReplyBytes)
 	}
+	if i := x.ruleOnGroupsAccounts(r.Claims, verdicts); i >= 0 {
+		return x.actOnClaim(r.Claims[i], &verdicts[i], grantedInGroup)
+	}
 	response := &v1.ClaimAllResponse{}
 	for i, member := range r.Claims {
 		response.Claims = append(response.Claims, x.actOnClaim(member, &verdicts[i], grantedInGroup).GetClaim())

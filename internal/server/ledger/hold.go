@@ -17,7 +17,9 @@ func (t *Task) FenceSome(unixMs int64, limit int) int {
 	t.enter()
 	defer t.leave()
 	x := t.callAt(unixMs)
-	return x.fenceHeld(limit)
+	ended := x.fenceHeld(limit)
+	x.followReserves()
+	return ended
 }
 
 func (x *call) fenceHeld(limit int) (ended int) {

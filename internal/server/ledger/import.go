@@ -142,6 +142,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	}
 	granted := fact{kind: factGranted, attempt: s.began, payload: r.Request, terms: terms}
 	granted.terms.stated, granted.status = x.termsOfImport(r, base, claimedFor)
+	granted.terms.stated = withStakes(granted.terms.stated, x.stakesOfImport(r, base), claimedFor)
 	x.record(&granted, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	if base != nil {

@@ -9,6 +9,7 @@
 //   - An effect's path: attempt.go, decision.go, claim.go, outcome.go, resolve.go, settle.go and budget.go.
 //   - Changes to effects: order.go, view.go, repeat.go, turn.go, succession.go and needs.go. What they leave
 //     for a person is in listing.go and loose.go, and a task's end in closing.go.
+//   - Accounts, which many tasks share: stakes.go, positions.go, asks.go, reserves.go and account_*.go.
 //   - State: task.go, state.go and fold.go. No rule scans a task, so the fold also keeps the indexes of
 //     active.go, slot.go, changes.go, graph.go and shares.go.
 //   - Storage: a task is stored as its history of facts (fact.go), whose bytes package history keeps. A big
@@ -82,6 +83,7 @@ type Env struct {
 	NeedsToken func(namespace, provider string) bool
 	// NothingToUndo, which may be nil, is the same for that setting.
 	NothingToUndo func(namespace, provider string) bool
+	Accounts      AccountEnv
 
 	visits int // Counts the steps and claims that loops have looked at, so that a test can see one that scans.
 
@@ -161,6 +163,8 @@ type Outcome struct {
 	Lingers bool // A parallel call may yet remove the reason for its refusal. It has changed nothing, and must be judged again.
 	Changed bool
 	Verdict string // On an observed import that asks for one.
+	// Asks must be taken to their accounts, and the command be judged again with the answer. It has granted nothing.
+	Asks []Ask
 	// NeedsUpkeep asks for an upkeep command. Other changes to a Stalled task do not ask again, or a
 	// busy task would soon have all its upkeep in one round.
 	NeedsUpkeep bool

@@ -33,10 +33,16 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 			x.record(&fact{kind: factMarked, attempt: s.began, claim: c.at, number: r.Seq}, s, nil)
 		}
 	}
+	mayBeRefused := r.Amount != nil && c.amountFrom != fromReport && !r.Read && !c.flags.has(flagConfirmed)
+	if mayBeRefused {
+		if refusal, refused := x.refuseRise(c, x.totalAt(c, *r.Amount)); refused {
+			return refusal
+		}
+	}
 	f := x.move(c, claimed, causeNoted)
 	switch {
 	case r.Amount != nil && c.amountFrom == fromReport:
-	case r.Amount != nil && !r.Read && !c.flags.has(flagConfirmed) && !x.fitsAt(c, x.totalAt(c, *r.Amount)):
+	case mayBeRefused && !x.fitsAt(c, x.totalAt(c, *r.Amount)):
 		b := x.budgets.Find(c.budget)
 		return x.refuse(v1.Reason_REASON_OVER_BUDGET, nil, "%d does not fit in budget %s of %s: %d reserved and %d spent of %d",
 			*r.Amount, b.Name, x.key.Name, b.Reserved.Shown(), b.Spent.Shown(), b.Amount)

@@ -49,6 +49,7 @@ const (
 	AtProvider                  // That of the partition which hands out the provider's chores.
 	AtDirectory                 // The directory's.
 	AtSeveral                   // The node splits it, and joins the answers.
+	AtAccount                   // That of the account's partition.
 )
 
 // rules are the functions of an operation whose request is an R. All but check may be nil.

@@ -84,7 +84,10 @@ func TestEveryOperationOnATaskNamesItsTask(t *testing.T) {
 		o, request := OperationOf(c.Request()), c.Request().(proto.Message).ProtoReflect()
 		setEveryString(request, "trip", 2)
 		task := c.GetOp().Task() + c.GetReview().Task()
-		if (task == "trip") != (o.Home == AtTask) {
+		if c.GetReview().GetSlots() != nil && task == wire.SlotAccount("trip", "trip") {
+			task = "trip"
+		}
+		if (task == "trip") != (o.Home == AtTask || o.Home == AtAccount) {
 			t.Errorf("%s has the home %d and the task %q", o.Name, o.Home, task)
 		}
 	}

@@ -99,6 +99,7 @@ func (x *call) recordOutside(sale *claim, asked *v1.Terms, r *v1.ReportRequest) 
 	s := x.newStep("reported-" + string(text[:]))
 	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s)}, s, nil)
 	granted := terms{token: k, fence: x.nextFence(), slot: sale.heldSlot(), provider: sale.provider, budget: sale.budget, spelled: true, stated: call}
+	granted.stated = withStakes(call, x.stakesOfReported(sale), 0)
 	x.record(&fact{kind: factGranted, attempt: s.began, status: first, terms: granted}, s, nil)
 	c := s.claims[0].resident
 	x.relate(c.at, relAmends, sale.at)

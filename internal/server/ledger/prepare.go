@@ -154,6 +154,9 @@ func (c *checker) call(r *v1.ClaimRequest) {
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
 	c.claimTerms(r)
+	if len(r.GetAccounts()) > 0 || r.GetExclusive() {
+		r.Accounts = c.accounts(r.Accounts, r.Exclusive, r.Intent)
+	}
 	c.decisions(r.GetDecisions())
 	c.needs("needs", r.GetNeeds())
 	if _, ok := parseTraceID(r.GetTraceId()); !ok {
@@ -223,6 +226,7 @@ func (c *checker) setProvider(r *v1.SetProviderRequest) {
 	if r.GetLateCallBoundMs() == 0 && r != nil && r.LateCallBoundMs != nil {
 		c.fail("late_call_bound_ms", "is 0, with which one miss would free a slot; leave it out for no bound")
 	}
+	c.accountRules(r)
 	c.atMost("batch_size", r.GetBatchSize(), MaxBatchSize)
 	c.atMost("pending_check_ms", r.GetPendingCheckMs(), MaxChoreTimeoutMs)
 	c.atMost("chore_timeout_ms", r.GetChoreTimeoutMs(), MaxChoreTimeoutMs)

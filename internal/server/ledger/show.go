@@ -54,6 +54,7 @@ func (t presenter) showBare(c *claim) *v1.Claim {
 	s.TokenUnread = c.state == inDoubt && c.flags.has(flagUnread)
 	s.Disputed, s.Grouped = c.flags.has(flagDisputed), c.origin == grantedInGroup
 	s.Part = t.showPart(c)
+	showStakes(s, c)
 	t.showLooseEnds(s, c)
 	switch {
 	case c.needsToken:

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -33,13 +34,22 @@ type stated struct {
 	releasesRest, net bool
 	asked             int64 // The amount of the request, before any refunds were taken off.
 	currency, key     string
-	refundsFrom       offset // The earlier sale whose refunds this one carries on.
+	refundsFrom       offset  // The earlier sale whose refunds this one carries on.
+	stakes            *stakes // Nil unless it has accounts.
 }
 
 func (s *stated) code(c *codec, holder offset) {
 	codePurpose(c, &s.purpose)
 	c.Bool(&s.releasesRest)
-	c.Bool(&s.net)
+	const isNet, hasStakes = 1, 2
+	marks := uint8(isNet*count(s.net) | hasStakes*count(s.stakes != nil))
+	if c.Byte(&marks); c.Reading {
+		s.net = marks&isNet != 0
+	}
+	if marks&hasStakes != 0 {
+		s.stakes = cmp.Or(s.stakes, new(stakes))
+		s.stakes.code(c)
+	}
 	c.Int(&s.asked)
 	c.Text(&s.currency)
 	c.Text(&s.key)

@@ -70,6 +70,7 @@ func (s *summary) codeState(c *codec) {
 	s.codeSkippedFences(c)
 	history.Optional(c, firstSettingsTag, &s.firstSettings)
 	s.codeDue(c)
+	s.codePositions(c)
 	// Only the summary of a task with a graph, or of a closed one, goes on.
 	if c.Reading && len(c.Buf) > 0 && c.Buf[0] == graphTag {
 		s.graph = newGraph()

@@ -80,9 +80,10 @@ type totals struct {
 	firstSettings   offset // 0 too if they lie before a summary of format 1.
 	stepGate        bool
 	budgets         budgets.Accounts
-	graph           *graph    // Nil unless some claim needs or follows another.
-	closure         *closure  // Nil while the task is open.
-	due             *wire.Due // Nil unless it has a deadline.
+	graph           *graph     // Nil unless some claim needs or follows another.
+	closure         *closure   // Nil while the task is open.
+	due             *wire.Due  // Nil unless it has a deadline.
+	positions       *positions // Nil unless it has named an account.
 	// A bit for each span class that was ever claimed without a subject, and with one.
 	bareClasses, subjectClasses uint16
 	version                     uint8 // Of the first fact, which is read for it: no summary has it.
@@ -128,7 +129,7 @@ func (t *Task) Footprint() int {
 	if t.rests() {
 		return n
 	}
-	n += foldedWeight + t.weight + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight() + t.changeLog.weight() + t.sightings.weight()
+	n += foldedWeight + t.weight + 8*len(t.effects) + 32*len(t.finished) + t.graph.weight() + t.changeLog.weight() + t.sightings.weight() + t.positions.weight()
 	if t.closure != nil {
 		n += len(t.closure.note)
 	}
@@ -150,6 +151,7 @@ type call struct {
 	answer        bool
 	waitable      bool     // It was refused for a reason that may pass.
 	lingers       bool     // See Outcome.
+	asks          []Ask    // Likewise.
 	droppedStep   *step    // It was refused as UNDONE,
 	droppedFor    []*claim // over these amendments.
 	stepFinished  bool
@@ -180,6 +182,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	if x.due != nil && t.history.End() != before || x.deadlineNeedsUpkeep() {
 		x.followDeadline()
 	}
+	x.followReserves()
 	if x.stepFinished {
 		t.folder().packFinished()
 		t.keepShortcut(t.history.End())
@@ -188,7 +191,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	changed := t.history.End() != before
 	return Outcome{
 		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed, Verdict: x.verdict,
-		Lingers: x.lingers, NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
+		Lingers: x.lingers, Asks: x.asks, NeedsUpkeep: changed && !upkeepIsComing && t.Stalled(),
 	}
 }
 

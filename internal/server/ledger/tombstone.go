@@ -31,6 +31,7 @@ func (t archivist) codeTombstone(c *codec) {
 	c.Uint(&t.lastEffect)
 	t.closure.code(c)
 	t.codeSkippedFences(c)
+	t.codePositions(c)
 }
 
 func (t archivist) restoreTombstone(record []byte) {
@@ -57,7 +58,7 @@ func (x *call) shrink() {
 		tomb:        &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
 		totals: totals{
 			bornMs: x.bornMs, lastFence: x.lastFence, skippedFences: x.skippedFences,
-			lastEffect: x.lastEffect, closure: x.closure,
+			lastEffect: x.lastEffect, closure: x.closure, positions: x.positions,
 		},
 	}
 }

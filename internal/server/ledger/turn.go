@@ -365,6 +365,11 @@ func (x *call) checkTurn(r *v1.CheckTurnRequest) *v1.Result {
 	if !waitable {
 		u.refuseOldPrices()
 	}
+	if c := x.ruleOnTurnsAccounts(u); c != nil {
+		x.waitable = true
+		return x.answerClaim(c.request, &c.verdict)
+	}
+	waitable = u.waitable()
 	response := &v1.CheckTurnResponse{Passes: true, View: x.viewText(x.with(x.viewOf(s, r.Seen), s.began))}
 	for i := range u.calls {
 		c := &u.calls[i]

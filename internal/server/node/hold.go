@@ -30,7 +30,7 @@ func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 		case refusal != nil:
 			c.Finish(&wire.Reply{Result: refusal})
 		case request.AcceptDataLoss:
-			n.release(c, held, request.Stopped)
+			n.release(c, held, request.Stopped, n.nextRecount(replies))
 		default:
 			c.Finish(&wire.Reply{ReleaseHold: held})
 		}
@@ -66,7 +66,21 @@ func listHolds(request *v1.ReleaseHoldRequest, partitions []uint32, replies []*w
 	return held, nil
 }
 
-func (n *control) release(c *Call, held *v1.ReleaseHoldResponse, stopped []string) {
+// nextRecount numbers the recount of accounts that a release begins, or is 0 if there are no accounts. A partition that
+// is down may have some. The floors are times, so the number is above any that only it, or a lost history, has seen.
+func (n *control) nextRecount(inspections []*wire.Reply) (number uint64) {
+	needed := false
+	for _, reply := range inspections {
+		needed = needed || reply.Recount != nil || reply.Result.GetError() != nil && directory.LevelOf(n.dir.Directory) >= wire.MoneyLevel
+		number = max(number, reply.GetRecount()+1, reply.HoldFloor)
+	}
+	if !needed {
+		return 0
+	}
+	return number
+}
+
+func (n *control) release(c *Call, held *v1.ReleaseHoldResponse, stopped []string, recount uint64) {
 	if i := slices.IndexFunc(held.Partitions, n.lacksMajority); i >= 0 {
 		c.Fail(connect.CodeUnavailable, "most of partition %d's replicas were on removed nodes, and are not rebuilt yet; "+
 			"wait for that, and add nodes if there are too few", held.Partitions[i])
@@ -75,7 +89,7 @@ func (n *control) release(c *Call, held *v1.ReleaseHoldResponse, stopped []strin
 	command := func(partition uint32) *wire.Command {
 		// A late copy must not release a later hold, so it names the one that was seen.
 		seen := held.Holds[slices.Index(held.Partitions, partition)].Floor
-		return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen}}}
+		return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen, Recount: recount}}}
 	}
 	n.spreadRecovery(c, stopped, func() {
 		n.askPartitions(held.Partitions, command, func(replies []*wire.Reply) {

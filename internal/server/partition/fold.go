@@ -34,7 +34,7 @@ func (d *decodedEntry) decode(data []byte) error {
 // release lets go of the entry's bytes, and keeps the room of its list.
 func (d *decodedEntry) release() {
 	clear(d.Changes)
-	*d = decodedEntry{Entry: facts.Entry{Changes: d.Changes[:0]}}
+	*d = decodedEntry{Entry: facts.Entry{Changes: d.Changes[:0], Accounts: emptied(d.Accounts)}}
 }
 
 // Fold implements replica.Machine.
@@ -57,6 +57,7 @@ func (p *Partition) Fold(term uint64, data []byte, mayRepeat bool) error {
 		if err := p.foldProviders(p.decoded.Providers); err != nil {
 			return err
 		}
+		p.accounts.Fold(p.decoded.Accounts, mayRepeat)
 		if mayRepeat {
 			return p.followAgain(p.decoded.Changes)
 		}

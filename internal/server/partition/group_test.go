@@ -328,9 +328,11 @@ func (h partitionHost) Cancels(chores.Provider) wire.Cancels { return wire.Cance
 func (h partitionHost) DirectorySettings(chores.Provider) *v1.SetProviderRequest {
 	return &v1.SetProviderRequest{}
 }
-func (h partitionHost) DirectoryGeneration() uint64 { return 0 }
-func (h partitionHost) Level() uint32               { return cmp.Or(h.member.level, release.Level) }
-func (h partitionHost) MadeForRestore() bool        { return false }
+func (h partitionHost) DirectoryGeneration() uint64                     { return 0 }
+func (h partitionHost) Level() uint32                                   { return cmp.Or(h.member.level, release.Level) }
+func (h partitionHost) MadeForRestore() bool                            { return false }
+func (h partitionHost) Routes() []*v1.Route                             { return nil }
+func (h partitionHost) SendTo(uint32, *wire.Command, func(*wire.Reply)) {}
 
 // Send has each announcement acknowledged in the next pass.
 func (h partitionHost) Send(command *wire.Command, done func(*wire.Reply)) {

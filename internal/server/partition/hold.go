@@ -98,7 +98,14 @@ func (p *Partition) holdChanging() bool { return p.hold != p.committedHold || le
 
 // tickHold makes sure that an idle partition judges something, and so logs the hold that it owes, or goes on fencing.
 func (p *Partition) tickHold() {
-	if (len(p.newCauses()) > 0 || p.fencing()) && p.replica.Gathered() == 0 {
+	if len(p.newCauses()) > 0 || p.fencing() {
+		p.judgeSomething()
+	}
+}
+
+// judgeSomething makes sure that an entry is judged soon.
+func (p *Partition) judgeSomething() {
+	if p.replica.Gathered() == 0 {
 		p.propose(call.For(&wire.Command{Kind: &wire.Command_Inspect{Inspect: &wire.Inspect{}}}))
 	}
 }
@@ -177,6 +184,7 @@ func (p *Partition) release(j *judgement, r *wire.ReleaseHold) *wire.Reply {
 		return &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "partition %d is still fencing its attempts; release it again in a moment", p.replica.Group())}
 	case p.tasks.Env.Held:
 		p.logHold(j, &wire.Hold{Floor: p.hold.Floor, Causes: p.hold.Causes})
+		p.desk.release(r.Recount)
 	}
 	return &wire.Reply{}
 }

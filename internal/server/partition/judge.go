@@ -45,7 +45,7 @@ var judgements = sync.Pool{New: func() any { return new(judgement) }}
 // recycle keeps the room of the lists, which would otherwise be a twentieth of a leader's garbage.
 func (j *judgement) recycle() {
 	*j = judgement{
-		entry:   facts.Entry{Changes: emptied(j.entry.Changes)},
+		entry:   facts.Entry{Changes: emptied(j.entry.Changes), Accounts: emptied(j.entry.Accounts)},
 		changed: emptied(j.changed), events: emptied(j.events), verdicts: emptied(j.verdicts),
 		results: j.results[:0],
 	}
@@ -119,6 +119,7 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	}
 	j.scratch.Free()
 	j.scratch, p.lead.judging = nil, nil
+	j.entry.Accounts = p.desk.EndEntry(j.entry.Accounts)
 	j.entry.Stamp = p.stamp()
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
@@ -150,6 +151,9 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 	case command.GetLogProvider() != nil:
 		v.reply = p.logProvider(j, command.GetLogProvider())
 		return
+	case command.GetAccountMail() != nil:
+		v.reply = p.desk.Judge(command.GetAccountMail())
+		return
 	case command.GetInspect() != nil: // It only made an entry for holdIfOwed.
 		return
 	case command.GetOp().GetBegin() != nil && p.tasks.Env.Held:
@@ -169,12 +173,14 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 	p.tasks.BeforeChange(e)
 	before := e.Task.End()
 	p.tasks.Env.MayLinger = v.request.WaitMs > 0 && mayLinger(v.request, p.host.Now())
+	p.desk.beforeApply(v.request)
 	if p.probe != nil {
 		v.outcome = p.probe.Apply(p.tasks.Env, &e.Task, command, j.unixMs)
 	} else {
 		v.outcome = e.Task.Apply(command, j.unixMs, answer)
 	}
 	v.entry = e
+	p.desk.afterApply(v, j.unixMs)
 	p.logChange(j, e, before, v.outcome.Changed)
 	if e.Task.Purging() {
 		p.tasks.Changed(e) // It may have been loaded with dead records still to delete.
@@ -183,6 +189,8 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 	case !answer:
 	case review.GetImport() != nil:
 		v.reply = importReply(v.outcome)
+	case review.GetSetAccount() != nil:
+		v.reply = p.desk.answerSet(v)
 	case review != nil:
 		v.reply = &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: e.Task.Describe()}}
 	default:
@@ -235,6 +243,7 @@ func (p *Partition) commit(j *judgement, answer bool) {
 		}
 		p.replica.LeadAfresh()
 	default:
+		p.desk.Committed()
 		for i := range j.verdicts[:min(prefetchAhead, len(j.verdicts))] {
 			j.verdicts[i].request.Prefetch()
 		}
@@ -274,6 +283,11 @@ func (l *leadership) deliver(j *judgement, v *verdict) {
 			l.tracker.DropJudged(now, e.Task.Key(), settlement.Finding.Token)
 		}
 		l.stuck.found(&e.Task, settlement.Finding)
+	}
+	if v.outcome.Asks != nil && q.Owner != nil {
+		l.waiters.answered(q)
+		l.desk.park(q)
+		return
 	}
 	if until := parkedUntil(q, &v.outcome, now); q.Owner != nil && (now < until || v.outcome.Lingers) {
 		l.waiters.park(q, until)

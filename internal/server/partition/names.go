@@ -73,7 +73,7 @@ func searchable(text string) string {
 }
 
 func (s *nameSearch) matches(task ledger.Key) bool {
-	isVisible := s.query.EveryNamespace || task.Namespace == s.namespace
+	isVisible := s.query.EveryNamespace && !task.IsAccount() || task.Namespace == s.namespace
 	if !isVisible || !strings.HasPrefix(task.Name, s.query.Prefix) {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
+	"intentledger/internal/server/accounts"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
@@ -34,6 +35,10 @@ type Host interface {
 	Retentions() []*v1.StoredRetention
 	// Send takes a command to whichever leader it is for. done is never called at once.
 	Send(command *wire.Command, done func(*wire.Reply))
+	// SendTo is Send to the leader of a given partition.
+	SendTo(partition uint32, command *wire.Command, done func(*wire.Reply))
+	// Routes lists all partitions.
+	Routes() []*v1.Route
 	// IdleBytes is how much memory a partition may spend on tasks with no work under way, with
 	// room for so many ordinary ones more.
 	IdleBytes(more int) int
@@ -64,12 +69,14 @@ type Partition struct {
 	voids   voids
 	holds
 	loggedProviders
+	accounts     accounts.Kept
 	stamped      termStamp
 	loader       *tasks.Loader // nil on a follower that has read nothing ahead
 	nameSearches int           // that are reading the store
 	// These are nil on a follower.
 	lead    *leadership
 	waiters *waiters
+	desk    *accountDesk
 	replay  *replay // also once a new leader has been told of all its tasks
 
 	probe Probe // nil outside a simulation
@@ -100,6 +107,7 @@ func (p *Partition) Lead(term uint64, inherited *wire.Handoff) {
 	p.closeLoader()
 	p.loader = tasks.NewLoader(p.tasks, loadHost{p.replica}, p.host.Logger(), p.evict, p.replica.Resume)
 	p.waiters = newWaiters(cachedTasks{p.tasks}, p.propose, p.replica.Start)
+	p.desk = newAccountDesk(p, p.lead.id)
 	if p.restoring() {
 		return // Its tasks are not whole yet, so they get no leases or chores.
 	}
@@ -119,7 +127,8 @@ func (p *Partition) Follow() {
 	p.closeLoader() // This resumes the paused requests, for the replica to bounce.
 	p.waiters.bounce()
 	lead.bouncePolls()
-	p.waiters, p.replay = nil, nil
+	p.desk.close()
+	p.waiters, p.replay, p.desk = nil, nil, nil
 }
 
 // Tick implements replica.Machine.
@@ -129,6 +138,7 @@ func (p *Partition) Tick() {
 	p.evict()
 	p.loader.Schedule()
 	p.lead.dropUnwantedPage()
+	p.desk.Tick()
 	if p.restoring() || p.holdChanging() || p.replica.TakingOver() {
 		return
 	}

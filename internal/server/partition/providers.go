@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/accounts"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
@@ -51,8 +52,10 @@ func (p *Partition) nothingToUndo(namespace, provider string) bool {
 
 func (p *Partition) loadProviders() {
 	p.logged = map[chores.Provider]*wire.Provider{}
-	p.tasks.Env.Store.Scan([]byte{providerPrefix}, []byte{providerPrefix + 1}, func(_, record []byte) bool {
-		if err := p.takeProvider(record); err != nil {
+	p.tasks.Env.Store.Scan([]byte{providerPrefix}, []byte{providerPrefix + 1}, func(key, record []byte) bool {
+		if string(key) == accounts.StateKey {
+			p.accounts.Load(record)
+		} else if err := p.takeProvider(record); err != nil {
 			panic(fmt.Errorf("a provider's settings: %w: %w", storage.ErrDamaged, err))
 		}
 		return true

@@ -35,6 +35,13 @@ func (p *Partition) Serve(q *call.Request) {
 		queue := p.lead.queue(q.Command.Namespace, kind.Announcement.Provider)
 		q.Answer(&wire.Reply{Ack: queue.Announce(p.host.Now(), kind.Announcement)})
 		return
+	case *wire.Command_AccountMail:
+		p.desk.serve(q, kind.AccountMail)
+		return
+	case *wire.Command_Review:
+		if kind.Review.GetSetAccount() != nil || kind.Review.GetAccount() != nil {
+			q.SetTask(ledger.SettingsTask(q.Command.Namespace, kind.Review.AccountName()))
+		}
 	case *wire.Command_Backup, *wire.Command_Inspect:
 		p.read(q)
 		return
@@ -153,6 +160,10 @@ func (p *Partition) fetch(q *call.Request) {
 
 // Read implements replica.Machine.
 func (p *Partition) Read(q *call.Request) {
+	if reply := p.desk.read(q); reply != nil {
+		p.replica.AnswerOnceCommitted(q, reply)
+		return
+	}
 	switch op := q.Command.GetOp(); {
 	case q.Command.GetReview().ReadsWaitingClaims() && p.replay != nil:
 		p.replica.Read(q) // The list is not whole yet.
@@ -166,7 +177,7 @@ func (p *Partition) Read(q *call.Request) {
 		p.replica.Read(q) // Until the hold is committed, it has no floor that a release could name.
 	case op == nil:
 		knownMs := uint64((p.host.Now() - p.holdKnownAt).Milliseconds())
-		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs})
+		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs, Recount: p.desk.LatestRecount()})
 	case op.GetRenew() != nil:
 		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
 	default:

@@ -21,6 +21,7 @@ func (p *Partition) Forget() { p.reload(p.tasks.Forget) }
 func (p *Partition) reload(dropTasks func()) {
 	p.format1 = nil
 	p.loadHold()
+	p.accounts.Forget(p.tasks.Env.Store)
 	p.loggedProviders = loggedProviders{}
 	p.closeLoader()
 	dropTasks()
@@ -54,6 +55,7 @@ func (p *Partition) Save(b *storage.Batch) { p.SavePart(b, 0) }
 func (p *Partition) SavePart(b *storage.Batch, n int) (left int) {
 	p.saveHold(b)
 	p.saveProviders(b)
+	p.accounts.Save(b)
 	p.replica.Start(replica.JobSave, p.tasks.SaveStep)
 	return p.tasks.BeginSave(b, n)
 }
@@ -61,6 +63,7 @@ func (p *Partition) SavePart(b *storage.Batch, n int) (left int) {
 // Saved implements replica.Machine.
 func (p *Partition) Saved() {
 	p.tasks.Saved()
+	p.accounts.Saved()
 	p.evict()
 }
 

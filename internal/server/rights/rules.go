@@ -61,13 +61,20 @@ func (j *judge) request(request any) {
 	case *v1.FenceAttemptRequest:
 		j.everywhere(operator, fence)
 	case *v1.SetProviderRequest: // Its late-call bound decides when "not found" may void a claim, which no agent may choose.
-		j.at(operator, setProvider, r.GetName())
+		if r.GetName() == v1.AccountRulesName {
+			j.everywhere(operator, setLimit)
+		} else {
+			j.at(operator, setProvider, r.GetName())
+		}
+	case *v1.SetAccountRequest:
+		j.everywhere(operator, setLimit)
 
 	case nil, // An empty operation, or one of a later release. Anyone may be told so.
 		*v1.GetTaskRequest, *v1.ListEffectsRequest, *v1.GetStandingRequest, *v1.ListEntriesRequest,
 		*v1.DescribeTaskRequest, *v1.GetHistoryRequest, *v1.FindClaimRequest, *v1.ListTasksRequest,
 		*v1.ListWaitingRequest, *v1.CountWaitingRequest, *v1.ListProvidersRequest,
 		*v1.GetRetentionRequest,
+		*v1.GetAccountRequest, *v1.ListAccountsRequest, *v1.GetSlotsRequest,
 		*v1.GetRoutesRequest, *v1.StatusRequest:
 		j.hasRole(reader)
 
@@ -160,6 +167,9 @@ func (j *judge) closeTask(r *v1.CloseTaskRequest) {
 	}
 	if r.GetShortenRetention() || r.GetRetentionMs() != 0 && r.RetentionMs < minAgentRetentionMs {
 		j.hasRole(operator)
+	}
+	if r.GetReleaseAccounts() {
+		j.everywhere(operator, setLimit)
 	}
 	j.everywhere(agent, closeTask)
 }

@@ -109,6 +109,7 @@ func TestEveryFieldThatNamesAProviderOrAClaimIsJudged(t *testing.T) {
 	harmless := strings.Fields(`Need.token Priced.token CallOutcome.token FindClaimRequest.token ListWaitingRequest.provider`)
 	// The ledger judges the base that it finds, with CheckBase. An amendment must have its base's provider.
 	harmless = append(harmless, "Follows.token")
+	harmless = append(harmless, "AccountRule.provider") // It needs set-limit, which is at every provider.
 	scope := scopeOf("read,claim,amend,cancel,chores,settle,report,set-provider:hotels set-task close fence set-limit")
 	judged := 0
 	for _, method := range unaryMethods() {

@@ -27,6 +27,7 @@ const (
 	setTask     = v1.Action_ACTION_SET_TASK
 	closeTask   = v1.Action_ACTION_CLOSE
 	fence       = v1.Action_ACTION_FENCE
+	setLimit    = v1.Action_ACTION_SET_LIMIT
 	audit       = v1.Action_ACTION_AUDIT
 	backup      = v1.Action_ACTION_BACKUP
 )

@@ -77,6 +77,8 @@ func (s *Shard) route(c *Call) {
 		s.listWaiting(c, command.GetReview().GetWaiting())
 	case command.GetReview().GetNames() != nil:
 		s.listNames(c, command.GetReview().GetNames())
+	case command.GetReview().GetAccounts() != nil:
+		s.listAccounts(c, command.GetReview().GetAccounts())
 	case command.GetReview().GetBacklogs() != nil:
 		s.countWaiting(c)
 	case command.GetReview().GetFind() != nil:

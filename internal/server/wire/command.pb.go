@@ -39,6 +39,7 @@ type Command struct {
 	//	*Command_Restore
 	//	*Command_ReleasePartition
 	//	*Command_LogProvider
+	//	*Command_AccountMail
 	//	*Command_PutKey
 	//	*Command_RevokeKey
 	//	*Command_ReadDirectory
@@ -193,6 +194,15 @@ func (x *Command) GetLogProvider() *Provider {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_LogProvider); ok {
 			return x.LogProvider
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAccountMail() *AccountMail {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AccountMail); ok {
+			return x.AccountMail
 		}
 	}
 	return nil
@@ -492,6 +502,10 @@ type Command_LogProvider struct {
 	LogProvider *Provider `protobuf:"bytes,40,opt,name=log_provider,json=logProvider,proto3,oneof"` // Only its namespace and settings.
 }
 
+type Command_AccountMail struct {
+	AccountMail *AccountMail `protobuf:"bytes,110,opt,name=account_mail,json=accountMail,proto3,oneof"`
+}
+
 type Command_PutKey struct {
 	// For the directory, as is an op that sets a provider.
 	PutKey *StoredKey `protobuf:"bytes,6,opt,name=put_key,json=putKey,proto3,oneof"`
@@ -612,6 +626,8 @@ func (*Command_ReleasePartition) isCommand_Kind() {}
 
 func (*Command_LogProvider) isCommand_Kind() {}
 
+func (*Command_AccountMail) isCommand_Kind() {}
+
 func (*Command_PutKey) isCommand_Kind() {}
 
 func (*Command_RevokeKey) isCommand_Kind() {}
@@ -682,6 +698,8 @@ type Reply struct {
 	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"`        // After a SetProvider: every partition must log this before the client is answered.
 	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`                      // After a revocation: the nodes that have not stored it.
 	LevelStamp    uint64                  `protobuf:"varint,51,opt,name=level_stamp,json=levelStamp,proto3" json:"level_stamp,omitempty"` // After a KnownLevel. A word that repeats it was sent after it was made.
+	AccountMail   *AccountMailReply       `protobuf:"bytes,110,opt,name=account_mail,json=accountMail,proto3" json:"account_mail,omitempty"`
+	Recount       *uint64                 `protobuf:"varint,111,opt,name=recount,proto3,oneof" json:"recount,omitempty"` // With a partition's status: its latest. Absent if it has had nothing to do with accounts.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +849,20 @@ func (x *Reply) GetUnreached() []string {
 func (x *Reply) GetLevelStamp() uint64 {
 	if x != nil {
 		return x.LevelStamp
+	}
+	return 0
+}
+
+func (x *Reply) GetAccountMail() *AccountMailReply {
+	if x != nil {
+		return x.AccountMail
+	}
+	return nil
+}
+
+func (x *Reply) GetRecount() uint64 {
+	if x != nil && x.Recount != nil {
+		return *x.Recount
 	}
 	return 0
 }
@@ -1565,7 +1597,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\x80\x11\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xc5\x11\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1578,7 +1610,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06backup\x18\x1f \x01(\v2\x19.intentledger.wire.BackupH\x00R\x06backup\x126\n" +
 	"\arestore\x18  \x01(\v2\x1a.intentledger.wire.RestoreH\x00R\arestore\x12M\n" +
 	"\x11release_partition\x18! \x01(\v2\x1e.intentledger.wire.ReleaseHoldH\x00R\x10releasePartition\x12@\n" +
-	"\flog_provider\x18( \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\vlogProvider\x127\n" +
+	"\flog_provider\x18( \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\vlogProvider\x12C\n" +
+	"\faccount_mail\x18n \x01(\v2\x1e.intentledger.wire.AccountMailH\x00R\vaccountMail\x127\n" +
 	"\aput_key\x18\x06 \x01(\v2\x1c.intentledger.wire.StoredKeyH\x00R\x06putKey\x12\x1f\n" +
 	"\n" +
 	"revoke_key\x18\a \x01(\tH\x00R\trevokeKey\x12I\n" +
@@ -1614,7 +1647,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06key_id\x18} \x01(\aR\x05keyId\x12,\n" +
 	"\x05scope\x18~ \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x121\n" +
 	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendantsB\x06\n" +
-	"\x04kind\"\xe3\x06\n" +
+	"\x04kind\"\xd6\a\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1635,8 +1668,12 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\x12\x1c\n" +
 	"\tunreached\x182 \x03(\tR\tunreached\x12\x1f\n" +
 	"\vlevel_stamp\x183 \x01(\x04R\n" +
-	"levelStampB\x10\n" +
-	"\x0e_hold_known_ms\"\x91\x01\n" +
+	"levelStamp\x12F\n" +
+	"\faccount_mail\x18n \x01(\v2#.intentledger.wire.AccountMailReplyR\vaccountMail\x12\x1d\n" +
+	"\arecount\x18o \x01(\x04H\x01R\arecount\x88\x01\x01B\x10\n" +
+	"\x0e_hold_known_msB\n" +
+	"\n" +
+	"\b_recount\"\x91\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x126\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1a.intentledger.wire.CommandR\bcommands\x12\x1b\n" +
@@ -1725,33 +1762,35 @@ var file_wire_command_proto_goTypes = []any{
 	(*Restore)(nil),                // 18: intentledger.wire.Restore
 	(*ReleaseHold)(nil),            // 19: intentledger.wire.ReleaseHold
 	(*Provider)(nil),               // 20: intentledger.wire.Provider
-	(*StoredKey)(nil),              // 21: intentledger.wire.StoredKey
-	(*v1.Member)(nil),              // 22: intentledger.v1.Member
-	(*v1.DrainRequest)(nil),        // 23: intentledger.v1.DrainRequest
-	(*v1.RemoveRequest)(nil),       // 24: intentledger.v1.RemoveRequest
-	(*v1.NarrowKeyRequest)(nil),    // 25: intentledger.v1.NarrowKeyRequest
-	(*v1.ListAuditResponse)(nil),   // 26: intentledger.v1.ListAuditResponse
-	(*v1.StoredRetention)(nil),     // 27: intentledger.v1.StoredRetention
-	(*v1.InitRequest)(nil),         // 28: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),       // 29: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),        // 30: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),    // 31: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),  // 32: intentledger.v1.ReleaseHoldRequest
-	(*v1.Scope)(nil),               // 33: intentledger.v1.Scope
-	(*v1.Result)(nil),              // 34: intentledger.v1.Result
-	(*AnnouncementAck)(nil),        // 35: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),              // 36: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),        // 37: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),      // 38: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),       // 39: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),   // 40: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil), // 41: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),            // 42: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),            // 43: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),               // 44: intentledger.wire.NodeLoad
-	(*v1.Attempt)(nil),             // 45: intentledger.v1.Attempt
-	(*v1.Finding)(nil),             // 46: intentledger.v1.Finding
-	(*Placement)(nil),              // 47: intentledger.wire.Placement
+	(*AccountMail)(nil),            // 21: intentledger.wire.AccountMail
+	(*StoredKey)(nil),              // 22: intentledger.wire.StoredKey
+	(*v1.Member)(nil),              // 23: intentledger.v1.Member
+	(*v1.DrainRequest)(nil),        // 24: intentledger.v1.DrainRequest
+	(*v1.RemoveRequest)(nil),       // 25: intentledger.v1.RemoveRequest
+	(*v1.NarrowKeyRequest)(nil),    // 26: intentledger.v1.NarrowKeyRequest
+	(*v1.ListAuditResponse)(nil),   // 27: intentledger.v1.ListAuditResponse
+	(*v1.StoredRetention)(nil),     // 28: intentledger.v1.StoredRetention
+	(*v1.InitRequest)(nil),         // 29: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),       // 30: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),        // 31: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),    // 32: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),  // 33: intentledger.v1.ReleaseHoldRequest
+	(*v1.Scope)(nil),               // 34: intentledger.v1.Scope
+	(*v1.Result)(nil),              // 35: intentledger.v1.Result
+	(*AnnouncementAck)(nil),        // 36: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),              // 37: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),        // 38: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),      // 39: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),       // 40: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),   // 41: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil), // 42: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),            // 43: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),            // 44: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),               // 45: intentledger.wire.NodeLoad
+	(*AccountMailReply)(nil),       // 46: intentledger.wire.AccountMailReply
+	(*v1.Attempt)(nil),             // 47: intentledger.v1.Attempt
+	(*v1.Finding)(nil),             // 48: intentledger.v1.Finding
+	(*Placement)(nil),              // 49: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1763,51 +1802,53 @@ var file_wire_command_proto_depIdxs = []int32{
 	18, // 6: intentledger.wire.Command.restore:type_name -> intentledger.wire.Restore
 	19, // 7: intentledger.wire.Command.release_partition:type_name -> intentledger.wire.ReleaseHold
 	20, // 8: intentledger.wire.Command.log_provider:type_name -> intentledger.wire.Provider
-	21, // 9: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
-	5,  // 10: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
-	22, // 11: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
-	23, // 12: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
-	24, // 13: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
-	7,  // 14: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
-	9,  // 15: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
-	11, // 16: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
-	8,  // 17: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
-	20, // 18: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
-	20, // 19: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
-	12, // 20: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
-	13, // 21: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
-	25, // 22: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
-	26, // 23: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
-	27, // 24: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
-	28, // 25: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	29, // 26: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	30, // 27: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	31, // 28: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 29: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	32, // 30: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	33, // 31: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
-	34, // 32: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	35, // 33: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	36, // 34: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	37, // 35: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	38, // 36: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	39, // 37: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	40, // 38: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	41, // 39: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	42, // 40: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	43, // 41: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	44, // 42: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	20, // 43: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	0,  // 44: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	45, // 45: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	46, // 46: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 47: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	47, // 48: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	21, // 9: intentledger.wire.Command.account_mail:type_name -> intentledger.wire.AccountMail
+	22, // 10: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
+	5,  // 11: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
+	23, // 12: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
+	24, // 13: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
+	25, // 14: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
+	7,  // 15: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
+	9,  // 16: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
+	11, // 17: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
+	8,  // 18: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
+	20, // 19: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
+	20, // 20: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
+	12, // 21: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
+	13, // 22: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
+	26, // 23: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
+	27, // 24: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
+	28, // 25: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
+	29, // 26: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	30, // 27: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	31, // 28: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	32, // 29: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 30: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	33, // 31: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	34, // 32: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
+	35, // 33: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	36, // 34: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	37, // 35: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	38, // 36: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	39, // 37: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	40, // 38: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	41, // 39: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	42, // 40: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	43, // 41: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	44, // 42: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	45, // 43: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	20, // 44: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	46, // 45: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
+	0,  // 46: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	47, // 47: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	48, // 48: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 49: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	49, // 50: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1815,6 +1856,7 @@ func file_wire_command_proto_init() {
 	if File_wire_command_proto != nil {
 		return
 	}
+	file_wire_accounts_proto_init()
 	file_wire_backup_proto_init()
 	file_wire_chores_proto_init()
 	file_wire_directory_proto_init()
@@ -1830,6 +1872,7 @@ func file_wire_command_proto_init() {
 		(*Command_Restore)(nil),
 		(*Command_ReleasePartition)(nil),
 		(*Command_LogProvider)(nil),
+		(*Command_AccountMail)(nil),
 		(*Command_PutKey)(nil),
 		(*Command_RevokeKey)(nil),
 		(*Command_ReadDirectory)(nil),

@@ -139,6 +139,15 @@ func (m *Command_LogProvider) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_AccountMail) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_AccountMail)(nil)
+	}
+	r := new(Command_AccountMail)
+	r.AccountMail = m.AccountMail.CloneVT()
+	return r
+}
+
 func (m *Command_PutKey) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_PutKey)(nil)
@@ -444,6 +453,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Unchanged = m.Unchanged
 	r.ToSpread = m.ToSpread.CloneVT()
 	r.LevelStamp = m.LevelStamp
+	r.AccountMail = m.AccountMail.CloneVT()
 	if rhs := m.Result; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Result }); ok {
 			r.Result = vtpb.CloneVT()
@@ -496,6 +506,10 @@ func (m *Reply) CloneVT() *Reply {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Unreached = tmpContainer
+	}
+	if rhs := m.Recount; rhs != nil {
+		tmpVal := *rhs
+		r.Recount = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1621,6 +1635,31 @@ func (this *Command_ConfirmKey) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_AccountMail) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_AccountMail)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AccountMail, that.AccountMail; p != q {
+		if p == nil {
+			p = &AccountMail{}
+		}
+		if q == nil {
+			q = &AccountMail{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_NarrowKey) EqualVT(thatIface isCommand_Kind) bool {
 	that, ok := thatIface.(*Command_NarrowKey)
 	if !ok {
@@ -1803,6 +1842,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		}
 	}
 	if this.LevelStamp != that.LevelStamp {
+		return false
+	}
+	if !this.AccountMail.EqualVT(that.AccountMail) {
+		return false
+	}
+	if p, q := this.Recount, that.Recount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3132,6 +3177,33 @@ func (m *Command_ConfirmKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x82
 	return len(dAtA) - i, nil
 }
+func (m *Command_AccountMail) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AccountMail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AccountMail != nil {
+		size, err := m.AccountMail.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_NarrowKey) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3278,6 +3350,25 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Recount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.AccountMail != nil {
+		size, err := m.AccountMail.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.LevelStamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LevelStamp))
@@ -4762,6 +4853,20 @@ func (m *Command_ConfirmKey) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Command_AccountMail) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AccountMail != nil {
+		l = m.AccountMail.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_NarrowKey) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4929,6 +5034,13 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.LevelStamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LevelStamp))
+	}
+	if m.AccountMail != nil {
+		l = m.AccountMail.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Recount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Recount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6686,6 +6798,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SuspendsDescendants = bool(v != 0)
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountMail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_AccountMail); ok {
+				if err := oneof.AccountMail.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AccountMail{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_AccountMail{AccountMail: v}
+			}
+			iNdEx = postIndex
 		case 125:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyId", wireType)
@@ -7552,6 +7705,62 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountMail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AccountMail == nil {
+				m.AccountMail = &AccountMailReply{}
+			}
+			if err := m.AccountMail.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10706,6 +10915,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SuspendsDescendants = bool(v != 0)
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountMail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_AccountMail); ok {
+				if err := oneof.AccountMail.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AccountMail{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_AccountMail{AccountMail: v}
+			}
+			iNdEx = postIndex
 		case 125:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyId", wireType)
@@ -11576,6 +11826,62 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountMail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AccountMail == nil {
+				m.AccountMail = &AccountMailReply{}
+			}
+			if err := m.AccountMail.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

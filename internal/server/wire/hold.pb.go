@@ -89,7 +89,8 @@ func (x *Hold) GetCauses() []uint64 {
 // Ends a partition's hold.
 type ReleaseHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Floor         uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"` // Of the hold that is meant.
+	Floor         uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`       // Of the hold that is meant.
+	Recount       uint64                 `protobuf:"varint,110,opt,name=recount,proto3" json:"recount,omitempty"` // The recount of all accounts that this begins. 0 if no partition has any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +128,13 @@ func (*ReleaseHold) Descriptor() ([]byte, []int) {
 func (x *ReleaseHold) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *ReleaseHold) GetRecount() uint64 {
+	if x != nil {
+		return x.Recount
 	}
 	return 0
 }
@@ -277,9 +285,10 @@ const file_wire_hold_proto_rawDesc = "" +
 	"\x04Hold\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.intentledger.v1.HoldStateR\x05state\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x16\n" +
-	"\x06causes\x18\x03 \x03(\x06R\x06causes\"#\n" +
+	"\x06causes\x18\x03 \x03(\x06R\x06causes\"=\n" +
 	"\vReleaseHold\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\x91\x01\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
+	"\arecount\x18n \x01(\x04R\arecount\"\x91\x01\n" +
 	"\aRestore\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12:\n" +
 	"\achanges\x18\x02 \x03(\v2 .intentledger.wire.RestoredFactsR\achanges\x12\x16\n" +

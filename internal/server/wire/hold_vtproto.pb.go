@@ -51,6 +51,7 @@ func (m *ReleaseHold) CloneVT() *ReleaseHold {
 	}
 	r := new(ReleaseHold)
 	r.Floor = m.Floor
+	r.Recount = m.Recount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -150,6 +151,9 @@ func (this *ReleaseHold) EqualVT(that *ReleaseHold) bool {
 		return false
 	}
 	if this.Floor != that.Floor {
+		return false
+	}
+	if this.Recount != that.Recount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -314,6 +318,13 @@ func (m *ReleaseHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Floor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
 		i--
@@ -474,6 +485,9 @@ func (m *ReleaseHold) SizeVT() (n int) {
 	_ = l
 	if m.Floor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	}
+	if m.Recount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -714,6 +728,25 @@ func (m *ReleaseHold) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			m.Recount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1227,6 +1260,25 @@ func (m *ReleaseHold) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			m.Recount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

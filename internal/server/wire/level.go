@@ -24,7 +24,7 @@ func (x *Command) Level() uint32 {
 		return MoneyLevel
 	case len(x.GetOp().GetFinish().GetDecisions()) > 0:
 		return MoneyLevel
-	case namesTurn(x.GetOp()), statesInput(x.GetOp()), x.statesMoney(), setsDeadline(x):
+	case namesTurn(x.GetOp()), statesInput(x.GetOp()), x.statesMoney(), setsDeadline(x), x.namesAccounts():
 		return MoneyLevel
 	}
 	return release.FirstLevel

@@ -17,8 +17,8 @@ func (x *Review) Message() any {
 	return reflect.ValueOf(x.Kind).Elem().Field(0).Interface()
 }
 
-// Task names the one task that the command concerns. It is empty for a list of waiting claims.
-func (x *Review) Task() string { return cmp.Or(x.GetUpkeep(), v1.TaskOf(x.Message())) }
+// Task names the one task or account that the command concerns. It is empty for a list of waiting claims.
+func (x *Review) Task() string { return cmp.Or(x.GetUpkeep(), v1.TaskOf(x.Message()), x.AccountName()) }
 
 // ReadsWaitingClaims reports whether the command lists or counts them.
 func (x *Review) ReadsWaitingClaims() bool { return x.GetWaiting() != nil || x.GetBacklogs() != nil }

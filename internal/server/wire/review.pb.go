@@ -32,12 +32,16 @@ type Review struct {
 	//	*Review_Upkeep
 	//	*Review_Import
 	//	*Review_Fence
+	//	*Review_SetAccount
 	//	*Review_Describe
 	//	*Review_History
 	//	*Review_Waiting
 	//	*Review_Find
 	//	*Review_Backlogs
 	//	*Review_Names
+	//	*Review_Account
+	//	*Review_Accounts
+	//	*Review_Slots
 	Kind isReview_Kind `protobuf_oneof:"kind"`
 	// With an import: a claim of another task has its token, and another receipt.
 	TokenIsShared bool `protobuf:"varint,9,opt,name=token_is_shared,json=tokenIsShared,proto3" json:"token_is_shared,omitempty"`
@@ -121,6 +125,15 @@ func (x *Review) GetFence() *v1.FenceAttemptRequest {
 	return nil
 }
 
+func (x *Review) GetSetAccount() *v1.SetAccountRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_SetAccount); ok {
+			return x.SetAccount
+		}
+	}
+	return nil
+}
+
 func (x *Review) GetDescribe() *v1.DescribeTaskRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Review_Describe); ok {
@@ -175,6 +188,33 @@ func (x *Review) GetNames() *NameQuery {
 	return nil
 }
 
+func (x *Review) GetAccount() *v1.GetAccountRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Account); ok {
+			return x.Account
+		}
+	}
+	return nil
+}
+
+func (x *Review) GetAccounts() *v1.ListAccountsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Accounts); ok {
+			return x.Accounts
+		}
+	}
+	return nil
+}
+
+func (x *Review) GetSlots() *v1.GetSlotsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Slots); ok {
+			return x.Slots
+		}
+	}
+	return nil
+}
+
 func (x *Review) GetTokenIsShared() bool {
 	if x != nil {
 		return x.TokenIsShared
@@ -218,6 +258,10 @@ type Review_Fence struct {
 	Fence *v1.FenceAttemptRequest `protobuf:"bytes,7,opt,name=fence,proto3,oneof"`
 }
 
+type Review_SetAccount struct {
+	SetAccount *v1.SetAccountRequest `protobuf:"bytes,110,opt,name=set_account,json=setAccount,proto3,oneof"`
+}
+
 type Review_Describe struct {
 	// Reads.
 	Describe *v1.DescribeTaskRequest `protobuf:"bytes,3,opt,name=describe,proto3,oneof"`
@@ -243,6 +287,18 @@ type Review_Names struct {
 	Names *NameQuery `protobuf:"bytes,11,opt,name=names,proto3,oneof"` // The same, and merges their pages.
 }
 
+type Review_Account struct {
+	Account *v1.GetAccountRequest `protobuf:"bytes,111,opt,name=account,proto3,oneof"`
+}
+
+type Review_Accounts struct {
+	Accounts *v1.ListAccountsRequest `protobuf:"bytes,112,opt,name=accounts,proto3,oneof"` // The node asks every partition.
+}
+
+type Review_Slots struct {
+	Slots *v1.GetSlotsRequest `protobuf:"bytes,113,opt,name=slots,proto3,oneof"`
+}
+
 func (*Review_Close) isReview_Kind() {}
 
 func (*Review_Upkeep) isReview_Kind() {}
@@ -250,6 +306,8 @@ func (*Review_Upkeep) isReview_Kind() {}
 func (*Review_Import) isReview_Kind() {}
 
 func (*Review_Fence) isReview_Kind() {}
+
+func (*Review_SetAccount) isReview_Kind() {}
 
 func (*Review_Describe) isReview_Kind() {}
 
@@ -262,6 +320,12 @@ func (*Review_Find) isReview_Kind() {}
 func (*Review_Backlogs) isReview_Kind() {}
 
 func (*Review_Names) isReview_Kind() {}
+
+func (*Review_Account) isReview_Kind() {}
+
+func (*Review_Accounts) isReview_Kind() {}
+
+func (*Review_Slots) isReview_Kind() {}
 
 // The namespace's retention period is over for a task, unless it has changed since it was examined.
 type Idle struct {
@@ -423,6 +487,9 @@ type ReviewReply struct {
 	Backlogs      *v1.CountWaitingResponse `protobuf:"bytes,6,opt,name=backlogs,proto3" json:"backlogs,omitempty"`
 	FoundIn       string                   `protobuf:"bytes,7,opt,name=found_in,json=foundIn,proto3" json:"found_in,omitempty"` // The namespace of found.
 	Names         *NamePage                `protobuf:"bytes,8,opt,name=names,proto3" json:"names,omitempty"`
+	Account       *v1.GetAccountResponse   `protobuf:"bytes,110,opt,name=account,proto3" json:"account,omitempty"` // Also after a SetAccount.
+	Accounts      *v1.ListAccountsResponse `protobuf:"bytes,111,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	Slots         *v1.GetSlotsResponse     `protobuf:"bytes,112,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +576,27 @@ func (x *ReviewReply) GetFoundIn() string {
 func (x *ReviewReply) GetNames() *NamePage {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *ReviewReply) GetAccount() *v1.GetAccountResponse {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *ReviewReply) GetAccounts() *v1.ListAccountsResponse {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ReviewReply) GetSlots() *v1.GetSlotsResponse {
+	if x != nil {
+		return x.Slots
 	}
 	return nil
 }
@@ -1079,19 +1167,24 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\"\xcf\x05\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\"\xd4\a\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
 	"\x06import\x18\x06 \x01(\v2\x1e.intentledger.v1.ImportRequestH\x00R\x06import\x12<\n" +
-	"\x05fence\x18\a \x01(\v2$.intentledger.v1.FenceAttemptRequestH\x00R\x05fence\x12B\n" +
+	"\x05fence\x18\a \x01(\v2$.intentledger.v1.FenceAttemptRequestH\x00R\x05fence\x12E\n" +
+	"\vset_account\x18n \x01(\v2\".intentledger.v1.SetAccountRequestH\x00R\n" +
+	"setAccount\x12B\n" +
 	"\bdescribe\x18\x03 \x01(\v2$.intentledger.v1.DescribeTaskRequestH\x00R\bdescribe\x12>\n" +
 	"\ahistory\x18\x04 \x01(\v2\".intentledger.v1.GetHistoryRequestH\x00R\ahistory\x12;\n" +
 	"\awaiting\x18\x05 \x01(\v2\x1f.intentledger.wire.WaitingQueryH\x00R\awaiting\x123\n" +
 	"\x04find\x18\b \x01(\v2\x1d.intentledger.wire.TokenQueryH\x00R\x04find\x12=\n" +
 	"\bbacklogs\x18\n" +
 	" \x01(\v2\x1f.intentledger.wire.BacklogQueryH\x00R\bbacklogs\x124\n" +
-	"\x05names\x18\v \x01(\v2\x1c.intentledger.wire.NameQueryH\x00R\x05names\x12&\n" +
+	"\x05names\x18\v \x01(\v2\x1c.intentledger.wire.NameQueryH\x00R\x05names\x12>\n" +
+	"\aaccount\x18o \x01(\v2\".intentledger.v1.GetAccountRequestH\x00R\aaccount\x12B\n" +
+	"\baccounts\x18p \x01(\v2$.intentledger.v1.ListAccountsRequestH\x00R\baccounts\x128\n" +
+	"\x05slots\x18q \x01(\v2 .intentledger.v1.GetSlotsRequestH\x00R\x05slots\x12&\n" +
 	"\x0ftoken_is_shared\x18\t \x01(\bR\rtokenIsShared\x12/\n" +
 	"\x04seen\x18\f \x01(\v2\x1b.intentledger.wire.SeenTimeR\x04seen\x12,\n" +
 	"\x04idle\x18\x8c\x01 \x01(\v2\x17.intentledger.wire.IdleR\x04idleB\x06\n" +
@@ -1104,7 +1197,7 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"Q\n" +
 	"\fBacklogQuery\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12'\n" +
-	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"\xb9\x03\n" +
+	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"\xf4\x04\n" +
 	"\vReviewReply\x129\n" +
 	"\x04task\x18\x01 \x01(\v2%.intentledger.v1.DescribeTaskResponseR\x04task\x12=\n" +
 	"\ahistory\x18\x02 \x01(\v2#.intentledger.v1.GetHistoryResponseR\ahistory\x128\n" +
@@ -1113,7 +1206,10 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05found\x18\x05 \x01(\v2\x16.intentledger.v1.ClaimR\x05found\x12A\n" +
 	"\bbacklogs\x18\x06 \x01(\v2%.intentledger.v1.CountWaitingResponseR\bbacklogs\x12\x19\n" +
 	"\bfound_in\x18\a \x01(\tR\afoundIn\x121\n" +
-	"\x05names\x18\b \x01(\v2\x1b.intentledger.wire.NamePageR\x05names\"\xcf\x01\n" +
+	"\x05names\x18\b \x01(\v2\x1b.intentledger.wire.NamePageR\x05names\x12=\n" +
+	"\aaccount\x18n \x01(\v2#.intentledger.v1.GetAccountResponseR\aaccount\x12A\n" +
+	"\baccounts\x18o \x01(\v2%.intentledger.v1.ListAccountsResponseR\baccounts\x127\n" +
+	"\x05slots\x18p \x01(\v2!.intentledger.v1.GetSlotsResponseR\x05slots\"\xcf\x01\n" +
 	"\tNameQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bcontains\x18\x02 \x01(\tR\bcontains\x120\n" +
@@ -1192,48 +1288,62 @@ var file_wire_review_proto_goTypes = []any{
 	(*v1.CloseTaskRequest)(nil),     // 12: intentledger.v1.CloseTaskRequest
 	(*v1.ImportRequest)(nil),        // 13: intentledger.v1.ImportRequest
 	(*v1.FenceAttemptRequest)(nil),  // 14: intentledger.v1.FenceAttemptRequest
-	(*v1.DescribeTaskRequest)(nil),  // 15: intentledger.v1.DescribeTaskRequest
-	(*v1.GetHistoryRequest)(nil),    // 16: intentledger.v1.GetHistoryRequest
-	(*SeenTime)(nil),                // 17: intentledger.wire.SeenTime
-	(*v1.DescribeTaskResponse)(nil), // 18: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 19: intentledger.v1.GetHistoryResponse
-	(*v1.ImportResponse)(nil),       // 20: intentledger.v1.ImportResponse
-	(*v1.Claim)(nil),                // 21: intentledger.v1.Claim
-	(*v1.CountWaitingResponse)(nil), // 22: intentledger.v1.CountWaitingResponse
-	(v1.ClaimState)(0),              // 23: intentledger.v1.ClaimState
-	(*v1.WaitingClaim)(nil),         // 24: intentledger.v1.WaitingClaim
+	(*v1.SetAccountRequest)(nil),    // 15: intentledger.v1.SetAccountRequest
+	(*v1.DescribeTaskRequest)(nil),  // 16: intentledger.v1.DescribeTaskRequest
+	(*v1.GetHistoryRequest)(nil),    // 17: intentledger.v1.GetHistoryRequest
+	(*v1.GetAccountRequest)(nil),    // 18: intentledger.v1.GetAccountRequest
+	(*v1.ListAccountsRequest)(nil),  // 19: intentledger.v1.ListAccountsRequest
+	(*v1.GetSlotsRequest)(nil),      // 20: intentledger.v1.GetSlotsRequest
+	(*SeenTime)(nil),                // 21: intentledger.wire.SeenTime
+	(*v1.DescribeTaskResponse)(nil), // 22: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 23: intentledger.v1.GetHistoryResponse
+	(*v1.ImportResponse)(nil),       // 24: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 25: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 26: intentledger.v1.CountWaitingResponse
+	(*v1.GetAccountResponse)(nil),   // 27: intentledger.v1.GetAccountResponse
+	(*v1.ListAccountsResponse)(nil), // 28: intentledger.v1.ListAccountsResponse
+	(*v1.GetSlotsResponse)(nil),     // 29: intentledger.v1.GetSlotsResponse
+	(v1.ClaimState)(0),              // 30: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 31: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	12, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
 	13, // 1: intentledger.wire.Review.import:type_name -> intentledger.v1.ImportRequest
 	14, // 2: intentledger.wire.Review.fence:type_name -> intentledger.v1.FenceAttemptRequest
-	15, // 3: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
-	16, // 4: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
-	8,  // 5: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
-	2,  // 6: intentledger.wire.Review.find:type_name -> intentledger.wire.TokenQuery
-	3,  // 7: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
-	5,  // 8: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
-	17, // 9: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
-	1,  // 10: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
-	18, // 11: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	19, // 12: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	10, // 13: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	20, // 14: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	21, // 15: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
-	22, // 16: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
-	7,  // 17: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
-	6,  // 18: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
-	6,  // 19: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
-	6,  // 20: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
-	9,  // 21: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	23, // 22: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
-	11, // 23: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	24, // 24: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 3: intentledger.wire.Review.set_account:type_name -> intentledger.v1.SetAccountRequest
+	16, // 4: intentledger.wire.Review.describe:type_name -> intentledger.v1.DescribeTaskRequest
+	17, // 5: intentledger.wire.Review.history:type_name -> intentledger.v1.GetHistoryRequest
+	8,  // 6: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
+	2,  // 7: intentledger.wire.Review.find:type_name -> intentledger.wire.TokenQuery
+	3,  // 8: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
+	5,  // 9: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
+	18, // 10: intentledger.wire.Review.account:type_name -> intentledger.v1.GetAccountRequest
+	19, // 11: intentledger.wire.Review.accounts:type_name -> intentledger.v1.ListAccountsRequest
+	20, // 12: intentledger.wire.Review.slots:type_name -> intentledger.v1.GetSlotsRequest
+	21, // 13: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
+	1,  // 14: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
+	22, // 15: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	23, // 16: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	10, // 17: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	24, // 18: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	25, // 19: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	26, // 20: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	7,  // 21: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	27, // 22: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
+	28, // 23: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
+	29, // 24: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
+	6,  // 25: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	6,  // 26: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	6,  // 27: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	9,  // 28: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	30, // 29: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	11, // 30: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	31, // 31: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -1247,12 +1357,16 @@ func file_wire_review_proto_init() {
 		(*Review_Upkeep)(nil),
 		(*Review_Import)(nil),
 		(*Review_Fence)(nil),
+		(*Review_SetAccount)(nil),
 		(*Review_Describe)(nil),
 		(*Review_History)(nil),
 		(*Review_Waiting)(nil),
 		(*Review_Find)(nil),
 		(*Review_Backlogs)(nil),
 		(*Review_Names)(nil),
+		(*Review_Account)(nil),
+		(*Review_Accounts)(nil),
+		(*Review_Slots)(nil),
 	}
 	file_wire_review_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

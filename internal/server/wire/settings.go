@@ -19,6 +19,9 @@ func Weakenings(current, next *v1.SetProviderRequest) (words []string) {
 	if !current.KeysPerItem && next.KeysPerItem { // A check would repeat one item of a batch.
 		words = append(words, "set keys_per_item")
 	}
+	if len(rulesDropped(current, next)) > 0 {
+		words = append(words, "drop an account rule")
+	}
 	return words
 }
 
@@ -33,6 +36,7 @@ func StricterOf(current, other *v1.SetProviderRequest) *v1.SetProviderRequest {
 	}
 	stricter.NeedsToken = current.NeedsToken || other.NeedsToken
 	stricter.KeysPerItem = current.KeysPerItem && other.KeysPerItem
+	stricter.AccountRules = append(stricter.AccountRules, rulesDropped(other, current)...)
 	return stricter
 }
 

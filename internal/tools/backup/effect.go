@@ -19,7 +19,7 @@ import (
 // Fields describe an effect to import. They are a file's columns, and the command's flags.
 var Fields = []string{
 	"task", "step", "kind", "subject", "from", "to", "provider", "token", "request", "receipt", "budget", "amount",
-	"needs", "on-loss", "amends", "replaces", "pending", "note", "purpose", "currency", "of", "id",
+	"needs", "on-loss", "amends", "replaces", "pending", "note", "purpose", "currency", "of", "id", "accounts", "exclusive", "made-at",
 }
 
 // NeededFields are those that every effect has.
@@ -60,9 +60,9 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 	if onLoss := values["on-loss"]; onLoss != "" && onLoss != "list" && onLoss != "cancel" {
 		return nil, fmt.Errorf("on-loss: %q is neither list nor cancel", onLoss)
 	}
-	pending := strings.ToLower(values["pending"]) // A spreadsheet writes TRUE.
-	if !slices.Contains([]string{"", "yes", "no", "true", "false"}, pending) {
-		return nil, fmt.Errorf("pending: %q is neither yes nor no", values["pending"])
+	pending, err := parseYes(values, "pending")
+	if err != nil {
+		return nil, err
 	}
 	needs, err := parseNeeds(values["needs"])
 	if err != nil {
@@ -79,11 +79,37 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 		Budget: values["budget"], Amount: amount, Note: values["note"],
 		AmountUnknown: values["amount"] == "", RequestUnknown: values["request"] == "",
 		Needs: needs, CancelOnLoss: values["on-loss"] == "cancel", Follows: follows,
-		Pending: pending == "yes" || pending == "true", Terms: terms,
+		Pending: pending, Terms: terms,
 	}
 	return effect, cmp.Or(
+		parseAccounts(effect, values),
 		checkIDs(effect, floated, "looks like an id that a spreadsheet has rounded; format the column as text, and fill it in again"),
 		checkIDs(effect, errorCell, "is a spreadsheet's error; fill the cell in"))
+}
+
+func parseYes(values map[string]string, field string) (bool, error) {
+	word := strings.ToLower(values[field]) // A spreadsheet writes TRUE.
+	if !slices.Contains([]string{"", "yes", "no", "true", "false"}, word) {
+		return false, fmt.Errorf("%s: %q is neither yes nor no", field, values[field])
+	}
+	return word == "yes" || word == "true", nil
+}
+
+func parseAccounts(effect *v1.ImportRequest, values map[string]string) (err error) {
+	for name := range strings.SplitSeq(values["accounts"], " + ") {
+		if name = strings.TrimSpace(name); name != "" {
+			effect.Accounts = append(effect.Accounts, name)
+		}
+	}
+	if text := values["made-at"]; text != "" {
+		at, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1))
+		if err != nil {
+			return fmt.Errorf("made-at: %q is not a time with its zone, such as 2027-03-31T14:00:00Z", text)
+		}
+		effect.MadeAtMs = at.UnixMilli()
+	}
+	effect.Exclusive, err = parseYes(values, "exclusive")
+	return err
 }
 
 // checkIDs refuses an effect if one of the names by which it will be looked for matches a pattern.

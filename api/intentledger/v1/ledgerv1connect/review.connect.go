@@ -54,6 +54,14 @@ const (
 	ReviewPreviewRetentionProcedure = "/intentledger.v1.Review/PreviewRetention"
 	// ReviewSetRetentionProcedure is the procedure name of the Review's SetRetention RPC.
 	ReviewSetRetentionProcedure = "/intentledger.v1.Review/SetRetention"
+	// ReviewSetAccountProcedure is the procedure name of the Review's SetAccount RPC.
+	ReviewSetAccountProcedure = "/intentledger.v1.Review/SetAccount"
+	// ReviewGetAccountProcedure is the procedure name of the Review's GetAccount RPC.
+	ReviewGetAccountProcedure = "/intentledger.v1.Review/GetAccount"
+	// ReviewListAccountsProcedure is the procedure name of the Review's ListAccounts RPC.
+	ReviewListAccountsProcedure = "/intentledger.v1.Review/ListAccounts"
+	// ReviewGetSlotsProcedure is the procedure name of the Review's GetSlots RPC.
+	ReviewGetSlotsProcedure = "/intentledger.v1.Review/GetSlots"
 )
 
 var (
@@ -148,6 +156,34 @@ var (
 			Procedure:  ReviewSetRetentionProcedure,
 		}
 	})
+	reviewSetAccountSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("SetAccount"),
+			Procedure:  ReviewSetAccountProcedure,
+		}
+	})
+	reviewGetAccountSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("GetAccount"),
+			Procedure:  ReviewGetAccountProcedure,
+		}
+	})
+	reviewListAccountsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListAccounts"),
+			Procedure:  ReviewListAccountsProcedure,
+		}
+	})
+	reviewGetSlotsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("GetSlots"),
+			Procedure:  ReviewGetSlotsProcedure,
+		}
+	})
 )
 
 // ReviewClient is a client for the intentledger.v1.Review service.
@@ -175,6 +211,11 @@ type ReviewClient interface {
 	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
 	PreviewRetention(context.Context, *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error)
 	SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error)
+	// Limits and slots that many tasks share, from cluster level 5 on. SetAccount needs an operator.
+	SetAccount(context.Context, *v1.SetAccountRequest) (*v1.SetAccountResponse, error)
+	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error)
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
+	GetSlots(context.Context, *v1.GetSlotsRequest) (*v1.GetSlotsResponse, error)
 }
 
 // NewReviewClient constructs a client for the intentledger.v1.Review service. Multiple service
@@ -208,6 +249,11 @@ type ReviewHandler interface {
 	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
 	PreviewRetention(context.Context, *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error)
 	SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error)
+	// Limits and slots that many tasks share, from cluster level 5 on. SetAccount needs an operator.
+	SetAccount(context.Context, *v1.SetAccountRequest) (*v1.SetAccountResponse, error)
+	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error)
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
+	GetSlots(context.Context, *v1.GetSlotsRequest) (*v1.GetSlotsResponse, error)
 }
 
 // RegisterReviewHandler registers svc as the intentledger.v1.Review implementation on server.
@@ -227,6 +273,10 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewGetRetentionSpec(), Handler: adapter.getRetention},
 		connect.Method{Spec: reviewPreviewRetentionSpec(), Handler: adapter.previewRetention},
 		connect.Method{Spec: reviewSetRetentionSpec(), Handler: adapter.setRetention},
+		connect.Method{Spec: reviewSetAccountSpec(), Handler: adapter.setAccount},
+		connect.Method{Spec: reviewGetAccountSpec(), Handler: adapter.getAccount},
+		connect.Method{Spec: reviewListAccountsSpec(), Handler: adapter.listAccounts},
+		connect.Method{Spec: reviewGetSlotsSpec(), Handler: adapter.getSlots},
 	)
 }
 
@@ -283,6 +333,22 @@ func (UnimplementedReviewHandler) PreviewRetention(context.Context, *v1.PreviewR
 
 func (UnimplementedReviewHandler) SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.SetRetention is not implemented")
+}
+
+func (UnimplementedReviewHandler) SetAccount(context.Context, *v1.SetAccountRequest) (*v1.SetAccountResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.SetAccount is not implemented")
+}
+
+func (UnimplementedReviewHandler) GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.GetAccount is not implemented")
+}
+
+func (UnimplementedReviewHandler) ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListAccounts is not implemented")
+}
+
+func (UnimplementedReviewHandler) GetSlots(context.Context, *v1.GetSlotsRequest) (*v1.GetSlotsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.GetSlots is not implemented")
 }
 
 type reviewClient struct {
@@ -388,6 +454,38 @@ func (c *reviewClient) PreviewRetention(ctx context.Context, req *v1.PreviewRete
 func (c *reviewClient) SetRetention(ctx context.Context, req *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error) {
 	var res v1.SetRetentionResponse
 	if err := c.client.CallUnary(ctx, reviewSetRetentionSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) SetAccount(ctx context.Context, req *v1.SetAccountRequest) (*v1.SetAccountResponse, error) {
+	var res v1.SetAccountResponse
+	if err := c.client.CallUnary(ctx, reviewSetAccountSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) GetAccount(ctx context.Context, req *v1.GetAccountRequest) (*v1.GetAccountResponse, error) {
+	var res v1.GetAccountResponse
+	if err := c.client.CallUnary(ctx, reviewGetAccountSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) ListAccounts(ctx context.Context, req *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	var res v1.ListAccountsResponse
+	if err := c.client.CallUnary(ctx, reviewListAccountsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) GetSlots(ctx context.Context, req *v1.GetSlotsRequest) (*v1.GetSlotsResponse, error) {
+	var res v1.GetSlotsResponse
+	if err := c.client.CallUnary(ctx, reviewGetSlotsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -545,6 +643,54 @@ func (h reviewHandler) setRetention(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	res, err := h.svc.SetRetention(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) setAccount(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetAccountRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetAccount(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) getAccount(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetAccountRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetAccount(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) listAccounts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListAccountsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListAccounts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) getSlots(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetSlotsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetSlots(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -109,8 +109,13 @@ func (list *Accounts) Code(c *history.Codec) {
 			c.Text(&a.Currency)
 		}
 		history.Number(c, &a.Holders)
-		for _, half := range [...]*uint64{&a.Reserved.hi, &a.Reserved.lo, &a.Spent.hi, &a.Spent.lo} {
-			c.Uint(half)
-		}
+		a.Reserved.Code(c)
+		a.Spent.Code(c)
 	}
+}
+
+// Code handles the stored form.
+func (s *Sum) Code(c *history.Codec) {
+	c.Uint(&s.hi)
+	c.Uint(&s.lo)
 }

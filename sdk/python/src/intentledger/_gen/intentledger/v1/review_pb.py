@@ -14,11 +14,12 @@ from typing import Literal, NoReturn, TYPE_CHECKING, TypeAlias
 from protobuf import Enum, Message
 from protobuf._codegen import file_desc
 
-from . import ledger_pb, money_pb, retention_pb
+from . import accounts_pb, ledger_pb, money_pb, retention_pb
 
 if TYPE_CHECKING:
     from protobuf import DescFile
 
+    from .accounts_pb import AccountRule
     from .ledger_pb import Attempt, Claim, ClaimState, Follows, Intent, Need, Outcome, SetProviderRequest, SetTaskRequest
     from .money_pb import Terms
 
@@ -968,7 +969,7 @@ class ListProvidersRequest(Message[_ListProvidersRequestFields]):
         ) -> None:
             pass
 
-_ListProvidersResponseFields: TypeAlias = Literal["providers"]
+_ListProvidersResponseFields: TypeAlias = Literal["providers", "account_rules", "account_rules_version"]
 
 class ListProvidersResponse(Message[_ListProvidersResponseFields]):
     """
@@ -983,9 +984,17 @@ class ListProvidersResponse(Message[_ListProvidersResponseFields]):
             ```proto
             repeated intentledger.v1.SetProviderRequest providers = 1;
             ```
+        account_rules:
+            ```proto
+            repeated intentledger.v1.AccountRule account_rules = 110;
+            ```
+        account_rules_version:
+            ```proto
+            uint64 account_rules_version = 111;
+            ```
     """
 
-    __slots__ = ("providers",)
+    __slots__ = ("providers", "account_rules", "account_rules_version")
 
     if TYPE_CHECKING:
 
@@ -993,12 +1002,16 @@ class ListProvidersResponse(Message[_ListProvidersResponseFields]):
             self,
             *,
             providers: list[SetProviderRequest] | None = None,
+            account_rules: list[AccountRule] | None = None,
+            account_rules_version: int = 0,
         ) -> None:
             pass
 
         providers: list[SetProviderRequest]
+        account_rules: list[AccountRule]
+        account_rules_version: int
 
-_CloseTaskRequestFields: TypeAlias = Literal["task", "cancel", "note", "retention_ms", "shorten_retention"]
+_CloseTaskRequestFields: TypeAlias = Literal["task", "cancel", "note", "retention_ms", "shorten_retention", "release_accounts"]
 
 class CloseTaskRequest(Message[_CloseTaskRequestFields]):
     """
@@ -1037,9 +1050,16 @@ class CloseTaskRequest(Message[_CloseTaskRequestFields]):
             ```proto
             bool shorten_retention = 5;
             ```
+        release_accounts:
+            The task stops counting against its accounts, and gives up its exclusive slots, though its effects may stand.
+            It may have been closed before. Needs an operator.
+
+            ```proto
+            bool release_accounts = 110;
+            ```
     """
 
-    __slots__ = ("task", "cancel", "note", "retention_ms", "shorten_retention")
+    __slots__ = ("task", "cancel", "note", "retention_ms", "shorten_retention", "release_accounts")
 
     if TYPE_CHECKING:
 
@@ -1051,6 +1071,7 @@ class CloseTaskRequest(Message[_CloseTaskRequestFields]):
             note: str = "",
             retention_ms: int = 0,
             shorten_retention: bool = False,
+            release_accounts: bool = False,
         ) -> None:
             pass
 
@@ -1059,6 +1080,7 @@ class CloseTaskRequest(Message[_CloseTaskRequestFields]):
         note: str
         retention_ms: int
         shorten_retention: bool
+        release_accounts: bool
 
 _CloseTaskResponseFields: TypeAlias = Literal["closure"]
 
@@ -1214,7 +1236,7 @@ class Closure(Message[_ClosureFields]):
         shrunk_at_ms: int
         for_person: int
 
-_ImportRequestFields: TypeAlias = Literal["task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note", "needs", "cancel_on_loss", "follows", "amount_unknown", "request_unknown", "observed", "pending", "claimed_amount", "tool", "tool_variant", "other_variants", "decimals", "terms"]
+_ImportRequestFields: TypeAlias = Literal["task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note", "needs", "cancel_on_loss", "follows", "amount_unknown", "request_unknown", "observed", "pending", "claimed_amount", "tool", "tool_variant", "other_variants", "decimals", "terms", "accounts", "exclusive", "made_at_ms"]
 
 class ImportRequest(Message[_ImportRequestFields]):
     """
@@ -1342,9 +1364,25 @@ class ImportRequest(Message[_ImportRequestFields]):
             ```proto
             optional intentledger.v1.Terms terms = 40;
             ```
+        accounts:
+            As in a ClaimRequest. The effect exists, so it counts even past a limit, or in another task's slot.
+
+            ```proto
+            repeated string accounts = 110;
+            ```
+        exclusive:
+            ```proto
+            bool exclusive = 111;
+            ```
+        made_at_ms:
+            Unix time, which picks the accounts' periods. 0: now.
+
+            ```proto
+            int64 made_at_ms = 112;
+            ```
     """
 
-    __slots__ = ("task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note", "needs", "cancel_on_loss", "follows", "amount_unknown", "request_unknown", "observed", "pending", "claimed_amount", "tool", "tool_variant", "other_variants", "decimals", "terms")
+    __slots__ = ("task", "step", "intent", "provider", "token", "request", "receipt", "budget", "amount", "note", "needs", "cancel_on_loss", "follows", "amount_unknown", "request_unknown", "observed", "pending", "claimed_amount", "tool", "tool_variant", "other_variants", "decimals", "terms", "accounts", "exclusive", "made_at_ms")
 
     if TYPE_CHECKING:
 
@@ -1374,6 +1412,9 @@ class ImportRequest(Message[_ImportRequestFields]):
             other_variants: list[int] | None = None,
             decimals: bytes = b"",
             terms: Terms | None = None,
+            accounts: list[str] | None = None,
+            exclusive: bool = False,
+            made_at_ms: int = 0,
         ) -> None:
             pass
 
@@ -1400,6 +1441,9 @@ class ImportRequest(Message[_ImportRequestFields]):
         other_variants: list[int]
         decimals: bytes
         terms: Terms | None
+        accounts: list[str]
+        exclusive: bool
+        made_at_ms: int
 
 _ImportResponseFields: TypeAlias = Literal["claim", "imported", "verdict"]
 
@@ -1830,8 +1874,9 @@ class Wait(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1fintentledger/v1/retention.proto")\n\x13DescribeTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\xdb\x01\n\x14DescribeTaskResponse\x12\x14\n\x05known\x18\x01 \x01(\x08R\x05known\x12"\n\rcreated_at_ms\x18\x02 \x01(\x03R\x0bcreatedAtMs\x12#\n\rlive_attempts\x18\x03 \x01(\x04R\x0cliveAttempts\x12\x16\n\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x18\n\x07effects\x18\x05 \x01(\x04R\x07effects\x122\n\x07closure\x18\x06 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"x\n\x11GetHistoryRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n\x0cnewest_first\x18\x04 \x01(\x08R\x0bnewestFirst"e\n\x12GetHistoryResponse\x12.\n\x06events\x18\x01 \x03(\x0b2\x16.intentledger.v1.EventR\x06events\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor"\xf2\x04\n\x05Event\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12.\n\x04kind\x18\x03 \x01(\x0e2\x1a.intentledger.v1.EventKindR\x04kind\x12,\n\x05cause\x18\x04 \x01(\x0e2\x16.intentledger.v1.CauseR\x05cause\x12\x12\n\x04step\x18\x05 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n\x05claim\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07payload\x18\x08 \x01(\x0cR\x07payload\x12\x10\n\x03key\x18\t \x01(\tR\x03key\x12\x19\n\x08lease_ms\x18\n \x01(\rR\x07leaseMs\x12\x12\n\x04rank\x18\x0b \x01(\x04R\x04rank\x122\n\x07outcome\x18\x0c \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x10\n\x03fee\x18\r \x01(\x03R\x03fee\x12\x16\n\x06manual\x18\x0e \x01(\x08R\x06manual\x12\x14\n\x05actor\x18\x0f \x01(\tR\x05actor\x12\x15\n\x06key_id\x18} \x01(\x07R\x05keyId\x12)\n\x10payload_withheld\x18~ \x01(\x08R\x0fpayloadWithheld\x12\x12\n\x04note\x18\x10 \x01(\tR\x04note\x12;\n\x08settings\x18\x11 \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestR\x08settings\x12\x12\n\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n\x07related\x18\x13 \x01(\tR\x07related"\xe2\x01\n\x12ListWaitingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1c\n\nmin_age_ms\x18\x02 \x01(\x04R\x08minAgeMs\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x18\n\x07pending\x18\x05 \x01(\x08R\x07pending\x121\n\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x17\n\x07of_task\x18U \x01(\tR\x06ofTask"\xbb\x01\n\x13ListWaitingResponse\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.WaitingClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached\x12\x14\n\x05total\x18\x04 \x01(\x04R\x05total\x12\x18\n\x07younger\x18U \x01(\x04R\x07younger"\x80\x02\n\x0cWaitingClaim\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x19\n\x08since_ms\x18\x02 \x01(\x03R\x07sinceMs\x12)\n\x04wait\x18\x03 \x01(\x0e2\x15.intentledger.v1.WaitR\x04wait\x12\x10\n\x03why\x18\x04 \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x05 \x01(\tR\x06remedy\x12;\n\x0clast_outcome\x18\x06 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x0blastOutcome\x12\x15\n\x06age_ms\x18\x07 \x01(\x04R\x05ageMs"/\n\x13CountWaitingRequest\x12\x18\n\x07pending\x18\x01 \x01(\x08R\x07pending"j\n\x14CountWaitingResponse\x124\n\x08backlogs\x18\x01 \x03(\x0b2\x18.intentledger.v1.BacklogR\x08backlogs\x12\x1c\n\tunreached\x18\x02 \x03(\rR\tunreached"\xad\x01\n\x07Backlog\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n\x08provider\x18\x02 \x01(\tR\x08provider\x121\n\x05state\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x1d\n\nlongest_ms\x18\x05 \x01(\x04R\tlongestMs"(\n\x10FindClaimRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token"_\n\x11FindClaimResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1c\n\tnamespace\x18\x02 \x01(\tR\tnamespace"t\n\x10ListTasksRequest\x12\x16\n\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n\x08contains\x18\x02 \x01(\tR\x08contains\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n\x06cursor\x18\x04 \x01(\tR\x06cursor"\xae\x01\n\x11ListTasksResponse\x12/\n\x05tasks\x18\x01 \x03(\x0b2\x19.intentledger.v1.TaskNameR\x05tasks\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached\x12)\n\x10searched_percent\x18\x04 \x01(\rR\x0fsearchedPercent"<\n\x08TaskName\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n\x04name\x18\x02 \x01(\tR\x04name"\x16\n\x14ListProvidersRequest"Z\n\x15ListProvidersResponse\x12A\n\tproviders\x18\x01 \x03(\x0b2#.intentledger.v1.SetProviderRequestR\tproviders"\xa2\x01\n\x10CloseTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cancel\x18\x02 \x01(\x08R\x06cancel\x12\x12\n\x04note\x18\x03 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x04 \x01(\x04R\x0bretentionMs\x12+\n\x11shorten_retention\x18\x05 \x01(\x08R\x10shortenRetention"G\n\x11CloseTaskResponse\x122\n\x07closure\x18\x01 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"\x98\x03\n\x07Closure\x12\x16\n\x06cancel\x18\x01 \x01(\x08R\x06cancel\x12 \n\x0cclosed_at_ms\x18\x02 \x01(\x03R\nclosedAtMs\x12\x14\n\x05actor\x18\x03 \x01(\tR\x05actor\x12\x12\n\x04note\x18\x04 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x05 \x01(\x04R\x0bretentionMs\x12\x18\n\x07settled\x18\x06 \x01(\x08R\x07settled\x12\x18\n\x07waiting\x18\x07 \x01(\x04R\x07waiting\x12\x18\n\x07watched\x18\x08 \x01(\x04R\x07watched\x12!\n\x0ceffects_left\x18\t \x01(\x04R\x0beffectsLeft\x12\x1c\n\tcancelled\x18\n \x01(\x04R\tcancelled\x12\x12\n\x04kept\x18\x0b \x01(\x04R\x04kept\x12"\n\rshrinks_at_ms\x18\x0c \x01(\x03R\x0bshrinksAtMs\x12 \n\x0cshrunk_at_ms\x18\r \x01(\x03R\nshrunkAtMs\x12\x1d\n\nfor_person\x18\x0e \x01(\x04R\tforPerson"\x86\x06\n\rImportRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x18\n\x07request\x18\x06 \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\x07 \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x08 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x12\n\x04note\x18\n \x01(\tR\x04note\x12+\n\x05needs\x18\x0b \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0c \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\r \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12%\n\x0eamount_unknown\x18\x0e \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18\x0f \x01(\x08R\x0erequestUnknown\x12\x1a\n\x08observed\x18\x10 \x01(\x08R\x08observed\x12\x18\n\x07pending\x18\x11 \x01(\x08R\x07pending\x12*\n\x0eclaimed_amount\x18\x12 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01\x12\x12\n\x04tool\x18\x13 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x14 \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x15 \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x16 \x01(\x0cR\x08decimals\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05termsB\x11\n\x0f_claimed_amount"t\n\x0eImportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08imported\x18\x02 \x01(\x08R\x08imported\x12\x18\n\x07verdict\x18\x03 \x01(\tR\x07verdict"|\n\x13FenceAttemptRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04note\x18\x02 \x01(\tR\x04note\x12\x1d\n\nkeeps_rank\x18U \x01(\x08R\tkeepsRank"\x16\n\x14FenceAttemptResponse*\x8b\x02\n\tEventKind\x12\x1a\n\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n\x0eEVENT_KIND_SET\x10\x01\x12\x14\n\x10EVENT_KIND_BEGAN\x10\x02\x12\x14\n\x10EVENT_KIND_ENDED\x10\x03\x12\x16\n\x12EVENT_KIND_DECIDED\x10\x04\x12\x16\n\x12EVENT_KIND_GRANTED\x10\x05\x12\x14\n\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n\x14EVENT_KIND_ACCOUNTED\x10\x07\x12\x15\n\x11EVENT_KIND_CLOSED\x10\x08\x12\x16\n\x12EVENT_KIND_RELATED\x10\t\x12\x13\n\x0fEVENT_KIND_TURN\x10F*\xa7\x03\n\x05Cause\x12\x15\n\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n\x0eCAUSE_FINISHED\x10\x01\x12\x12\n\x0eCAUSE_RELEASED\x10\x02\x12\x11\n\rCAUSE_EXPIRED\x10\x03\x12\x14\n\x10CAUSE_TAKEN_OVER\x10\x04\x12\x10\n\x0cCAUSE_COMMIT\x10\x05\x12\x0e\n\nCAUSE_FAIL\x10\x06\x12\x0f\n\x0bCAUSE_ADOPT\x10\x07\x12\x10\n\x0cCAUSE_CANCEL\x10\x08\x12\x18\n\x14CAUSE_REFUSED_COMMIT\x10\t\x12\x10\n\x0cCAUSE_CLOSED\x10\n\x12\x11\n\rCAUSE_FINDING\x10\x0b\x12\x0e\n\nCAUSE_HELD\x10\x0c\x12\x12\n\x0eCAUSE_IMPORTED\x10\r\x12\x10\n\x0cCAUSE_REPORT\x10\x0f\x12\x13\n\x0fCAUSE_BASE_LOST\x10\x10\x12\x11\n\rCAUSE_REBASED\x10\x11\x12\x13\n\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n\x0cCAUSE_FENCED\x10\x13\x12\x17\n\x13CAUSE_RELEASED_HOLD\x10\x15\x12\x14\n\x10CAUSE_NEEDS_GREW\x10\x14*\x96\x03\n\x04Wait\x12\x14\n\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n\x0eWAIT_NO_WORKER\x10\x02\x12\x11\n\rWAIT_NO_BOUND\x10\x03\x12\x19\n\x15WAIT_BOUND_NOT_PASSED\x10\x04\x12\x18\n\x14WAIT_PROVIDER_UNSURE\x10\x05\x12\x1b\n\x17WAIT_PROVIDER_THROTTLES\x10\x06\x12\x14\n\x10WAIT_NOT_ADOPTED\x10\x07\x12\x1d\n\x19WAIT_CANCELLATION_PENDING\x10\x08\x12\x12\n\x0eWAIT_DUPLICATE\x10\t\x12\x17\n\x13WAIT_TURN_TO_CANCEL\x10\n\x12\x14\n\x10WAIT_SEARCH_ONLY\x10\x0b\x12\r\n\tWAIT_HELD\x10\x0c\x12\x12\n\x0eWAIT_UNFOUNDED\x10\r\x12\x11\n\rWAIT_DISPUTED\x10\x0e\x12\x10\n\x0cWAIT_PENDING\x10\x0f\x12\x13\n\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n\x0eWAIT_LOOSE_END\x10\x112\x9a\t\n\x06Review\x12[\n\x0cDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n\nGetHistory\x12".intentledger.v1.GetHistoryRequest\x1a#.intentledger.v1.GetHistoryResponse\x12X\n\x0bListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12[\n\x0cCountWaiting\x12$.intentledger.v1.CountWaitingRequest\x1a%.intentledger.v1.CountWaitingResponse\x12R\n\tFindClaim\x12!.intentledger.v1.FindClaimRequest\x1a".intentledger.v1.FindClaimResponse\x12R\n\tListTasks\x12!.intentledger.v1.ListTasksRequest\x1a".intentledger.v1.ListTasksResponse\x12^\n\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a".intentledger.v1.CloseTaskResponse\x12I\n\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n\x0cFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponse\x12[\n\x0cGetRetention\x12$.intentledger.v1.GetRetentionRequest\x1a%.intentledger.v1.GetRetentionResponse\x12g\n\x10PreviewRetention\x12(.intentledger.v1.PreviewRetentionRequest\x1a).intentledger.v1.PreviewRetentionResponse\x12[\n\x0cSetRetention\x12$.intentledger.v1.SetRetentionRequest\x1a%.intentledger.v1.SetRetentionResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1fintentledger/v1/retention.proto")\n\x13DescribeTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\xdb\x01\n\x14DescribeTaskResponse\x12\x14\n\x05known\x18\x01 \x01(\x08R\x05known\x12"\n\rcreated_at_ms\x18\x02 \x01(\x03R\x0bcreatedAtMs\x12#\n\rlive_attempts\x18\x03 \x01(\x04R\x0cliveAttempts\x12\x16\n\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x18\n\x07effects\x18\x05 \x01(\x04R\x07effects\x122\n\x07closure\x18\x06 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"x\n\x11GetHistoryRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n\x0cnewest_first\x18\x04 \x01(\x08R\x0bnewestFirst"e\n\x12GetHistoryResponse\x12.\n\x06events\x18\x01 \x03(\x0b2\x16.intentledger.v1.EventR\x06events\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor"\xf2\x04\n\x05Event\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12.\n\x04kind\x18\x03 \x01(\x0e2\x1a.intentledger.v1.EventKindR\x04kind\x12,\n\x05cause\x18\x04 \x01(\x0e2\x16.intentledger.v1.CauseR\x05cause\x12\x12\n\x04step\x18\x05 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n\x05claim\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07payload\x18\x08 \x01(\x0cR\x07payload\x12\x10\n\x03key\x18\t \x01(\tR\x03key\x12\x19\n\x08lease_ms\x18\n \x01(\rR\x07leaseMs\x12\x12\n\x04rank\x18\x0b \x01(\x04R\x04rank\x122\n\x07outcome\x18\x0c \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x10\n\x03fee\x18\r \x01(\x03R\x03fee\x12\x16\n\x06manual\x18\x0e \x01(\x08R\x06manual\x12\x14\n\x05actor\x18\x0f \x01(\tR\x05actor\x12\x15\n\x06key_id\x18} \x01(\x07R\x05keyId\x12)\n\x10payload_withheld\x18~ \x01(\x08R\x0fpayloadWithheld\x12\x12\n\x04note\x18\x10 \x01(\tR\x04note\x12;\n\x08settings\x18\x11 \x01(\x0b2\x1f.intentledger.v1.SetTaskRequestR\x08settings\x12\x12\n\x04text\x18\x12 \x01(\tR\x04text\x12\x18\n\x07related\x18\x13 \x01(\tR\x07related"\xe2\x01\n\x12ListWaitingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1c\n\nmin_age_ms\x18\x02 \x01(\x04R\x08minAgeMs\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x18\n\x07pending\x18\x05 \x01(\x08R\x07pending\x121\n\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x17\n\x07of_task\x18U \x01(\tR\x06ofTask"\xbb\x01\n\x13ListWaitingResponse\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.WaitingClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached\x12\x14\n\x05total\x18\x04 \x01(\x04R\x05total\x12\x18\n\x07younger\x18U \x01(\x04R\x07younger"\x80\x02\n\x0cWaitingClaim\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x19\n\x08since_ms\x18\x02 \x01(\x03R\x07sinceMs\x12)\n\x04wait\x18\x03 \x01(\x0e2\x15.intentledger.v1.WaitR\x04wait\x12\x10\n\x03why\x18\x04 \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x05 \x01(\tR\x06remedy\x12;\n\x0clast_outcome\x18\x06 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x0blastOutcome\x12\x15\n\x06age_ms\x18\x07 \x01(\x04R\x05ageMs"/\n\x13CountWaitingRequest\x12\x18\n\x07pending\x18\x01 \x01(\x08R\x07pending"j\n\x14CountWaitingResponse\x124\n\x08backlogs\x18\x01 \x03(\x0b2\x18.intentledger.v1.BacklogR\x08backlogs\x12\x1c\n\tunreached\x18\x02 \x03(\rR\tunreached"\xad\x01\n\x07Backlog\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n\x08provider\x18\x02 \x01(\tR\x08provider\x121\n\x05state\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x1d\n\nlongest_ms\x18\x05 \x01(\x04R\tlongestMs"(\n\x10FindClaimRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token"_\n\x11FindClaimResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1c\n\tnamespace\x18\x02 \x01(\tR\tnamespace"t\n\x10ListTasksRequest\x12\x16\n\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n\x08contains\x18\x02 \x01(\tR\x08contains\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n\x06cursor\x18\x04 \x01(\tR\x06cursor"\xae\x01\n\x11ListTasksResponse\x12/\n\x05tasks\x18\x01 \x03(\x0b2\x19.intentledger.v1.TaskNameR\x05tasks\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached\x12)\n\x10searched_percent\x18\x04 \x01(\rR\x0fsearchedPercent"<\n\x08TaskName\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n\x04name\x18\x02 \x01(\tR\x04name"\x16\n\x14ListProvidersRequest"\xd1\x01\n\x15ListProvidersResponse\x12A\n\tproviders\x18\x01 \x03(\x0b2#.intentledger.v1.SetProviderRequestR\tproviders\x12A\n\raccount_rules\x18n \x03(\x0b2\x1c.intentledger.v1.AccountRuleR\x0caccountRules\x122\n\x15account_rules_version\x18o \x01(\x04R\x13accountRulesVersion"\xcd\x01\n\x10CloseTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cancel\x18\x02 \x01(\x08R\x06cancel\x12\x12\n\x04note\x18\x03 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x04 \x01(\x04R\x0bretentionMs\x12+\n\x11shorten_retention\x18\x05 \x01(\x08R\x10shortenRetention\x12)\n\x10release_accounts\x18n \x01(\x08R\x0freleaseAccounts"G\n\x11CloseTaskResponse\x122\n\x07closure\x18\x01 \x01(\x0b2\x18.intentledger.v1.ClosureR\x07closure"\x98\x03\n\x07Closure\x12\x16\n\x06cancel\x18\x01 \x01(\x08R\x06cancel\x12 \n\x0cclosed_at_ms\x18\x02 \x01(\x03R\nclosedAtMs\x12\x14\n\x05actor\x18\x03 \x01(\tR\x05actor\x12\x12\n\x04note\x18\x04 \x01(\tR\x04note\x12!\n\x0cretention_ms\x18\x05 \x01(\x04R\x0bretentionMs\x12\x18\n\x07settled\x18\x06 \x01(\x08R\x07settled\x12\x18\n\x07waiting\x18\x07 \x01(\x04R\x07waiting\x12\x18\n\x07watched\x18\x08 \x01(\x04R\x07watched\x12!\n\x0ceffects_left\x18\t \x01(\x04R\x0beffectsLeft\x12\x1c\n\tcancelled\x18\n \x01(\x04R\tcancelled\x12\x12\n\x04kept\x18\x0b \x01(\x04R\x04kept\x12"\n\rshrinks_at_ms\x18\x0c \x01(\x03R\x0bshrinksAtMs\x12 \n\x0cshrunk_at_ms\x18\r \x01(\x03R\nshrunkAtMs\x12\x1d\n\nfor_person\x18\x0e \x01(\x04R\tforPerson"\xde\x06\n\rImportRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x18\n\x07request\x18\x06 \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\x07 \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x08 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x12\n\x04note\x18\n \x01(\tR\x04note\x12+\n\x05needs\x18\x0b \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0c \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\r \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12%\n\x0eamount_unknown\x18\x0e \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18\x0f \x01(\x08R\x0erequestUnknown\x12\x1a\n\x08observed\x18\x10 \x01(\x08R\x08observed\x12\x18\n\x07pending\x18\x11 \x01(\x08R\x07pending\x12*\n\x0eclaimed_amount\x18\x12 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01\x12\x12\n\x04tool\x18\x13 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x14 \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x15 \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x16 \x01(\x0cR\x08decimals\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1c\n\texclusive\x18o \x01(\x08R\texclusive\x12\x1c\n\nmade_at_ms\x18p \x01(\x03R\x08madeAtMsB\x11\n\x0f_claimed_amount"t\n\x0eImportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08imported\x18\x02 \x01(\x08R\x08imported\x12\x18\n\x07verdict\x18\x03 \x01(\tR\x07verdict"|\n\x13FenceAttemptRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04note\x18\x02 \x01(\tR\x04note\x12\x1d\n\nkeeps_rank\x18U \x01(\x08R\tkeepsRank"\x16\n\x14FenceAttemptResponse*\x8b\x02\n\tEventKind\x12\x1a\n\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n\x0eEVENT_KIND_SET\x10\x01\x12\x14\n\x10EVENT_KIND_BEGAN\x10\x02\x12\x14\n\x10EVENT_KIND_ENDED\x10\x03\x12\x16\n\x12EVENT_KIND_DECIDED\x10\x04\x12\x16\n\x12EVENT_KIND_GRANTED\x10\x05\x12\x14\n\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n\x14EVENT_KIND_ACCOUNTED\x10\x07\x12\x15\n\x11EVENT_KIND_CLOSED\x10\x08\x12\x16\n\x12EVENT_KIND_RELATED\x10\t\x12\x13\n\x0fEVENT_KIND_TURN\x10F*\xa7\x03\n\x05Cause\x12\x15\n\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n\x0eCAUSE_FINISHED\x10\x01\x12\x12\n\x0eCAUSE_RELEASED\x10\x02\x12\x11\n\rCAUSE_EXPIRED\x10\x03\x12\x14\n\x10CAUSE_TAKEN_OVER\x10\x04\x12\x10\n\x0cCAUSE_COMMIT\x10\x05\x12\x0e\n\nCAUSE_FAIL\x10\x06\x12\x0f\n\x0bCAUSE_ADOPT\x10\x07\x12\x10\n\x0cCAUSE_CANCEL\x10\x08\x12\x18\n\x14CAUSE_REFUSED_COMMIT\x10\t\x12\x10\n\x0cCAUSE_CLOSED\x10\n\x12\x11\n\rCAUSE_FINDING\x10\x0b\x12\x0e\n\nCAUSE_HELD\x10\x0c\x12\x12\n\x0eCAUSE_IMPORTED\x10\r\x12\x10\n\x0cCAUSE_REPORT\x10\x0f\x12\x13\n\x0fCAUSE_BASE_LOST\x10\x10\x12\x11\n\rCAUSE_REBASED\x10\x11\x12\x13\n\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n\x0cCAUSE_FENCED\x10\x13\x12\x17\n\x13CAUSE_RELEASED_HOLD\x10\x15\x12\x14\n\x10CAUSE_NEEDS_GREW\x10\x14*\x96\x03\n\x04Wait\x12\x14\n\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n\x0eWAIT_NO_WORKER\x10\x02\x12\x11\n\rWAIT_NO_BOUND\x10\x03\x12\x19\n\x15WAIT_BOUND_NOT_PASSED\x10\x04\x12\x18\n\x14WAIT_PROVIDER_UNSURE\x10\x05\x12\x1b\n\x17WAIT_PROVIDER_THROTTLES\x10\x06\x12\x14\n\x10WAIT_NOT_ADOPTED\x10\x07\x12\x1d\n\x19WAIT_CANCELLATION_PENDING\x10\x08\x12\x12\n\x0eWAIT_DUPLICATE\x10\t\x12\x17\n\x13WAIT_TURN_TO_CANCEL\x10\n\x12\x14\n\x10WAIT_SEARCH_ONLY\x10\x0b\x12\r\n\tWAIT_HELD\x10\x0c\x12\x12\n\x0eWAIT_UNFOUNDED\x10\r\x12\x11\n\rWAIT_DISPUTED\x10\x0e\x12\x10\n\x0cWAIT_PENDING\x10\x0f\x12\x13\n\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n\x0eWAIT_LOOSE_END\x10\x112\xf6\x0b\n\x06Review\x12[\n\x0cDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n\nGetHistory\x12".intentledger.v1.GetHistoryRequest\x1a#.intentledger.v1.GetHistoryResponse\x12X\n\x0bListWaiting\x12#.intentledger.v1.ListWaitingRequest\x1a$.intentledger.v1.ListWaitingResponse\x12[\n\x0cCountWaiting\x12$.intentledger.v1.CountWaitingRequest\x1a%.intentledger.v1.CountWaitingResponse\x12R\n\tFindClaim\x12!.intentledger.v1.FindClaimRequest\x1a".intentledger.v1.FindClaimResponse\x12R\n\tListTasks\x12!.intentledger.v1.ListTasksRequest\x1a".intentledger.v1.ListTasksResponse\x12^\n\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a".intentledger.v1.CloseTaskResponse\x12I\n\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n\x0cFenceAttempt\x12$.intentledger.v1.FenceAttemptRequest\x1a%.intentledger.v1.FenceAttemptResponse\x12[\n\x0cGetRetention\x12$.intentledger.v1.GetRetentionRequest\x1a%.intentledger.v1.GetRetentionResponse\x12g\n\x10PreviewRetention\x12(.intentledger.v1.PreviewRetentionRequest\x1a).intentledger.v1.PreviewRetentionResponse\x12[\n\x0cSetRetention\x12$.intentledger.v1.SetRetentionRequest\x1a%.intentledger.v1.SetRetentionResponse\x12U\n\nSetAccount\x12".intentledger.v1.SetAccountRequest\x1a#.intentledger.v1.SetAccountResponse\x12U\n\nGetAccount\x12".intentledger.v1.GetAccountRequest\x1a#.intentledger.v1.GetAccountResponse\x12[\n\x0cListAccounts\x12$.intentledger.v1.ListAccountsRequest\x1a%.intentledger.v1.ListAccountsResponse\x12O\n\x08GetSlots\x12 .intentledger.v1.GetSlotsRequest\x1a!.intentledger.v1.GetSlotsResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
+        accounts_pb.desc(),
         ledger_pb.desc(),
         money_pb.desc(),
         retention_pb.desc(),

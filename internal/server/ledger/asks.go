@@ -1,0 +1,297 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A claim that names accounts is judged twice. The first time it passes within its task, changes nothing, and returns
+// Outcome.Asks. The leader takes those to the accounts, and has the claim judged again with their answer.
+
+// AccountEnv is the part of an Env that is about accounts. The zero value has no rules and tells nobody.
+type AccountEnv struct {
+	Rules    func(namespace string) []*v1.AccountRule
+	Listener AccountListener
+	Answer   *AccountAnswer // For the next command, if it has asked.
+}
+
+// An Ask is for more at a place. One for 0 only checks that the account exists, and has the currency.
+type Ask struct {
+	Place
+	Amount   int64
+	Currency string // Empty for the account's own.
+}
+
+// An AccountAnswer holds only for the very same asks.
+type AccountAnswer struct {
+	Asks      []Ask
+	AskedAtMs int64
+	No        *wire.AccountNo // Its ask is a place in Asks. Nil if all have had a yes.
+}
+
+// accountVerdict is the part of a claim's verdict that is about accounts.
+type accountVerdict struct {
+	stakes    stakes
+	asks      []Ask
+	askedAtMs int64
+	// With claimStoppedByAccount. no is nil while the accounts have yet to answer.
+	refused Ask
+	no      *wire.AccountNo
+}
+
+// counts returns what the money between two amounts comes to at each place.
+func (list stakes) counts(low, high int64) []Ask {
+	asks := make([]Ask, 0, len(list))
+	for i, s := range list {
+		asks = withAsk(asks, Ask{Place: s.Place, Amount: list.layer(i, low, high)})
+	}
+	return asks
+}
+
+// withAsk keeps a list in the order in which contested accounts are asked, with each place and currency once.
+func withAsk(asks []Ask, more Ask) []Ask {
+	i, there := slices.BinarySearchFunc(asks, more, func(a, b Ask) int {
+		return cmp.Or(count(b.IsSlot())-count(a.IsSlot()), cmp.Compare(a.Account, b.Account),
+			cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Currency, b.Currency))
+	})
+	if !there {
+		return slices.Insert(asks, i, more)
+	}
+	asks[i].Amount = plus(asks[i].Amount, more.Amount)
+	return asks
+}
+
+// addRequired adds the accounts that the base and the namespace's rules call for. It returns the first pattern that
+// none of the names matches.
+func (t rulebook) addRequired(s *staking, provider string) (unmatched string) {
+	add := func(name string) {
+		if !slices.Contains(s.limits, name) {
+			s.limits = append(slices.Clip(s.limits), name)
+		}
+	}
+	if s.amends {
+		for _, name := range s.continued.stakes().limits() {
+			add(name)
+		}
+		s.exclusive = s.exclusive || s.continued.stakes().exclusive()
+	}
+	if t.env.Accounts.Rules == nil {
+		return ""
+	}
+	named := s.limits
+	for _, rule := range t.env.Accounts.Rules(t.key.Namespace) {
+		if rule.Provider != "" && rule.Provider != provider || rule.Kind != "" && rule.Kind != s.slot.kind {
+			continue
+		}
+		s.exclusive = s.exclusive || rule.Exclusive
+		switch prefix, isPattern := strings.CutSuffix(rule.Account, "*"); {
+		case !isPattern && rule.Account != "":
+			add(rule.Account)
+		case isPattern && !slices.ContainsFunc(named, func(name string) bool { return strings.HasPrefix(name, prefix) }):
+			unmatched = cmp.Or(unmatched, rule.Account)
+		}
+	}
+	return unmatched
+}
+
+// stakingOf is for a claim that has passed within its task.
+func (x *call) stakingOf(r *v1.ClaimRequest, v *claimVerdict) staking {
+	s := staking{limits: r.Accounts, exclusive: r.Exclusive, slot: v.slot, unixMs: x.unixMs}
+	if answer := x.env.Accounts.Answer; answer != nil {
+		s.unixMs = answer.AskedAtMs
+	}
+	switch v.follows.GetHow() {
+	case v1.Succession_SUCCESSION_AMEND:
+		s.continued, s.amends = v.base, true
+	case v1.Succession_SUCCESSION_REPLACE:
+		if reserves := x.positions.reservesFor(v.base.at); len(reserves) > 0 {
+			s.continued, s.unixMs = v.base, reserves[0].AskedAtMs
+		} else if v.base.state.holds() {
+			s.continued = v.base
+		}
+	}
+	return s
+}
+
+// ruleOnStakes works out what a claim that would be granted must ask of accounts, or else refuses it.
+func (x *call) ruleOnStakes(r *v1.ClaimRequest, v *claimVerdict) {
+	judgedInFull := !v.plannedTwice && !r.Dry.GetNeedsOnly() && (v.base != nil || !followsUp(r))
+	if v.ruling != claimGranted && v.ruling != claimCancelsFirst || !judgedInFull {
+		return
+	}
+	s := x.stakingOf(r, v)
+	unmatched := x.addRequired(&s, r.Provider)
+	if len(s.limits) == 0 && !s.exclusive && unmatched == "" {
+		return
+	}
+	amount, currency := x.amountHeld(r, v.base), (&terms{stated: v.stated}).currency()
+	lowers := s.amends && amount <= v.base.amount // A rule that is newer than a sale does not stop its refund.
+	s.exclusive = s.exclusive && (s.slot.subject != "" || !lowers)
+	switch {
+	case unmatched != "" && !lowers:
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "this call must name an account like %s", unmatched)
+	case s.exclusive && s.slot.subject == "":
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "a claim of %s is exclusive across tasks, so its intent needs a subject", s.slot.kind)
+	case len(s.limits) > 0 && amount == 0 && !r.AmountIsZero && !v.unpriced:
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "a call that counts against account %s needs an amount; give the most that it can cost", s.limits[0])
+	case len(s.limits) > 1 && currency == "" && !lowers:
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "a call that counts against several accounts needs a currency")
+	case len(s.limits) > 2*MaxAccounts:
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "with the compulsory ones, a sale may count against %d accounts", 2*MaxAccounts)
+	default:
+		v.accounts = &accountVerdict{stakes: s.stakes(), askedAtMs: s.unixMs}
+		v.accounts.asks = x.asksFor(&s, v.accounts.stakes, amount, currency)
+	}
+}
+
+// asksFor leaves out what the task holds for the claim already.
+func (t rulebook) asksFor(s *staking, list stakes, amount int64, currency string) []Ask {
+	base, spent := s.continued, int64(0)
+	if s.amends {
+		spent = base.amount
+	}
+	asks := list.counts(spent, amount)
+	for i := range asks {
+		switch ask := &asks[i]; {
+		case ask.IsSlot() && s.amends:
+			ask.Amount -= t.countAt(base, ask.Place)
+		case ask.IsSlot():
+		case base != nil && !s.amends:
+			ask.Amount = plus(ask.Amount, -plus(t.countAt(base, ask.Place), t.positions.reserveFor(base.at, ask.Place).GetExtra()))
+			fallthrough
+		default:
+			ask.Currency = currency
+		}
+	}
+	return slices.DeleteFunc(asks, func(ask Ask) bool {
+		checked := base != nil && base.currency() == currency && slices.Contains(base.stakes().limits(), ask.Account)
+		return ask.Amount == 0 && (ask.IsSlot() || checked)
+	})
+}
+
+// askAccounts takes the verdicts of calls that go together. It returns the one that the accounts stop, or nil.
+func (x *call) askAccounts(verdicts ...*claimVerdict) *claimVerdict {
+	var asks []Ask
+	for _, v := range verdicts {
+		if asks == nil {
+			asks = slices.Clone(v.accounts.asks)
+			continue
+		}
+		for _, ask := range v.accounts.asks {
+			asks = withAsk(asks, ask)
+		}
+	}
+	answer := x.env.Accounts.Answer
+	answered := answer != nil && slices.Equal(answer.Asks, asks)
+	if len(asks) == 0 || answered && answer.No == nil {
+		return nil
+	}
+	var no *wire.AccountNo
+	if answered {
+		no = answer.No
+	} else {
+		x.asks = asks
+	}
+	refused := asks[no.GetAsk()]
+	for i := range verdicts { // The last first. slices.Backward would move every claim's verdict to the heap.
+		if v := verdicts[len(verdicts)-1-i]; slices.ContainsFunc(v.accounts.asks, func(own Ask) bool { return own.Place == refused.Place && own.Currency == refused.Currency }) {
+			v.ruling, v.accounts.refused, v.accounts.no = claimStoppedByAccount, refused, no
+			return v
+		}
+	}
+	panic("ledger: an ask is of no claim")
+}
+
+// ruleOnAccounts is the last test of a claim that is made alone. A dry run that counts on cancellations asks
+// nobody, since the accounts still count those effects.
+func (x *call) ruleOnAccounts(r *v1.ClaimRequest, v *claimVerdict) {
+	if v.grouped {
+		return
+	}
+	if x.ruleOnStakes(r, v); v.accounts != nil && len(r.Dry.GetCancelled()) == 0 {
+		x.askAccounts(v)
+	}
+}
+
+// ruleOnGroupsAccounts returns the place of a member that is refused, or -1.
+func (x *call) ruleOnGroupsAccounts(members []*v1.ClaimRequest, verdicts []claimVerdict) int {
+	var asking []*claimVerdict
+	for i := range verdicts {
+		v := &verdicts[i]
+		if x.ruleOnStakes(v.asJudged(members[i]), v); v.ruling == claimMisstated {
+			return i
+		} else if v.accounts != nil {
+			asking = append(asking, v)
+		}
+	}
+	if x.askAccounts(asking...) == nil {
+		return -1
+	}
+	return slices.IndexFunc(verdicts, func(v claimVerdict) bool { return v.ruling == claimStoppedByAccount })
+}
+
+// ruleOnTurnsAccounts keeps a turn from booking a room whose charge the card has no room for. It returns a call that
+// waits for the accounts' answer, or nil. A limit at which the turn also gives money back is left to the calls themselves.
+func (x *call) ruleOnTurnsAccounts(u *turn) *turnCall {
+	var asking []*claimVerdict
+	for i := range u.calls {
+		c := &u.calls[i]
+		if c.request != nil {
+			x.ruleOnStakes(c.verdict.asJudged(c.request), &c.verdict)
+		}
+		if !c.verdict.asAsked() {
+			return nil
+		} else if c.verdict.accounts != nil {
+			asking = append(asking, &c.verdict)
+		}
+	}
+	for _, v := range asking {
+		v.accounts.asks = slices.DeleteFunc(v.accounts.asks, func(ask Ask) bool {
+			return slices.ContainsFunc(u.dry.cancelled, func(gone *claim) bool {
+				return (v.base == nil || gone.at != v.base.at) && slices.Contains(gone.stakes().limits(), ask.Account)
+			})
+		})
+	}
+	stopped := x.askAccounts(asking...)
+	for i := range u.calls {
+		if &u.calls[i].verdict == stopped && stopped.accounts.unanswered() {
+			return &u.calls[i]
+		}
+	}
+	return nil
+}
+
+// refuseRise judges a Mark that gives a claim another amount before its call. It is nil if the accounts allow that.
+func (x *call) refuseRise(c *claim, amount int64) (refusal *v1.Result, refused bool) {
+	if c.stakes() == nil {
+		return nil, false
+	}
+	asks := c.stakes().counts(max(c.amount, x.graph.at(c.at).credit), amount)
+	asks = slices.DeleteFunc(asks, func(ask Ask) bool { return ask.IsSlot() || ask.Amount == 0 })
+	v := claimVerdict{accounts: &accountVerdict{asks: asks}}
+	if x.askAccounts(&v) == nil {
+		return nil, false
+	}
+	return x.refuseAtAccount(&v), true
+}
+
+// stakesOfImport asks nobody, since the effect exists.
+func (x *call) stakesOfImport(r *v1.ImportRequest, base *claim) stakes {
+	s := staking{limits: r.Accounts, exclusive: r.Exclusive, slot: slotOf(r.Intent), unixMs: cmp.Or(r.MadeAtMs, x.unixMs)}
+	if r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND {
+		s.continued, s.amends = base, true
+	}
+	x.addRequired(&s, r.Provider)
+	s.exclusive = s.exclusive && s.slot.subject != ""
+	return s.stakes()
+}
+
+// stakesOfReported is for a follow-up that was made outside the ledger.
+func (x *call) stakesOfReported(sale *claim) stakes {
+	s := staking{limits: sale.stakes().limits(), exclusive: sale.stakes().exclusive(), slot: sale.heldSlot(), unixMs: x.unixMs, continued: sale, amends: true}
+	return s.stakes()
+}

@@ -1,0 +1,235 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
+)
+
+// factAccount is stored from wire.MoneyLevel on. Its payload is a wire.AccountFact.
+const factAccount factKind = 21
+
+// An AccountListener hears what new facts mean for accounts. It may call no method of the task.
+type AccountListener interface {
+	// PositionMoved gives what a task held at a place before a fact, and holds now. At a slot each is 0 or 1.
+	PositionMoved(task Key, place Place, before, after int64)
+	// AccountSet gives an account's new settings.
+	AccountSet(namespace string, settings *v1.SetAccountRequest)
+}
+
+// positions are what a task holds at accounts: its claims' counts, their fees, and its reserves. A tombstone keeps them.
+type positions struct {
+	at       table[Place, position]
+	reserves []*wire.Reserve // See reserves.go.
+	released bool
+	moved    []*position // By the last fact.
+}
+
+type position struct {
+	Place
+	sum    budgets.Sum
+	before int64 // While it is among the moved.
+}
+
+func (p *position) held() int64 {
+	if p.IsSlot() {
+		return min(p.sum.Shown(), 1)
+	}
+	return p.sum.Shown()
+}
+
+// edit returns a position that the present fact is about to change.
+func (ps *positions) edit(place Place) *position {
+	p := ps.at.get(place)
+	if p == nil {
+		p = &position{Place: place}
+		ps.at.add(place, p)
+	}
+	if !slices.Contains(ps.moved, p) {
+		p.before, ps.moved = p.held(), append(ps.moved, p)
+	}
+	return p
+}
+
+func (t folder) addToPosition(place Place, amount int64) {
+	if t.positions == nil {
+		t.positions = &positions{}
+	}
+	if amount != 0 && !t.positions.released {
+		t.positions.edit(place).sum.Add(budgets.SumOf(amount))
+	}
+}
+
+// chargeAccounts is charge for a claim's accounts.
+func (t folder) chargeAccounts(c *claim, sign int) {
+	for i, s := range c.stakes() {
+		t.addToPosition(s.Place, int64(sign)*t.countAtStake(c, i))
+	}
+}
+
+// chargeFeeToAccounts counts a fee in the first period of its sale.
+func (t folder) chargeFeeToAccounts(c *claim, fee int64) {
+	for i, s := range c.stakes() {
+		if c.stakes().opens(i) {
+			t.addToPosition(s.Place, fee)
+		}
+	}
+}
+
+// beginFact forgets what the last fact moved. It is safe on nil.
+func (ps *positions) beginFact() {
+	if ps == nil {
+		return
+	}
+	for _, p := range ps.moved {
+		if p.sum == (budgets.Sum{}) {
+			ps.at.remove(p.Place)
+		}
+	}
+	ps.moved = ps.moved[:0]
+}
+
+// emptyAll is the first edit of a fact.
+func (ps *positions) emptyAll() {
+	ps.moved = ps.inOrder()
+	for _, p := range ps.moved {
+		p.before, p.sum = p.held(), budgets.Sum{}
+	}
+}
+
+func decodeAccountFact(f *fact) *wire.AccountFact {
+	told := &wire.AccountFact{}
+	if err := told.UnmarshalVT(f.payload); err != nil {
+		panic(history.Corrupt("the fact at %d is malformed: %v", f.at, err))
+	}
+	return told
+}
+
+func (x *call) recordAccountFact(told *wire.AccountFact) {
+	x.record(&fact{kind: factAccount, payload: wire.Encode(told)}, nil, nil)
+}
+
+func (t folder) foldAccountFact(f *fact) {
+	switch told := decodeAccountFact(f); {
+	case told.Reserve != nil:
+		t.foldReserve(told.Reserve)
+	case told.Released && t.positions != nil:
+		t.positions.emptyAll()
+		t.positions.released = true
+	}
+}
+
+// tellAccounts follows the fold of a new fact.
+func (t folder) tellAccounts(f *fact) {
+	listener := t.env.Accounts.Listener
+	if t.positions == nil && f.kind != factAccount || listener == nil {
+		return
+	}
+	if namespace, isAccount := namespaceOfAccount(t.key); isAccount {
+		listener.AccountSet(namespace, decodeAccountFact(f).Settings)
+		return
+	}
+	for _, p := range t.positions.moved {
+		if p.held() != p.before {
+			listener.PositionMoved(t.key, p.Place, p.before, p.held())
+		}
+	}
+}
+
+// releaseAccounts is part of a close.
+func (x *call) releaseAccounts() {
+	if x.positions != nil && !x.positions.released {
+		x.recordAccountFact(&wire.AccountFact{Released: true, Actor: x.actor})
+	}
+}
+
+// inOrder leaves out those that hold nothing. It is safe on nil.
+func (ps *positions) inOrder() []*position {
+	if ps == nil {
+		return nil
+	}
+	list := slices.SortedFunc(ps.at.values(), func(a, b *position) int {
+		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
+	})
+	return slices.DeleteFunc(list, func(p *position) bool { return p.sum == budgets.Sum{} })
+}
+
+// weight is roughly their bytes of memory. It is safe on nil.
+func (ps *positions) weight() int {
+	if ps == nil {
+		return 0
+	}
+	return 100 + 150*(ps.at.len()+len(ps.reserves))
+}
+
+// positionsTag begins them in a summary or a tombstone.
+const positionsTag = 0xe1
+
+// codePositions stores nothing for a task that has never named an account. What it reads takes the
+// place of any that the task has, as a fact would.
+func (t *totals) codePositions(c *codec) {
+	stored := c.Reading && len(c.Buf) > 0 && c.Buf[0] == positionsTag
+	if !stored && (c.Reading || t.positions == nil) {
+		return
+	}
+	t.positions = cmp.Or(t.positions, &positions{})
+	ps, list := t.positions, t.positions.inOrder()
+	if c.Reading {
+		ps.emptyAll()
+	}
+	c.Byte(new(uint8(positionsTag)))
+	c.Bool(&ps.released)
+	for _, p := range history.List(c, &list) {
+		p = cmp.Or(p, &position{})
+		p.Code(c)
+		if p.sum.Code(c); !c.Reading {
+			continue
+		}
+		if ps.at.add(p.Place, p) {
+			ps.moved = append(ps.moved, p)
+		} else {
+			ps.at.get(p.Place).sum = p.sum
+		}
+	}
+	ps.codeReserves(c)
+}
+
+// HeldAt is the task's position at a place.
+func (t *Task) HeldAt(place Place) int64 {
+	t.enter()
+	defer t.leave()
+	if t.positions == nil || t.positions.at.get(place) == nil {
+		return 0
+	}
+	return t.positions.at.get(place).held()
+}
+
+// HolderOf returns the state of the claim by which the task holds an exclusive slot, or UNSPECIFIED if it does not
+// hold that. A slot that is only kept for a replacement counts as CLAIMED.
+func (t *Task) HolderOf(place Place) v1.ClaimState {
+	t.enter()
+	defer t.leave()
+	if t.positions == nil || t.positions.at.get(place) == nil {
+		return v1.ClaimState_CLAIM_STATE_UNSPECIFIED
+	}
+	// Settled claims may have left memory. They are what is left of the count.
+	left, unsettled := t.positions.at.get(place).sum.Shown(), state(0)
+	for _, r := range t.positions.reserves {
+		if placeOf(r) == place {
+			left, unsettled = left-r.Extra, claimed
+		}
+	}
+	for c := range t.activeClaims(anyClaimed|anyUnresolved, oldestFirst) {
+		if t.countAt(c, place) > 0 {
+			left, unsettled = left-1, c.state
+		}
+	}
+	if left > 0 {
+		return v1.ClaimState_CLAIM_STATE_COMMITTED
+	}
+	return v1.ClaimState(unsettled)
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
+)
+
+// A replacement cancels its base first. Another task must not take the room in between, or the traveller would be
+// left with nothing. So the replacement asks its accounts before the cancellation, and the task keeps a reserve.
+//
+// For a room of 300 that is replaced by one of 450, the task holds 450 throughout:
+//
+//	                        base  successor  extra
+//	the base is CANCELLING   300          0    150
+//	it has gone                0          0    450
+//	the new room is CLAIMED    0        450      0
+
+func placeOf(r *wire.Reserve) Place { return Place{r.Account, r.From, r.To} }
+
+// reserveFor is nil if there is none. It is safe on nil.
+func (ps *positions) reserveFor(base offset, place Place) *wire.Reserve {
+	for _, r := range ps.reservesFor(base) {
+		if placeOf(r) == place {
+			return r
+		}
+	}
+	return nil
+}
+
+func (ps *positions) reservesFor(base offset) (list []*wire.Reserve) {
+	if ps == nil {
+		return nil
+	}
+	for _, r := range ps.reserves {
+		if offset(r.Base) == base {
+			list = append(list, r)
+		}
+	}
+	return list
+}
+
+func (t folder) foldReserve(r *wire.Reserve) {
+	old := t.positions.reserveFor(offset(r.Base), placeOf(r))
+	t.addToPosition(placeOf(r), r.Extra-old.GetExtra())
+	t.positions.reserves = slices.DeleteFunc(t.positions.reserves, func(kept *wire.Reserve) bool { return kept == old })
+	if r.Wanted > 0 {
+		t.positions.reserves = append(t.positions.reserves, r)
+	}
+}
+
+func (ps *positions) codeReserves(c *codec) {
+	for i := range history.List(c, &ps.reserves) {
+		r := cmp.Or(ps.reserves[i], &wire.Reserve{})
+		ps.reserves[i] = r
+		c.Uint(&r.Base)
+		c.Text(&r.Account)
+		for _, number := range [...]*int64{&r.From, &r.To, &r.Wanted, &r.Extra, &r.AskedAtMs} {
+			c.Int(number)
+		}
+	}
+}
+
+// reserve follows the start of a base's cancellation. It keeps what the replacement will count for, and the base's own slot.
+func (x *call) reserve(base *claim, asked *accountVerdict, amount int64) {
+	if asked == nil {
+		return
+	}
+	keep := func(place Place, wanted int64) {
+		wanted = max(wanted, x.countAt(base, place))
+		if wanted > x.positions.reserveFor(base.at, place).GetWanted() {
+			x.setReserve(&wire.Reserve{Base: uint64(base.at), Account: place.Account, From: place.From, To: place.To, AskedAtMs: asked.askedAtMs}, base, wanted)
+		}
+	}
+	for _, ask := range asked.stakes.counts(0, amount) {
+		keep(ask.Place, ask.Amount)
+	}
+	if old := base.stakes(); old.exclusive() {
+		keep(old[len(old)-1].Place, 1)
+	}
+}
+
+// setReserve records a reserve if it has changed.
+func (x *call) setReserve(r *wire.Reserve, base *claim, wanted int64) {
+	extra := max(wanted-plus(x.countAt(base, placeOf(r)), x.countAt(x.successorOf(base), placeOf(r))), 0)
+	if wanted != r.Wanted || extra != r.Extra {
+		r = r.CloneVT()
+		r.Wanted, r.Extra = wanted, extra
+		x.recordAccountFact(&wire.AccountFact{Reserve: r})
+	}
+}
+
+// followReserves ends each command. A reserve lasts until its replacement is committed or given up, or the task is closed.
+func (x *call) followReserves() {
+	if x.positions == nil {
+		return
+	}
+	for _, r := range slices.Clone(x.positions.reserves) {
+		base := x.claimAt(offset(r.Base))
+		missed := base.state == cancelling || base.listedEnds().has(endLost|endUnpaid)
+		x.setReserve(r, base, r.Wanted*int64(count(missed && x.graph.at(base.at).vacated && x.closure == nil)))
+	}
+}

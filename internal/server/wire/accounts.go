@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// SlotAccount names the account of the exclusive slots of a kind and a subject, both normalized. It is stored.
+func SlotAccount(kind, subject string) string {
+	digest := sha256.Sum256(append(append(append(make([]byte, 0, 128), kind...), 0xff), subject...))
+	return base64.RawURLEncoding.EncodeToString(digest[:15])
+}
+
+// AccountName is that of the one account that the command concerns, or empty.
+func (x *Review) AccountName() string {
+	if slots := x.GetSlots(); slots != nil {
+		return SlotAccount(slots.Kind, slots.Subject)
+	}
+	return x.GetSetAccount().GetName() + x.GetAccount().GetName()
+}
+
+// namesAccounts reports whether a command has fields of accounts, which a leader below MoneyLevel would drop.
+func (x *Command) namesAccounts() bool {
+	names := func(r *v1.ClaimRequest) bool { return len(r.GetAccounts()) > 0 || r.GetExclusive() }
+	if op := x.GetOp(); op != nil {
+		return names(op.GetClaim()) || slices.ContainsFunc(op.GetClaimAll().GetClaims(), names) || len(op.GetSetProvider().GetAccountRules()) > 0 ||
+			slices.ContainsFunc(op.GetCheckTurn().GetCalls(), func(call *v1.TurnCall) bool { return names(call.GetClaim()) })
+	}
+	imported := x.GetReview().GetImport()
+	return x.GetAccountMail() != nil || x.GetReleasePartition().GetRecount() != 0 ||
+		len(imported.GetAccounts()) > 0 || imported.GetExclusive() || x.GetReview().GetClose().GetReleaseAccounts()
+}
+
+// rulesDropped returns the account rules of current that next lacks.
+func rulesDropped(current, next *v1.SetProviderRequest) []*v1.AccountRule {
+	return slices.DeleteFunc(slices.Clone(current.AccountRules), func(rule *v1.AccountRule) bool {
+		return slices.ContainsFunc(next.AccountRules, rule.EqualVT)
+	})
+}
