@@ -63,7 +63,7 @@ func runBackup(ctx context.Context, args []string) error {
 		if err := startSigning(ctx, folder, o, signedBy()); err != nil {
 			return err
 		}
-		report := &backupReport{folder: folder, progress: o.Progress, follow: *follow}
+		report := &backupReport{folder: folder, progress: o.Progress, follow: *follow, began: time.Now()}
 		err := withProgress(func() error { return folder.Copy(ctx, o, *follow) }, report.line)
 		added = o.Progress.Bytes.Load()
 		return err
@@ -86,6 +86,7 @@ type backupReport struct {
 	folder   *backup.Folder
 	progress *backup.Progress
 	follow   bool
+	began    time.Time
 	calmAt   time.Time // When it last said that all is well, unless it has said otherwise since.
 }
 
@@ -99,7 +100,9 @@ func (r *backupReport) line() string {
 		trouble = " The folder is being checked." + trouble
 	}
 	if !r.follow || m.Time.IsZero() || reached < len(m.Partitions) {
-		return fmt.Sprintf("Copied %s; %d of %d partitions are up to date.%s", byteSize(r.progress.Bytes.Load()), reached, len(m.Partitions), trouble)
+		copied := r.progress.Bytes.Load()
+		return fmt.Sprintf("Copied %s; %d of %d partitions are up to date.%s%s",
+			byteSize(copied), reached, len(m.Partitions), timeLeft(r.began, copied, r.progress.Left(len(m.Partitions))), trouble)
 	}
 	lag := time.Since(m.Time).Round(100 * time.Millisecond)
 	if lag > noteworthyLag {

@@ -32,6 +32,14 @@ func withProgress(work func() error, describe func() string) error {
 	return work()
 }
 
+// timeLeft is a sentence to follow another, or nothing if there is no telling.
+func timeLeft(began time.Time, done, left int64) string {
+	if done <= 0 || left <= 0 {
+		return ""
+	}
+	return fmt.Sprintf(" About %s to go.", (time.Duration(float64(time.Since(began))*float64(left)/float64(done)) + time.Second).Truncate(time.Second))
+}
+
 func byteSize(bytes int64) string {
 	switch {
 	case bytes >= 1e9:

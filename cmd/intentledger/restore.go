@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"intentledger/internal/tools/backup"
 )
@@ -61,8 +62,10 @@ func runRestore(ctx context.Context, args []string) error {
 		}
 	}
 	m, total := folder.Manifest(), &backup.Progress{}
+	began := time.Now()
 	err = withProgress(func() error { return folder.Check(ctx, total) }, func() string {
-		return fmt.Sprintf("Checked %s of about %s.", byteSize(total.Bytes.Load()), byteSize(m.Size()))
+		checked := total.Bytes.Load()
+		return fmt.Sprintf("Checked %s of about %s.%s", byteSize(checked), byteSize(m.Size()), timeLeft(began, checked, m.Size()-checked))
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", *from, err)
@@ -75,12 +78,14 @@ func runRestore(ctx context.Context, args []string) error {
 
 	var restored backup.Restored
 	err = node.withOptions(ctx, func(o backup.Options) error {
+		began = time.Now()
 		return withProgress(func() (err error) {
 			restored, err = folder.Restore(ctx, o, request, confirmed)
 			return err
 		}, func() string {
 			loaded := min(o.Progress.Bytes.Load(), total.Bytes.Load()) // Some is sent twice after a failover.
-			return fmt.Sprintf("Loaded %s of %s.%s", byteSize(loaded), byteSize(total.Bytes.Load()), lastTrouble(o.Progress))
+			return fmt.Sprintf("Loaded %s of %s.%s%s", byteSize(loaded), byteSize(total.Bytes.Load()),
+				timeLeft(began, loaded, total.Bytes.Load()-loaded), lastTrouble(o.Progress))
 		})
 	})
 	for _, warning := range restored.Warnings {

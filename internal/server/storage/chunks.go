@@ -52,6 +52,7 @@ func (g *GroupState) ReadChunks(after uint64, cursor []byte, maxBytes int) (page
 	}
 	d := decoder{rest: cursor[min(sealSize+1, len(cursor)):]}
 	var at fileCursor
+	var reach uint64 // Of the write that the cursor is in.
 	switch {
 	case len(cursor) == 0 && after > 0:
 	case len(cursor) > 0 && (len(cursor) <= sealSize || !slices.Equal(cursor, seal(cursor[sealSize:]))):
@@ -61,22 +62,39 @@ func (g *GroupState) ReadChunks(after uint64, cursor []byte, maxBytes int) (page
 		page.Next, page.Left = seal(page.Next), sizeOfFiles(files)
 		return page, err
 	default:
-		at = d.fileCursor()
+		at, reach = d.fileCursor(), d.number()
 	}
 	f, offset, ok := at.seek(files)
 	if !ok {
 		return page, nil
 	}
 	piece, records, err := h.readPiece(f, offset, maxBytes, new([]byte))
-	if page.Records = records; err == nil && f.dead > 0 {
-		page.Records, err = h.withoutDead(f, records)
+	if offset == 0 {
+		reach = unknownReach
+	}
+	if page.Records, reach = writtenAfter(after, records, reach); err == nil && f.dead > 0 {
+		page.Records, err = h.withoutDead(f, page.Records)
 	}
 	offset += int64(len(piece))
 	if at = f.cursorAt(offset); f == files[len(files)-1] { // It may grow.
 		at = fileCursor{f.number, f.edition, offset}
 	}
-	page.Next, page.Left, page.ByTime = seal(at.appendTo([]byte{atFiles})), sizeOfFiles(files[slices.Index(files, f):])-offset, f.reach > 0
+	page.Next, page.Left, page.ByTime = seal(appendNumbers(at.appendTo([]byte{atFiles}), reach)), sizeOfFiles(files[slices.Index(files, f):])-offset, f.reach > 0
 	return page, err
+}
+
+// writtenAfter leaves in records the chunks whose write may show an entry after an index. It takes the reach of the
+// write that they begin in, and returns that of the last.
+func writtenAfter(index uint64, records []byte, reach uint64) (chunks []byte, lastReach uint64) {
+	chunks = records[:0]
+	for r := range soundRecords(records) {
+		if d := (decoder{rest: r.value}); r.beginsWrite() {
+			reach = d.number()
+		} else if index == 0 || reach > index {
+			chunks = append(chunks, r.whole...)
+		}
+	}
+	return chunks, reach
 }
 
 // readInline returns the tombstones, and the chunks of format 2. It passes over the pointers.

@@ -66,7 +66,7 @@ func TestReadChunksMissesNothingThatIsNewAndReadsLittleElse(t *testing.T) {
 			for key, value := range got {
 				same(t, value, s.want[key])
 			}
-			if after > 55 && len(got) > len(s.want)/3 {
+			if after > 0 && len(got) > (60-after)*(15+2*seed)+20 {
 				t.Errorf("seed %d: after entry %d it reads %d of %d records", seed, after, len(got), len(s.want))
 			}
 		}

@@ -159,6 +159,9 @@ func (c *historyChange) put(key, value []byte) error {
 	if err := c.prepareWriter(spaceOf(key)); err != nil {
 		return err
 	}
+	if len(c.records) == 0 {
+		c.records = appendHistoryRecord(c.records, c.growing.size, nil, appendNumbers(nil, c.reach))
+	}
 	start := len(c.records)
 	at := pointer{number: c.growing.number, offset: c.growing.size + int64(start)}
 	c.records = appendHistoryRecord(c.records, at.offset, key[prefixSize:], value)

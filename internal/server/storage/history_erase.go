@@ -167,13 +167,16 @@ func (h *histories) sift(f historyFile, views []*pebble.Iterator) (s sifting, er
 		return s, err
 	}
 	firstSize, work := records[len(records)-1].offset, h.pacer.erasureStints()
-	var notes []historyRecord
+	var notes, writes []historyRecord
 	var liveBytes int64
 	// In the order of their keys, each lookup begins where the last one ended.
 	slices.SortFunc(records, func(a, b historyRecord) int { work.restSometimes(); return bytes.Compare(a.key, b.key) })
 	var key []byte
 	for _, r := range records {
-		if work.restIfDue(); isTombstone(r.value) {
+		if work.restIfDue(); r.beginsWrite() {
+			writes = append(writes, r)
+			continue
+		} else if isTombstone(r.value) {
 			notes = append(notes, r)
 			continue
 		}
@@ -193,9 +196,24 @@ func (h *histories) sift(f historyFile, views []*pebble.Iterator) (s sifting, er
 	if s.dropsNotes = len(notes) > 0 && liveBytes < firstSize/2; !s.dropsNotes {
 		s.kept = append(s.kept, notes...)
 	}
-	s.changed = hasTail || len(s.kept) < len(records)
+	s.changed = hasTail || len(s.kept) < len(records)-len(writes)
+	s.kept = append(s.kept, writesOf(s.kept, writes)...)
 	return s, nil
 }
+
+// writesOf returns the first record of each write that some records belong to.
+func writesOf(records, writes []historyRecord) (used []historyRecord) {
+	slices.SortFunc(writes, byOffset)
+	isUsed := make([]bool, len(writes))
+	for _, r := range records {
+		if after, _ := slices.BinarySearchFunc(writes, r, byOffset); after > 0 && !isUsed[after-1] {
+			isUsed[after-1], used = true, append(used, writes[after-1])
+		}
+	}
+	return used
+}
+
+func byOffset(a, b historyRecord) int { return cmp.Compare(a.offset, b.offset) }
 
 // firstThatPoints returns -1 if no view holds that pointer under the key.
 func firstThatPoints(views []*pebble.Iterator, key []byte, want pointer) (int, error) {
@@ -238,7 +256,7 @@ func (h *histories) writeEdition(f historyFile, records []historyRecord) (histor
 		return f, nil
 	}
 	work := h.pacer.erasureStints()
-	slices.SortFunc(records, func(a, b historyRecord) int { work.restSometimes(); return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(records, func(a, b historyRecord) int { work.restSometimes(); return byOffset(a, b) })
 	w, err := createHistory(h.dir, f.historyID)
 	if err != nil {
 		return f, err

@@ -16,6 +16,8 @@ import (
 //	| CRC-32C, 4 | offset | key bytes | value bytes |
 //	+------------+--------+-----------+-------------+
 //
+// Each write begins with a record that has no key. Its value is the last entry of the group's log that the write may show.
+//
 // Pebble holds a pointer under the chunk's key: pointerTag, the file's number, the record's offset and its length.
 //
 // Erasure writes a new edition of a file, without the dead records. The others keep their first offset as their name,
@@ -86,6 +88,8 @@ type historyRecord struct {
 	key, value []byte // The key lacks its space.
 	whole      []byte
 }
+
+func (r historyRecord) beginsWrite() bool { return len(r.key) == 0 }
 
 func appendHistoryRecord(b []byte, offset int64, key, value []byte) []byte {
 	start := len(b)

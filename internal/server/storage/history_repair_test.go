@@ -76,7 +76,8 @@ func TestParityMendsAnyOneFaultOfAHistoryFile(t *testing.T) {
 	}
 }
 
-func flipTheStart(data []byte, _ *rand.Rand) []byte { data[5] ^= 4; return data }
+// flipTheStart hits the first chunk, or the index of a later edition.
+func flipTheStart(data []byte, _ *rand.Rand) []byte { data[21] ^= 4; return data }
 
 func TestDamageToAHistoryFileBeyondItsParityCostsOnlyItsRecords(t *testing.T) {
 	t.Parallel()

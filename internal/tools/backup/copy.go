@@ -23,7 +23,7 @@ const (
 	// maxUnsavedBytes bounds the changes that wait in memory while the folder's disk is slow.
 	maxUnsavedBytes = 32 << 20
 	// So many partitions are scanned at once, for each node and in all.
-	scansPerNode, maxScans = 1, 16
+	scansPerNode, maxScans = 2, 16
 )
 
 // A copier brings a folder up to date. Each partition has a goroutine that reads its log, and
@@ -53,7 +53,7 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 	if err != nil {
 		return err
 	}
-	if err := f.claim(catalog.Routes); err != nil {
+	if err := f.claim(catalog.Routes, catalog.Level); err != nil {
 		return err
 	}
 	cl.endless = follow
@@ -80,14 +80,16 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 }
 
 // claim gives an empty folder to a cluster, and refuses any other than the folder's own.
-func (f *Folder) claim(routes *v1.GetRoutesResponse) error {
+func (f *Folder) claim(routes *v1.GetRoutesResponse, level uint32) error {
 	var partitions []Partition
 	for i, tasks := range rangesOf(routes.Routes) {
 		partitions = append(partitions, Partition{ID: routes.Routes[i].Partition, Range: tasks})
 	}
 	switch m := f.Manifest(); {
 	case m.Cluster == "":
-		return f.update(func(m *Manifest) { *m = Manifest{Format: format, Cluster: routes.Cluster, Partitions: partitions} })
+		return f.update(func(m *Manifest) {
+			*m = Manifest{Format: format, Cluster: routes.Cluster, Level: level, Partitions: partitions}
+		})
 	case m.Cluster != routes.Cluster:
 		return fmt.Errorf("%s holds a backup of another cluster: %s, not %s. A restored cluster counts as a new one. Back up to a new folder",
 			f.dir.Name(), m.Cluster, routes.Cluster)
@@ -110,7 +112,7 @@ func (c *copier) run(ctx context.Context, follow bool) error {
 	// To add to a damaged backup would give a false sense of safety. The check runs beside the
 	// copying, so that a backup that follows misses little after a restart.
 	group.Go(func() error {
-		if err := c.folder.Check(ctx, &Progress{}); err != nil {
+		if err := c.folder.recheck(ctx); err != nil {
 			return err
 		}
 		c.Progress.Checked.Store(true)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -20,8 +21,13 @@ func eraseInterval(m Manifest) time.Duration {
 // beside mergeDue. If it is interrupted, the next backup removes the files that it had written.
 func (f *Folder) erase(ctx context.Context) error {
 	m := f.Manifest()
-	if owed, err := f.holdsErased(ctx, m); !owed {
+	if !mayHide(m.Files) {
+		return nil
+	}
+	if owed, err := f.holdsErased(ctx, m); err != nil {
 		return err
+	} else if !owed {
+		return f.replace(m.Files, markErased(slices.Clone(m.Files)))
 	}
 	var rewritten []File
 	for _, p := range m.Partitions {
@@ -31,7 +37,18 @@ func (f *Folder) erase(ctx context.Context) error {
 		}
 		rewritten = append(rewritten, file...)
 	}
-	return f.replace(m.Files, rewritten)
+	return f.replace(m.Files, markErased(rewritten))
+}
+
+func mayHide(files []File) bool {
+	return slices.ContainsFunc(files, func(file File) bool { return !file.HidesNothing })
+}
+
+func markErased(files []File) []File {
+	for i := range files {
+		files[i].HidesNothing = true
+	}
+	return files
 }
 
 func (f *Folder) holdsErased(ctx context.Context, m Manifest) (bool, error) {

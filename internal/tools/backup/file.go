@@ -54,6 +54,7 @@ type fileWriter struct {
 
 // add copies a change, which must not sort before the last.
 func (w *fileWriter) add(c facts.Change) error {
+	w.listed.HidesNothing = w.listed.HidesNothing && !ledger.IsTombstone(c.Facts)
 	start := len(w.data)
 	w.data = append(w.data, c.Facts...)
 	if last := w.joinable(c); last != nil {

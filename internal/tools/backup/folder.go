@@ -183,6 +183,7 @@ func (f *Folder) update(edit func(*Manifest)) error {
 	f.mu.Lock()
 	before, next := f.Manifest(), f.Manifest().clone()
 	edit(&next)
+	next.fitFormat()
 	err := f.writeManifest(next)
 	f.mu.Unlock()
 	if err != nil {
@@ -228,7 +229,7 @@ func (f *Folder) newFile(tasks Range) (*fileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &fileWriter{file: file, signer: f.signer, listed: File{Name: name, Range: tasks}}, nil
+	return &fileWriter{file: file, signer: f.signer, listed: File{Name: name, Range: tasks, HidesNothing: true}}, nil
 }
 
 // writeSorted sorts changes, and writes them to a new file if there are any.

@@ -58,19 +58,21 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		if err := take(changes); err != nil || page.Current {
 			return err
 		}
-		if err := rest(ctx, took/logHurry, page.WritesPerS); err != nil {
-			return err
+		if page.WritesPerS > 0 { // The log must be read faster than it grows, so it takes a fixed half of the time.
+			if err := sleep(ctx, min(took, longestRest)); err != nil {
+				return err
+			}
 		}
 	}
 }
 
 func (p *Partition) position() *v1.LogPosition {
-	return &v1.LogPosition{Index: p.Index, Term: p.Term, Checksum: uint64(p.Checksum)}
+	return &v1.LogPosition{Index: p.Index, Term: p.Term, Checksum: uint64(p.Checksum), Stamp: uint64(p.Stamp)}
 }
 
 func (p *Partition) moveTo(position *v1.LogPosition, leader uint64) {
 	p.Index, p.Term, p.Checksum = position.GetIndex(), position.GetTerm(), number(position.GetChecksum())
-	p.leader = &leader
+	p.Stamp, p.leader = number(position.GetStamp()), &leader
 }
 
 func (p *Partition) ledBy(stamp uint64) bool { return p.leader != nil && *p.leader == stamp }

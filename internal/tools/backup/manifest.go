@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"intentledger/internal/server/wire"
 )
 
 const (
 	manifestName = "backup.json"
-	format       = 1
+	// Format 2 adds the fields that spare a run the reading of what is old. A folder gets it at level 5.
+	format, firstFormat = 2, 1
 )
 
 // A Manifest says what a backup is. Files that it does not list are no part of the backup.
@@ -30,7 +33,9 @@ type Manifest struct {
 	Partitions     []Partition `json:"partitions"`
 	Files          []File      `json:"files"`
 	Signature      *Signature  `json:"signature,omitempty"`
-	Checksum       number      `json:"checksum"` // XXH64 of this file with 0 in its place.
+	// Checked says for each partition when every byte of it was last read, in Unix seconds.
+	Checked  []int64 `json:"checked,omitempty"`
+	Checksum number  `json:"checksum"` // XXH64 of this file with 0 in its place.
 }
 
 // Partition says how far one has been copied. The files hold its log up to that entry, and
@@ -41,6 +46,7 @@ type Partition struct {
 	Index    uint64    `json:"index"` // 0 until it has been copied once.
 	Term     uint64    `json:"term"`
 	Checksum number    `json:"checksum"`
+	Stamp    number    `json:"stamp,omitzero"` // Of the leader that wrote that entry.
 	Time     time.Time `json:"time,omitzero"`
 
 	// leader is the stamp of the leader that gave that entry. It is nil in a manifest that was read from a file.
@@ -54,6 +60,8 @@ type File struct {
 	Checksum number `json:"checksum"`
 	Digest   digest `json:"digest,omitzero"` // In a signed backup. See digests.go.
 	Range           // It holds no other tasks.
+	// HidesNothing says that it has no tombstone of a task whose payloads another file may hold.
+	HidesNothing bool `json:"hides_nothing,omitzero"`
 }
 
 // A number is a hash. It is written in hexadecimal, since many readers of JSON round large numbers.
@@ -83,6 +91,17 @@ func sizeOf(files []File) (size int64) {
 func (m Manifest) clone() Manifest {
 	m.Partitions, m.Files = slices.Clone(m.Partitions), slices.Clone(m.Files)
 	return m
+}
+
+// fitFormat keeps a folder readable by 0.6.0 for as long as its cluster is.
+func (m *Manifest) fitFormat() {
+	if m.Format = format; m.Level >= wire.MoneyLevel {
+		return
+	}
+	m.Format, m.Checked = firstFormat, nil
+	for i := range m.Files {
+		m.Files[i].HidesNothing = false
+	}
 }
 
 func (m Manifest) encode() ([]byte, error) {

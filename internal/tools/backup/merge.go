@@ -58,6 +58,9 @@ func (f *Folder) merge(ctx context.Context, files []File) error {
 	if err != nil {
 		return err
 	}
+	if !mayHide(files) {
+		markErased(merged)
+	}
 	return f.replace(files, merged)
 }
 
@@ -81,7 +84,9 @@ func (f *Folder) rewrite(ctx context.Context, files []File, tasks Range) ([]File
 
 func (f *Folder) replace(old, rewritten []File) error {
 	return f.update(func(m *Manifest) {
-		m.Files = slices.DeleteFunc(m.Files, func(file File) bool { return slices.Contains(old, file) })
+		m.Files = slices.DeleteFunc(m.Files, func(file File) bool {
+			return slices.ContainsFunc(old, func(o File) bool { return o.Name == file.Name })
+		})
 		m.Files = append(m.Files, rewritten...)
 	})
 }

@@ -3,21 +3,21 @@ package backup
 import (
 	"context"
 	"time"
+
+	v1 "intentledger/api/intentledger/v1"
 )
 
-// After a page a backup rests for as long as the page took, once for each restPerWrites a second
-// that the node serves. So an idle cluster is copied at full speed, and a node that is slow to
-// answer is asked less. journal/backup.md has the measurements.
+// The node says how long to rest after each page of its store. One of 0.6.0 does not, and gets this many times the page's time.
 const (
-	restPerWrites = 250
-	mostRests     = 24
-	longestRest   = 200 * time.Millisecond
-	// The log must be read as fast as it grows, so its pages rest this many times less.
-	logHurry = 4
+	restsOfAnOldNode = 6
+	longestRest      = 200 * time.Millisecond
 )
 
-func rest(ctx context.Context, took time.Duration, writesPerS uint64) error {
-	return sleep(ctx, min(took*time.Duration(min(writesPerS/restPerWrites, mostRests)), longestRest))
+func restAfter(page *v1.ReadTasksResponse, took time.Duration) time.Duration {
+	if page.RestUs == nil && page.WritesPerS > 0 {
+		return min(restsOfAnOldNode*took, longestRest)
+	}
+	return time.Duration(page.GetRestUs()) * time.Microsecond
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -100,7 +100,7 @@ func (r *reader) next() (change, error) {
 		}
 		switch {
 		case r.tombstone:
-			r.sawErased = true
+			r.sawErased = r.sawErased || !ledger.IsTombstone(c.Facts)
 			continue
 		case ledger.IsTombstone(c.Facts):
 			r.tombstone, c.Offset = true, 0

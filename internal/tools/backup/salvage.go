@@ -165,10 +165,8 @@ func (from *source) take(record storage.FoundRecord) error {
 	case !ofHistory:
 	case piece == nil:
 		from.reached[task] = max(from.reached[task], at+uint64(record.Size))
-	case ledger.IsTombstone(piece): // Its last byte differs between replicas.
-		return from.pieces.add(facts.Change{Namespace: task.Namespace, Task: task.Name, Facts: piece[:len(piece)-1]})
 	default:
-		return from.pieces.add(facts.Change{Namespace: task.Namespace, Task: task.Name, Offset: at, Facts: piece})
+		return from.pieces.add(facts.Change{Namespace: task.Namespace, Task: task.Name, Offset: at, Facts: exported(piece)})
 	}
 	return nil
 }

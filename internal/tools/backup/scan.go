@@ -30,6 +30,7 @@ const (
 type scan struct {
 	*copier
 	reached Partition // How far the log has been read. Its Index is 0 before the first page.
+	began   uint64    // The index that it was read from.
 	log     logBuffer
 }
 
@@ -44,27 +45,33 @@ func (c *copier) scan(ctx context.Context, p Partition) (_ Partition, _ []File, 
 			}
 		}
 	}()
-	old, err := c.folder.read(p.Range)
+	if err = s.readByTime(ctx, p); errors.Is(err, errMustCompare) {
+		err = s.compare(ctx, p)
+	}
+	if err == nil {
+		err = s.log.spill(c.folder, p.Range)
+	}
+	return s.reached, s.log.files, err
+}
+
+// compare has the node read every task, beside the list of those that the folder has.
+func (s *scan) compare(ctx context.Context, p Partition) error {
+	old, err := s.folder.read(p.Range)
 	if err != nil {
-		return p, nil, err
+		return err
 	}
 	defer old.close()
-	w, err := c.folder.newFile(p.Range)
+	w, err := s.folder.newFile(p.Range)
 	if err != nil {
-		return p, nil, err
+		return err
 	}
 	defer w.discard()
-
-	if err := s.readPages(ctx, p.Index, &copiedTasks{reader: old}, w); err != nil {
-		return p, nil, err
+	if err := s.readPages(ctx, max(p.Index, s.began), &copiedTasks{reader: old}, w); err != nil {
+		return err
 	}
 	files, err := w.finish()
-	if err != nil {
-		return p, nil, err
-	}
 	s.log.files = append(s.log.files, files...)
-	err = s.log.spill(c.folder, p.Range)
-	return s.reached, s.log.files, err
+	return err
 }
 
 // readPages writes what is new in the store, which must have come at least as far as minIndex.
@@ -75,7 +82,7 @@ func (s *scan) readPages(ctx context.Context, minIndex uint64, copied *copiedTas
 		if request.Copied, request.MoreCopied, err = copied.from(request.From); err != nil {
 			return err
 		}
-		page, took, err := s.readPage(ctx, request)
+		page, rest, err := s.readPage(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -93,14 +100,14 @@ func (s *scan) readPages(ctx context.Context, minIndex uint64, copied *copiedTas
 			return nil
 		}
 		request.From = page.Next
-		if err := rest(ctx, took, page.WritesPerS); err != nil {
+		if err := sleep(ctx, rest); err != nil {
 			return err
 		}
 	}
 }
 
 // readPage returns a page of the store, once the log has been read past it under the same leader.
-func (s *scan) readPage(ctx context.Context, request *v1.ReadTasksRequest) (_ *v1.ReadTasksResponse, took time.Duration, _ error) {
+func (s *scan) readPage(ctx context.Context, request *v1.ReadTasksRequest) (_ *v1.ReadTasksResponse, rest time.Duration, _ error) {
 	for {
 		asked := time.Now()
 		page, err := call(ctx, s.cluster, s.reached.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadTasksResponse, error) {
@@ -109,14 +116,14 @@ func (s *scan) readPage(ctx context.Context, request *v1.ReadTasksRequest) (_ *v
 		if err != nil {
 			return nil, 0, err
 		}
-		took = time.Since(asked)
+		restUntil := time.Now().Add(restAfter(page, time.Since(asked)))
 		if s.reached.Index == 0 {
 			// A later page from a replica that has stored less would lack what lies between.
 			s.reached.moveTo(page.Stored, page.Stamp)
-			request.MinIndex = s.reached.Index
+			request.MinIndex, s.began = s.reached.Index, s.reached.Index
 		}
 		if err := s.readLog(ctx); err != nil || s.reached.ledBy(page.Stamp) {
-			return page, took, err
+			return page, time.Until(restUntil), err
 		}
 	}
 }
@@ -124,11 +131,15 @@ func (s *scan) readPage(ctx context.Context, request *v1.ReadTasksRequest) (_ *v
 func (s *scan) readLog(ctx context.Context) error {
 	return s.cluster.readLog(ctx, &s.reached, func(changes []change) error {
 		s.log.add(changes)
-		if s.log.bytes < scanBufferBytes {
-			return nil
-		}
-		return s.log.spill(s.folder, s.reached.Range)
+		return s.spillIfFull()
 	})
+}
+
+func (s *scan) spillIfFull() error {
+	if s.log.bytes < scanBufferBytes {
+		return nil
+	}
+	return s.log.spill(s.folder, s.reached.Range)
 }
 
 // copiedTasks describes the folder's tasks to a partition, a page at a time.
