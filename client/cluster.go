@@ -103,7 +103,7 @@ func (c *cluster) await(ctx context.Context, name string, avoid *node) (*route, 
 			r := t.find(name)
 			if l := r.pick(avoid); l != nil {
 				if leader := r.leader.Load(); leader != nil && leader != l.node {
-					leader.want(1)
+					leader.want(c.worthOfDialling(leader, l.node))
 				}
 				l.count()
 				return r, l, nil

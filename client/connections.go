@@ -179,9 +179,15 @@ func (c *cluster) dialEnded(n *node, l *link, err error) {
 
 // withLink adds a new link, as the last. But a fleet may have a few seeds for hundreds of nodes, and
 // they could not forward for it all. So in a crowd the first other member takes a seed's place as home.
+// So does a node in the leading site.
 func (c *cluster) withLink(l *link) []*link {
-	links := c.links()
-	if c.crowded.Load() && len(links) > 0 && links[0].node.named && !l.node.named {
+	t, links := c.table.Load(), c.links()
+	if len(links) == 0 {
+		return []*link{l}
+	}
+	home := links[0].node
+	leavesSeed := c.crowded.Load() && home.named && !l.node.named && !t.betterHome(home, l.node)
+	if leavesSeed || t.betterHome(l.node, home) {
 		return slices.Concat([]*link{l}, links)
 	}
 	return append(slices.Clip(links), l)

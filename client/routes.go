@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -10,13 +11,15 @@ import (
 // table is one GetRoutes answer. Only its leader hints change once it is published, and
 // nothing depends on them for more than speed: any node serves any request.
 type table struct {
-	source  *v1.GetRoutesResponse
-	routes  []route // Parallel to source.Routes.
-	members []*node
-	byID    map[uint64]*node
-	racks   map[*node]string // Of the members that are neither lost nor removed.
-	cluster *cluster
-	stale   atomic.Bool // A result named a member that is not here.
+	source      *v1.GetRoutesResponse
+	routes      []route // Parallel to source.Routes.
+	members     []*node
+	byID        map[uint64]*node
+	racks       map[*node]string // Of the members that are neither lost nor removed.
+	spansSites  bool
+	leadingSite string // It may be empty.
+	cluster     *cluster
+	stale       atomic.Bool // A result named a member that is not here.
 }
 
 // route is one partition's part of a table.
@@ -29,11 +32,12 @@ type route struct {
 // newTable needs c.mu.
 func newTable(source *v1.GetRoutesResponse, c *cluster) *table {
 	t := &table{
-		source:  source,
-		routes:  make([]route, len(source.Routes)),
-		byID:    map[uint64]*node{},
-		racks:   map[*node]string{},
-		cluster: c,
+		source:     source,
+		routes:     make([]route, len(source.Routes)),
+		byID:       map[uint64]*node{},
+		racks:      map[*node]string{},
+		cluster:    c,
+		spansSites: spansSites(source.Members),
 	}
 	oneRack := !slices.ContainsFunc(source.Members, func(m *v1.Member) bool { return m.Rack != source.Members[0].Rack })
 	for _, m := range source.Members {
@@ -41,6 +45,8 @@ func newTable(source *v1.GetRoutesResponse, c *cluster) *table {
 		t.members = append(t.members, n)
 		switch t.byID[m.Id] = n; {
 		case m.Lost || m.Removed:
+		case t.spansSites:
+			t.racks[n] = cmp.Or(m.Site, m.Rack, m.Addr)
 		case oneRack || m.Rack == "": // Each node then counts as a rack.
 			t.racks[n] = m.Addr
 		default:
@@ -60,6 +66,7 @@ func newTable(source *v1.GetRoutesResponse, c *cluster) *table {
 			r.leader.Store(n)
 		}
 	}
+	t.leadingSite = t.findLeadingSite()
 	return t
 }
 

@@ -307,5 +307,5 @@ func (s *stream) heed(msg *v1.ExchangeResponse) {
 	if l.aside.Load() {
 		c.setAside(l, false)
 	}
-	c.reportSilent(msg.Silent)
+	c.reportSilent(l.node, msg.Silent)
 }

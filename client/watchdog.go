@@ -157,9 +157,9 @@ func (l *link) leave() {
 
 // reportSilent takes a node's word that others have fallen silent. Each is sent an empty renewal,
 // so that its silence counts from now, and not from when a caller next has to wait for it.
-func (c *cluster) reportSilent(addrs []string) {
+func (c *cluster) reportSilent(reporter *node, addrs []string) {
 	for _, l := range c.links() {
-		if slices.Contains(addrs, l.node.addr) && !l.reported.Swap(true) {
+		if slices.Contains(addrs, l.node.addr) && !l.dropIfFar(reporter) && !l.reported.Swap(true) {
 			go func() { _, _ = l.exchange(l.ctx, &v1.Op{Request: &v1.Op_Renew{Renew: &v1.RenewRequest{}}}, 0) }()
 			nudge(c.reports)
 		}

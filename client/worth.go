@@ -19,6 +19,14 @@ func (c *cluster) dialPays() int32 {
 	return dialPays
 }
 
+// worthOfDialling is what one request counts for that goes to its leader through another node.
+func (c *cluster) worthOfDialling(leader, through *node) int32 {
+	if c.table.Load().betterHome(leader, through) {
+		return c.dialPays()
+	}
+	return 1
+}
+
 // want counts requests towards a dial.
 func (n *node) want(requests int32) {
 	if pays := n.cluster.dialPays(); n.demand.Load() < pays && n.demand.Add(requests) >= pays {

@@ -30,6 +30,7 @@ var commands = []command{
 	{"audit", "list who has changed keys, providers and limits", runAudit},
 	{"drain", "move a node's replicas to the other nodes", runDrain},
 	{"remove", "drain a node, and end its membership", runRemove},
+	{"lead", "name the sites that lead", runLead},
 	{"vouch", "let a node's replicas take part without their peers' word", runVouch},
 	{"release-hold", "let a restored ledger grant claims again", runReleaseHold},
 	{"version", "print the version and the level of this program", runVersion},

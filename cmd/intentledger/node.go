@@ -28,7 +28,7 @@ const fewFiles = 10 << 10
 var errStopTimeout = errors.New("the data folder was not closed in time")
 
 const nodeHelp = `Usage: intentledger node --data DIR --listen HOST:PORT [--advertise HOST:PORT]
-                         [--name N] [--rack R] [--join ADDR,...] [--certs DIR] [--memory SIZE]
+                         [--name N] [--site S] [--rack R] [--join ADDR,...] [--certs DIR] [--memory SIZE]
 
 Runs one node. Clients use PORT, and other nodes PORT+1. The same line serves a first start,
 a restart and an emptied disk. Nodes form a cluster only on intentledger init. A new node

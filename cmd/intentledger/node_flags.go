@@ -42,6 +42,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.StringVar(&o.host.Addr, "advertise", "", "`HOST:PORT` at which others reach this node (default: --listen)")
 	f.StringVar(&o.host.PeerAddr, "advertise-peer", "", "`HOST:PORT` at which nodes reach this one (default: the advertised port + 1)")
 	f.StringVar(&o.host.Name, "name", "", "the node's `NAME`, for good (default: the advertised address)")
+	f.StringVar(&o.host.Site, "site", "", "the data centre or region, `SITE`, that its rack is in (default: the rack is a site)")
 	f.StringVar(&o.host.Rack, "rack", "", "the `RACK` or zone that fails with this node")
 	f.Var(&join, "join", "other nodes' advertised addresses, `ADDR,...`; its own may be among them")
 	f.Var(&joinPeer, "join-peer", "as --join, for nodes with --advertise-peer: those addresses, `ADDR,...`")
@@ -152,7 +153,10 @@ func (o *nodeOptions) resolve(join, joinPeer []string) (err error) {
 		return fmt.Errorf("--pprof: %s is not on loopback, and profiles are served without a key", o.pprof)
 	}
 	h.Name = cmp.Or(h.Name, h.Addr)
-	return cmp.Or(checkLabel("name", h.Name), checkLabel("rack", h.Rack))
+	if strings.Contains(h.Site, ",") || h.Site != strings.TrimSpace(h.Site) {
+		return fmt.Errorf("--site: %q has a comma, or a space at one end", h.Site)
+	}
+	return cmp.Or(checkLabel("name", h.Name), checkLabel("site", h.Site), checkLabel("rack", h.Rack))
 }
 
 func checkLabel(flag, label string) error {

@@ -80,12 +80,17 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 		fmt.Fprintf(w, "Cluster %s: %d of %d partitions can serve.%s Its level is %d.\n",
 			status.Cluster, serving, len(status.Partitions), either(status.Held, " It is HELD after a restore.", ""), status.Level)
 	}
+	if len(status.LeadingSites) > 0 {
+		fmt.Fprintln(w, describeLeadingSites(status.LeadingSites))
+	}
 
-	fmt.Fprintln(w, "\nNODE\tRACK\tADDRESS\tSTATE\tHOLDS\tLEADS\tPEERS\tVERSION\tLEVEL\tSCRUB")
+	hasSites := slices.ContainsFunc(status.Nodes, func(n *v1.NodeStatus) bool { return n.Member.GetSite() != "" })
+	fmt.Fprintln(w, "\nNODE\t"+either(hasSites, "SITE\t", "")+"RACK\tADDRESS\tSTATE\tHOLDS\tLEADS\tPEERS\tVERSION\tLEVEL\tSCRUB")
 	for _, n := range status.Nodes {
 		m := n.Member
+		place := either(hasSites, cmp.Or(m.GetSite(), "-")+"\t", "") + cmp.Or(m.GetRack(), "-")
 		state := either(n.Up, "up", either(m.GetLost(), "lost", "down")) + either(m.GetDraining(), ", draining", "")
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", m.GetName(), cmp.Or(m.GetRack(), "-"), m.GetAddr(), state,
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", m.GetName(), place, m.GetAddr(), state,
 			replicasOn(status, m.GetId()), leads[m.GetId()], n.Peers,
 			cmp.Or(n.Version, "-"), either(n.Level > 0, fmt.Sprint(n.Level), "-"), describeScrub(n.Scrub))
 	}

@@ -11,6 +11,10 @@ nodes: 3
 # With false they only keep to different machines. A node's rack is recorded when it joins, for good.
 zones: true
 
+# For a Kubernetes cluster that spans three regions or more. It spreads the pods over them, and makes each region a site.
+# It needs `zones`. Without it, each zone counts as a site. See docs/sites.md.
+regions: false
+
 # For each node. It sizes its loops and its caches by these, and leaves a fifth of the memory free for peaks.
 cpus: 2
 memory: 2Gi

@@ -47,6 +47,17 @@ test("in a large cluster the worst comes first", async (t) => {
   await page.getByRole("heading", { name: "Partition 29 moving Moving to n36, n31, n32" }).waitFor();
 });
 
+test("each site shows its racks and how much it leads", async (t) => {
+  const page = await open(t, "");
+  const status = { ...largeStatus(), leadingSites: ["paris", "oslo"] };
+  status.nodes.forEach((n, i) => Object.assign(n.member, { site: i % 2 ? "paris" : "oslo" }));
+  await page.route("**/*Admin/Status", (route) => route.fulfill({ json: status }));
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await sees(page, "The sites that lead, in order: paris, oslo");
+  await page.getByRole("heading", { name: /^Site paris leads \d+ of 1,200 partitions/ }).waitFor();
+  assert.equal(await page.locator(".racks").count(), 2);
+});
+
 test("a page in use is refreshed all the same, and stays as its user left it", async (t) => {
   const page = await open(t, "");
   const status = largeStatus();

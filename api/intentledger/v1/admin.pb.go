@@ -300,6 +300,7 @@ type StatusResponse struct {
 	Warnings      []string               `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Level         uint32                 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"` // The cluster's. It rises once every member knows a higher one.
 	Held          bool                   `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`   // Some partition is held, or is being restored.
+	LeadingSites  []string               `protobuf:"bytes,150,rep,name=leading_sites,json=leadingSites,proto3" json:"leading_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +396,13 @@ func (x *StatusResponse) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *StatusResponse) GetLeadingSites() []string {
+	if x != nil {
+		return x.LeadingSites
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -1954,7 +1962,7 @@ var File_intentledger_v1_admin_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"c\n" +
+	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\"c\n" +
 	"\vInitRequest\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
@@ -1968,7 +1976,7 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\x0f\n" +
-	"\rStatusRequest\"\xfe\x02\n" +
+	"\rStatusRequest\"\xa4\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x121\n" +
@@ -1980,7 +1988,8 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\tproviders\x18\x06 \x03(\v2\x1f.intentledger.v1.ProviderStatusR\tproviders\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12\x14\n" +
 	"\x05level\x18\b \x01(\rR\x05level\x12\x12\n" +
-	"\x04held\x18\t \x01(\bR\x04held\"\xf8\x01\n" +
+	"\x04held\x18\t \x01(\bR\x04held\x12$\n" +
+	"\rleading_sites\x18\x96\x01 \x03(\tR\fleadingSites\"\xf8\x01\n" +
 	"\n" +
 	"NodeStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x06member\x12\x0e\n" +
@@ -2101,14 +2110,15 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\vROLE_READER\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_AGENT\x10\x02\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x032\xc4\a\n" +
+	"\rROLE_OPERATOR\x10\x032\xaa\b\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1c.intentledger.v1.InitRequest\x1a\x1d.intentledger.v1.InitResponse\x12I\n" +
 	"\x06Status\x12\x1e.intentledger.v1.StatusRequest\x1a\x1f.intentledger.v1.StatusResponse\x12F\n" +
 	"\x05Vouch\x12\x1d.intentledger.v1.VouchRequest\x1a\x1e.intentledger.v1.VouchResponse\x12X\n" +
 	"\vReleaseHold\x12#.intentledger.v1.ReleaseHoldRequest\x1a$.intentledger.v1.ReleaseHoldResponse\x12F\n" +
 	"\x05Drain\x12\x1d.intentledger.v1.DrainRequest\x1a\x1e.intentledger.v1.DrainResponse\x12I\n" +
-	"\x06Remove\x12\x1e.intentledger.v1.RemoveRequest\x1a\x1f.intentledger.v1.RemoveResponse\x12R\n" +
+	"\x06Remove\x12\x1e.intentledger.v1.RemoveRequest\x1a\x1f.intentledger.v1.RemoveResponse\x12d\n" +
+	"\x0fSetLeadingSites\x12'.intentledger.v1.SetLeadingSitesRequest\x1a(.intentledger.v1.SetLeadingSitesResponse\x12R\n" +
 	"\tCreateKey\x12!.intentledger.v1.CreateKeyRequest\x1a\".intentledger.v1.CreateKeyResponse\x12R\n" +
 	"\tNarrowKey\x12!.intentledger.v1.NarrowKeyRequest\x1a\".intentledger.v1.NarrowKeyResponse\x12R\n" +
 	"\tRevokeKey\x12!.intentledger.v1.RevokeKeyRequest\x1a\".intentledger.v1.RevokeKeyResponse\x12U\n" +
@@ -2132,42 +2142,44 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_intentledger_v1_admin_proto_goTypes = []any{
-	(HoldState)(0),              // 0: intentledger.v1.HoldState
-	(Role)(0),                   // 1: intentledger.v1.Role
-	(*InitRequest)(nil),         // 2: intentledger.v1.InitRequest
-	(*InitResponse)(nil),        // 3: intentledger.v1.InitResponse
-	(*StatusRequest)(nil),       // 4: intentledger.v1.StatusRequest
-	(*StatusResponse)(nil),      // 5: intentledger.v1.StatusResponse
-	(*NodeStatus)(nil),          // 6: intentledger.v1.NodeStatus
-	(*JobStatus)(nil),           // 7: intentledger.v1.JobStatus
-	(*ScrubStatus)(nil),         // 8: intentledger.v1.ScrubStatus
-	(*PartitionStatus)(nil),     // 9: intentledger.v1.PartitionStatus
-	(*ReplicaStatus)(nil),       // 10: intentledger.v1.ReplicaStatus
-	(*ProviderStatus)(nil),      // 11: intentledger.v1.ProviderStatus
-	(*VouchRequest)(nil),        // 12: intentledger.v1.VouchRequest
-	(*VouchResponse)(nil),       // 13: intentledger.v1.VouchResponse
-	(*ReleaseHoldRequest)(nil),  // 14: intentledger.v1.ReleaseHoldRequest
-	(*ReleaseHoldResponse)(nil), // 15: intentledger.v1.ReleaseHoldResponse
-	(*HoldID)(nil),              // 16: intentledger.v1.HoldID
-	(*DrainRequest)(nil),        // 17: intentledger.v1.DrainRequest
-	(*DrainResponse)(nil),       // 18: intentledger.v1.DrainResponse
-	(*RemoveRequest)(nil),       // 19: intentledger.v1.RemoveRequest
-	(*RemoveResponse)(nil),      // 20: intentledger.v1.RemoveResponse
-	(*Key)(nil),                 // 21: intentledger.v1.Key
-	(*CreateKeyRequest)(nil),    // 22: intentledger.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),   // 23: intentledger.v1.CreateKeyResponse
-	(*NarrowKeyRequest)(nil),    // 24: intentledger.v1.NarrowKeyRequest
-	(*NarrowKeyResponse)(nil),   // 25: intentledger.v1.NarrowKeyResponse
-	(*RevokeKeyRequest)(nil),    // 26: intentledger.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil),   // 27: intentledger.v1.RevokeKeyResponse
-	(*ConfirmKeyRequest)(nil),   // 28: intentledger.v1.ConfirmKeyRequest
-	(*ConfirmKeyResponse)(nil),  // 29: intentledger.v1.ConfirmKeyResponse
-	(*ListKeysRequest)(nil),     // 30: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),    // 31: intentledger.v1.ListKeysResponse
-	(*Member)(nil),              // 32: intentledger.v1.Member
-	(*Scope)(nil),               // 33: intentledger.v1.Scope
-	(*ListAuditRequest)(nil),    // 34: intentledger.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),   // 35: intentledger.v1.ListAuditResponse
+	(HoldState)(0),                  // 0: intentledger.v1.HoldState
+	(Role)(0),                       // 1: intentledger.v1.Role
+	(*InitRequest)(nil),             // 2: intentledger.v1.InitRequest
+	(*InitResponse)(nil),            // 3: intentledger.v1.InitResponse
+	(*StatusRequest)(nil),           // 4: intentledger.v1.StatusRequest
+	(*StatusResponse)(nil),          // 5: intentledger.v1.StatusResponse
+	(*NodeStatus)(nil),              // 6: intentledger.v1.NodeStatus
+	(*JobStatus)(nil),               // 7: intentledger.v1.JobStatus
+	(*ScrubStatus)(nil),             // 8: intentledger.v1.ScrubStatus
+	(*PartitionStatus)(nil),         // 9: intentledger.v1.PartitionStatus
+	(*ReplicaStatus)(nil),           // 10: intentledger.v1.ReplicaStatus
+	(*ProviderStatus)(nil),          // 11: intentledger.v1.ProviderStatus
+	(*VouchRequest)(nil),            // 12: intentledger.v1.VouchRequest
+	(*VouchResponse)(nil),           // 13: intentledger.v1.VouchResponse
+	(*ReleaseHoldRequest)(nil),      // 14: intentledger.v1.ReleaseHoldRequest
+	(*ReleaseHoldResponse)(nil),     // 15: intentledger.v1.ReleaseHoldResponse
+	(*HoldID)(nil),                  // 16: intentledger.v1.HoldID
+	(*DrainRequest)(nil),            // 17: intentledger.v1.DrainRequest
+	(*DrainResponse)(nil),           // 18: intentledger.v1.DrainResponse
+	(*RemoveRequest)(nil),           // 19: intentledger.v1.RemoveRequest
+	(*RemoveResponse)(nil),          // 20: intentledger.v1.RemoveResponse
+	(*Key)(nil),                     // 21: intentledger.v1.Key
+	(*CreateKeyRequest)(nil),        // 22: intentledger.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),       // 23: intentledger.v1.CreateKeyResponse
+	(*NarrowKeyRequest)(nil),        // 24: intentledger.v1.NarrowKeyRequest
+	(*NarrowKeyResponse)(nil),       // 25: intentledger.v1.NarrowKeyResponse
+	(*RevokeKeyRequest)(nil),        // 26: intentledger.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil),       // 27: intentledger.v1.RevokeKeyResponse
+	(*ConfirmKeyRequest)(nil),       // 28: intentledger.v1.ConfirmKeyRequest
+	(*ConfirmKeyResponse)(nil),      // 29: intentledger.v1.ConfirmKeyResponse
+	(*ListKeysRequest)(nil),         // 30: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 31: intentledger.v1.ListKeysResponse
+	(*Member)(nil),                  // 32: intentledger.v1.Member
+	(*Scope)(nil),                   // 33: intentledger.v1.Scope
+	(*SetLeadingSitesRequest)(nil),  // 34: intentledger.v1.SetLeadingSitesRequest
+	(*ListAuditRequest)(nil),        // 35: intentledger.v1.ListAuditRequest
+	(*SetLeadingSitesResponse)(nil), // 36: intentledger.v1.SetLeadingSitesResponse
+	(*ListAuditResponse)(nil),       // 37: intentledger.v1.ListAuditResponse
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
 	32, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
@@ -2197,26 +2209,28 @@ var file_intentledger_v1_admin_proto_depIdxs = []int32{
 	14, // 24: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
 	17, // 25: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
 	19, // 26: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	22, // 27: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	24, // 28: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
-	26, // 29: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	28, // 30: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
-	30, // 31: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	34, // 32: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
-	3,  // 33: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	5,  // 34: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	13, // 35: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	15, // 36: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
-	18, // 37: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	20, // 38: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	23, // 39: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	25, // 40: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
-	27, // 41: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	29, // 42: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
-	31, // 43: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	35, // 44: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
-	33, // [33:45] is the sub-list for method output_type
-	21, // [21:33] is the sub-list for method input_type
+	34, // 27: intentledger.v1.Admin.SetLeadingSites:input_type -> intentledger.v1.SetLeadingSitesRequest
+	22, // 28: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	24, // 29: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
+	26, // 30: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	28, // 31: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
+	30, // 32: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	35, // 33: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
+	3,  // 34: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 35: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	13, // 36: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	15, // 37: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	18, // 38: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	20, // 39: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	36, // 40: intentledger.v1.Admin.SetLeadingSites:output_type -> intentledger.v1.SetLeadingSitesResponse
+	23, // 41: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	25, // 42: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
+	27, // 43: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	29, // 44: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
+	31, // 45: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	37, // 46: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -2228,6 +2242,7 @@ func file_intentledger_v1_admin_proto_init() {
 		return
 	}
 	file_intentledger_v1_rights_proto_init()
+	file_intentledger_v1_sites_proto_init()
 	file_intentledger_v1_stream_proto_init()
 	file_intentledger_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	file_intentledger_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}

@@ -1287,6 +1287,7 @@ type Member struct {
 	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`                // It is giving up its replicas, and takes no more.
 	Lost          bool                   `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`                        // It has been silent for so long that its replicas are rebuilt elsewhere.
 	Removed       bool                   `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
+	Site          string                 `protobuf:"bytes,150,opt,name=site,proto3" json:"site,omitempty"` // If it is empty, the rack counts as the site.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1375,6 +1376,13 @@ func (x *Member) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *Member) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // A partition holds the tasks, and hands out the chores of the providers, whose
@@ -1546,7 +1554,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"generation\x18P \x01(\x04R\n" +
-	"generation\"\xbb\x01\n" +
+	"generation\"\xd0\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1555,7 +1563,8 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\tpeer_addr\x18\x05 \x01(\tR\bpeerAddr\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x12\n" +
 	"\x04lost\x18\a \x01(\bR\x04lost\x12\x18\n" +
-	"\aremoved\x18\b \x01(\bR\aremoved\"x\n" +
+	"\aremoved\x18\b \x01(\bR\aremoved\x12\x13\n" +
+	"\x04site\x18\x96\x01 \x01(\tR\x04site\"x\n" +
 	"\x05Route\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n" +
 	"\n" +

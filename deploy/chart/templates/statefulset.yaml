@@ -1,6 +1,9 @@
 {{- if and .Values.zones (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
 {{- fail "zones: Kubernetes tells a pod its zone only from 1.35 on. Upgrade it, or set zones=false" }}
 {{- end }}
+{{- if and .Values.regions (not .Values.zones) }}
+{{- fail "regions: it needs zones=true" }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -35,9 +38,9 @@ spec:
                 matchLabels: {{- include "intentledger.labels" . | nindent 18 }}
       {{- if .Values.zones }}
       topologySpreadConstraints:
-        # At most a third of the pods in a zone. With more minDomains than there can be zones, maxSkew is a plain
+        # At most a third of the pods in a zone, or region. With more minDomains than there can be zones, maxSkew is a plain
         # limit. Measured against the emptiest zone, it would keep a pod from its volume while another zone is down.
-        - topologyKey: topology.kubernetes.io/zone
+        - topologyKey: topology.kubernetes.io/{{ if .Values.regions }}region{{ else }}zone{{ end }}
           minDomains: 1000
           maxSkew: {{ div (add .Values.nodes 2) 3 }}
           whenUnsatisfiable: DoNotSchedule
@@ -72,6 +75,9 @@ spec:
             {{- if .Values.zones }}
             - --rack=$(ZONE)
             {{- end }}
+            {{- if .Values.regions }}
+            - --site=$(REGION)
+            {{- end }}
             - --log-format=json
             {{- range .Values.extraArgs }}
             - {{ quote . }}
@@ -82,6 +88,10 @@ spec:
             {{- if .Values.zones }}
             - name: ZONE
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
+            {{- end }}
+            {{- if .Values.regions }}
+            - name: REGION
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/region']" } }
             {{- end }}
             # There is no CPU limit, since a throttled node misses heartbeats. Go would then count the machine's cores.
             - name: GOMAXPROCS

@@ -77,7 +77,7 @@ func (w *world) addMachine(join ...string) {
 		w: w, join: join, disk: memdisk.New(w.Uint64()), tuning: w.drawTuning(), rate: 1, wallMs: w.Int64N(100),
 		pieceOfWork: w.drawPieceOfWork(),
 		eraseWithin: pick(w.dice, 0, time.Second),
-		member:      &v1.Member{Name: nodeName(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
+		member:      &v1.Member{Name: nodeName(i), Site: w.siteOf(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
 	}
 	if w.crowded {
 		m.tuning.Sched.Backlog = pick(w.dice, 1, 4, 16)

@@ -36,6 +36,9 @@ type link struct {
 	bytesPerS int
 	freeAt    time.Duration // when the data so far will have crossed
 
+	losses  int  // faults that make it lose packets
+	metered bool // it has had one
+
 	divertedTo *machine // a double, which gets what is sent over this link
 }
 
@@ -84,6 +87,9 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	}
 	to = cmp.Or(w.link(from.machine, to).divertedTo, to.misaddressedTo, to)
 	l := w.link(from.machine, to)
+	if l.metered && l.cuts == 0 {
+		w.meter(from, addr, l)
+	}
 	switch {
 	case l.cuts > 0:
 	case l.bytesPerS > 0:

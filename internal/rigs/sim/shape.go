@@ -16,6 +16,7 @@ import (
 // few that strike often find more than all of them at once, which only stop the cluster.
 type shape struct {
 	nodes, racks, replicas, partitions int
+	sites                              int // 0 unless the nodes name theirs
 	namespace                          string
 	logOptions                         storage.Options
 	// Typical times for a packet, a sync, and the loop to notice an event.

@@ -97,6 +97,9 @@ func Run(seed uint64, o Options) Result {
 		if seed%10 == 3 {
 			a.epilogue = (*actor).stageHalfMovedDisk
 		}
+		if w.sites > 0 {
+			a.spawn("sites", (*actor).troubleSites)
+		}
 		if w.crowded {
 			a.spawn("crowds", (*actor).sendCrowds)
 		}

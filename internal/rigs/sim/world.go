@@ -52,6 +52,9 @@ func newWorld(seed uint64, o Options) *world {
 	if hasStays(seed) {
 		w.shapeForStays()
 	}
+	if hasSites(seed) {
+		w.sites = 3
+	}
 	if o.Length != 0 {
 		w.length = o.Length
 	}

@@ -91,7 +91,7 @@ type Budget = { name: string; currency?: string; limit?: string; reserved?: stri
 type Provider = { name: string; lateCallBoundMs?: number; needsToken?: boolean; version?: string };
 type ProviderStatus = { namespace: string; name: string; queued?: string; batchesOut?: string; limit?: string };
 type NodeStatus = {
-  member: { id?: string; name: string; rack?: string; addr: string; draining?: boolean; lost?: boolean };
+  member: { id?: string; name: string; site?: string; rack?: string; addr: string; draining?: boolean; lost?: boolean };
   up?: boolean;
   version?: string;
   level?: number;
@@ -105,6 +105,7 @@ type ClusterStatus = {
   partitions?: PartitionStatus[];
   directory?: PartitionStatus;
   providers?: ProviderStatus[];
+  leadingSites?: string[];
   warnings?: string[];
   level?: number;
 };

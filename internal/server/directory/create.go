@@ -51,7 +51,7 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 func First(d *wire.Directory) *wire.Directory {
 	var founders []*v1.Member
 	for _, m := range d.Members[:len(d.Founders)] {
-		founders = append(founders, &v1.Member{Name: m.Name, Rack: m.Rack, Addr: m.Addr, PeerAddr: m.PeerAddr})
+		founders = append(founders, &v1.Member{Name: m.Name, Site: m.Site, Rack: m.Rack, Addr: m.Addr, PeerAddr: m.PeerAddr})
 	}
 	first := Create(d.Cluster, founders, len(d.Placements)-1, len(d.Placements[Group].Target))
 	first.Founders, first.RestoredFrom = d.Founders, d.RestoredFrom
@@ -70,28 +70,34 @@ func CheckShape(partitions, replicas uint32) error {
 	return nil
 }
 
-// interleave orders members so that each rack is spread evenly around a ring.
+// interleave orders members so that each site is spread evenly around a ring, and each rack among its site's places.
 func interleave(members []*v1.Member) []*v1.Member {
-	size, seen, place := map[string]int{}, map[string]int{}, map[uint64]float64{}
+	byRack := spread(members, func(m *v1.Member) string { return m.Site + "/" + m.Rack })
+	return spread(byRack, func(m *v1.Member) string { return placeOf(m).site })
+}
+
+// spread keeps the order of the members that have one label.
+func spread(members []*v1.Member, label func(*v1.Member) string) []*v1.Member {
+	size, seen, at := map[string]int{}, map[string]int{}, map[uint64]float64{}
 	for _, m := range members {
-		size[m.Rack]++
+		size[label(m)]++
 	}
 	for _, m := range members {
-		place[m.Id] = (float64(seen[m.Rack]) + 0.5) / float64(size[m.Rack])
-		seen[m.Rack]++
+		at[m.Id] = (float64(seen[label(m)]) + 0.5) / float64(size[label(m)])
+		seen[label(m)]++
 	}
 	return slices.SortedStableFunc(slices.Values(members), func(a, b *v1.Member) int {
-		return cmp.Or(cmp.Compare(place[a.Id], place[b.Id]), cmp.Compare(a.Rack, b.Rack))
+		return cmp.Or(cmp.Compare(at[a.Id], at[b.Id]), cmp.Compare(label(a), label(b)))
 	})
 }
 
-// copysets returns a copyset that starts at each member. If the racks allow, the ring is cut into
+// copysets returns a copyset that starts at each member. If the sites allow, the ring is cut into
 // rings as small as a group, and the last takes what is left over. A node then shares all its
 // groups, and so its packets and syncs, with the same few peers.
 func copysets(ring []*v1.Member, n int) (sets [][]uint64) {
 	rings := slices.Collect(slices.Chunk(ring, n))[:len(ring)/n]
 	rings[len(rings)-1] = ring[(len(rings)-1)*n:]
-	if slices.ContainsFunc(rings, sharesRack) {
+	if slices.ContainsFunc(rings, sharesSite) {
 		rings = [][]*v1.Member{ring}
 	}
 	for _, ring := range rings {
@@ -102,26 +108,30 @@ func copysets(ring []*v1.Member, n int) (sets [][]uint64) {
 	return sets
 }
 
-func sharesRack(members []*v1.Member) bool {
-	racks := map[string]bool{}
+func sharesSite(members []*v1.Member) bool {
+	sites := map[string]bool{}
 	for _, m := range members {
-		racks[m.Rack] = true
+		sites[placeOf(m).site] = true
 	}
-	return len(racks) < len(members)
+	return len(sites) < len(members)
 }
 
-// copyset takes the nearest n members from a place on the ring, with as few in one rack as
-// there can be. A node's Raft peers are thus its neighbours, however large the cluster.
-func copyset(ring []*v1.Member, start, n int) []uint64 {
-	var set []uint64
-	inRack := map[string]int{}
-	for most := 1; len(set) < n; most++ {
-		for i := 0; i < len(ring) && len(set) < n; i++ {
-			if m := ring[(start+i)%len(ring)]; inRack[m.Rack] < most && !slices.Contains(set, m.Id) {
-				inRack[m.Rack]++
-				set = append(set, m.Id)
+// copyset takes the nearest n members from a place on the ring, with as few in one site, and then in one
+// rack, as there can be. A node's Raft peers are thus its neighbours, however large the cluster.
+func copyset(ring []*v1.Member, start, n int) (set []uint64) {
+	var taken []place
+	for len(set) < n {
+		var best *v1.Member
+		for i, least := 0, math.MaxInt; i < len(ring) && least > 0; i++ {
+			m, crowd := ring[(start+i)%len(ring)], 0
+			for _, other := range taken {
+				crowd += closeness(placeOf(m), other)
+			}
+			if crowd < least && !slices.Contains(set, m.Id) {
+				best, least = m, crowd
 			}
 		}
+		set, taken = append(set, best.Id), append(taken, placeOf(best))
 	}
 	return set
 }

@@ -254,6 +254,10 @@ func (d draft) change(c *wire.Command) *v1.Result {
 		return drain(d.Directory, kind.Drain)
 	case *wire.Command_Remove:
 		return remove(d.Directory, kind.Remove)
+	case *wire.Command_SetLeadingSites:
+		return setLeadingSites(d.Directory, kind.SetLeadingSites.Sites)
+	case *wire.Command_Locate:
+		d.Members[kind.Locate.Id-1].Site = kind.Locate.Site
 	case *wire.Command_Sighting:
 		d.Members[kind.Sighting.Member-1].Lost = kind.Sighting.Lost
 	case *wire.Command_Replan:
@@ -302,6 +306,8 @@ func (m *Machine) isAboutStranger(c *wire.Command) bool {
 	switch kind := c.Kind.(type) {
 	case *wire.Command_Sighting:
 		return noMember(kind.Sighting.Member)
+	case *wire.Command_Locate:
+		return noMember(kind.Locate.Id)
 	case *wire.Command_FirstKey:
 		return noMember(kind.FirstKey.Member)
 	case *wire.Command_Settled:

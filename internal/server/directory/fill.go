@@ -5,7 +5,7 @@ import "slices"
 // fill lets each node that is below the mean choose its groups, from nodes above it, so
 // that it settles in one neighbourhood. Groups that chose nodes would scatter its peers.
 func (p *planner) fill() {
-	if slices.ContainsFunc(p.targets, func(target []uint64) bool { return crowding(p.d, target) > max(len(target)/2, 1) }) {
+	if slices.ContainsFunc(p.targets, func(target []uint64) bool { return crowding(p.d, target, sameSite+sameRack) > max(len(target)/2, 1) }) {
 		return // The moves that end the crowding come first, and fill nodes as well.
 	}
 	mean := (len(p.targets) - 1) * len(p.targets[Group]) / max(len(p.usable), 1)
@@ -52,7 +52,7 @@ func (p *planner) nearestSurplus(id uint64, mean int, held [][]int) (best int, o
 }
 
 // surplus finds a member above the mean that a node could replace in a partition, and share its
-// rack with no other replica. It returns 0 if there is none.
+// rack with no other replica, and its site with no more. It returns 0 if there is none.
 func (p *planner) surplus(group int, id uint64, mean int) (old uint64, fewest int) {
 	if group == 0 || p.busy[group] {
 		return 0, 0
@@ -68,7 +68,7 @@ func (p *planner) surplus(group int, id uint64, mean int) (old uint64, fewest in
 				rest, fits = append(rest, other), fits && p.rack[other] != p.rack[id] && usable(p.member(other))
 			}
 		}
-		if !fits {
+		if !fits || p.closeness(id, rest) > p.closeness(from, rest) {
 			continue
 		}
 		if strangers := p.strangers(id, rest); old == 0 || strangers < fewest {

@@ -121,13 +121,17 @@ func (m *Map) Warnings() []string {
 	if len(m.Placements[Group].Target) == 1 {
 		return []string{"each partition has one replica, so the loss of a disk loses data"}
 	}
-	racks := map[string]bool{}
+	return append(m.rackWarnings(), m.siteWarnings()...)
+}
+
+func (m *Map) rackWarnings() []string {
+	racks := map[place]bool{}
 	for _, member := range m.Present() {
-		racks[member.Rack] = true
+		racks[placeOf(member)] = true
 	}
 	var exposed, paired int
 	for _, p := range m.Placements {
-		switch most := crowding(m.Directory, p.Target); {
+		switch most := crowding(m.Directory, p.Target, sameSite+sameRack); {
 		case most > len(p.Target)/2:
 			exposed++
 		case most > 1 && len(racks) >= len(p.Target):
@@ -141,23 +145,6 @@ func (m *Map) Warnings() []string {
 		return []string{fmt.Sprintf("%d of %d Raft groups have two replicas in one rack, and would stop with it and one more", paired, m.Groups())}
 	}
 	return nil
-}
-
-// crowding is the most members of a set that share a rack.
-func crowding(d *wire.Directory, set []uint64) (most int) {
-	for _, id := range set {
-		most = max(most, inRack(d, set, d.Members[id-1].Rack))
-	}
-	return most
-}
-
-func inRack(d *wire.Directory, set []uint64, rack string) (count int) {
-	for _, id := range set {
-		if d.Members[id-1].Rack == rack {
-			count++
-		}
-	}
-	return count
 }
 
 // Catalog returns what a backup holds of the directory.

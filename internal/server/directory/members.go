@@ -42,7 +42,7 @@ func Predecessor(d *wire.Directory, name string) uint64 {
 func join(d *wire.Directory, node *v1.Member) {
 	if CheckNewcomer(d, node) == nil && node.Id == Predecessor(d, node.Name) {
 		d.Members = append(d.Members, &v1.Member{
-			Id: uint64(len(d.Members)) + 1, Name: node.Name, Rack: node.Rack, Addr: node.Addr, PeerAddr: node.PeerAddr,
+			Id: uint64(len(d.Members)) + 1, Name: node.Name, Site: node.Site, Rack: node.Rack, Addr: node.Addr, PeerAddr: node.PeerAddr,
 		})
 	}
 }

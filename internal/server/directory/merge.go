@@ -14,6 +14,9 @@ import (
 func (d draft) merge(c *wire.Directory, newer bool) {
 	d.Level = max(d.Level, c.Level)
 	d.mergeMembers(c.Members, newer)
+	if newer {
+		d.LeadingSites = c.LeadingSites
+	}
 	for group, p := range c.Placements {
 		if own := d.Placements[group]; p.Plan > own.Plan || newer && p.Plan == own.Plan && p.Settled >= own.Settled {
 			d.Placements[group] = p.CloneVT()

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -19,21 +20,22 @@ func usable(m *v1.Member) bool { return !m.Draining && !m.Lost && !m.Removed }
 
 // planner works on a copy of the targets. Its slices are indexed by member id.
 type planner struct {
-	d       *wire.Directory
-	targets [][]uint64
-	busy    []bool // by group: moving, or changed in this round
-	load    []int  // replicas of partitions; the directory weighs little
-	joining []int  // groups on the move
-	peers   []map[uint64]int
-	rack    []int    // numbered, since the inner loops compare racks
-	usable  []uint64 // may be given replicas
-	perRack []uint64 // one usable node of each rack
-	filling bool     // a node below the mean is on its way up
+	d          *wire.Directory
+	targets    [][]uint64
+	busy       []bool // by group: moving, or changed in this round
+	load       []int  // replicas of partitions; the directory weighs little
+	joining    []int  // groups on the move
+	peers      []map[uint64]int
+	rack, site []int // numbered, since the inner loops compare them
+	siteRank   []int
+	usable     []uint64 // may be given replicas
+	perRack    []uint64 // one usable node of each rack
+	filling    bool     // a node below the mean is on its way up
 }
 
 // Plan returns the next targets to set, most urgent first: replicas leave nodes that are
-// lost or draining; then racks that hold too many of a group; then the fullest nodes. Once
-// nothing moves, leaders are evened out. It returns none when the cluster is in order.
+// lost or draining; then sites and racks that hold too many of a group; then the fullest nodes. Once
+// nothing moves, leaders are evened out within the leading site. It returns none when the cluster is in order.
 // Absent members keep what they hold, but are given nothing, and moves to them go elsewhere.
 // The moves of stalled groups keep no other from starting.
 func Plan(d *wire.Directory, stalled map[uint32]Stall, absent ...uint64) []*wire.Target {
@@ -46,6 +48,7 @@ func Plan(d *wire.Directory, stalled map[uint32]Stall, absent ...uint64) []*wire
 	if !p.filling {
 		p.balance()
 	}
+	p.preferSites()
 	if !slices.Contains(p.busy, true) {
 		for chains := 0; chains < maxChains && p.balanceLeaders(); chains++ {
 		}
@@ -62,14 +65,15 @@ func Plan(d *wire.Directory, stalled map[uint32]Stall, absent ...uint64) []*wire
 func newPlanner(d *wire.Directory, absent ...uint64) *planner {
 	size := len(d.Members) + 1
 	p := &planner{d: d, load: make([]int, size), joining: make([]int, size), peers: make([]map[uint64]int, size)}
-	p.rack = make([]int, size)
-	racks := map[string]int{}
+	p.rack, p.site, p.siteRank = make([]int, size), make([]int, size), make([]int, size)
+	racks, sites := map[place]int{}, map[string]int{}
 	for _, m := range d.Members {
-		racks[m.Rack] = cmp.Or(racks[m.Rack], len(racks)+1)
-		p.peers[m.Id], p.rack[m.Id] = map[uint64]int{}, racks[m.Rack]
+		at := placeOf(m)
+		racks[at], sites[at.site] = cmp.Or(racks[at], len(racks)+1), cmp.Or(sites[at.site], len(sites)+1)
+		p.peers[m.Id], p.rack[m.Id], p.site[m.Id], p.siteRank[m.Id] = map[uint64]int{}, racks[at], sites[at.site], SiteRank(d, m.Id)
 		if usable(m) && !slices.Contains(absent, m.Id) {
 			p.usable = append(p.usable, m.Id)
-			if p.rackmates(m.Id, p.perRack) == 0 {
+			if !p.sharesRack(m.Id, p.perRack) {
 				p.perRack = append(p.perRack, m.Id)
 			}
 		}
@@ -96,26 +100,26 @@ func (p *planner) count(group, by int) {
 func (p *planner) member(id uint64) *v1.Member { return p.d.Members[id-1] }
 
 // replacement picks the node to take a member's place in a group, or returns 0. It must
-// leave no more of the group in its rack than the best node could, even one that is too
+// be no closer to the rest of the group than the best node would, even one that is too
 // busy for now, and must hold at most maxLoad replicas. The emptiest wins, and then the one
 // that needs the fewest new peers, which keeps every node's peers few.
 func (p *planner) replacement(group int, old uint64, maxLoad int) (best uint64, crowd int) {
-	rest := slices.DeleteFunc(slices.Clone(p.targets[group]), func(id uint64) bool { return id == old })
+	rest := p.without(group, old)
 	friends := make([]uint8, len(p.load)) // how many of the rest a node has as peers
 	for _, other := range rest {
 		for id, groups := range p.peers[other] {
 			friends[id] += uint8(min(groups, 1))
 		}
 	}
-	emptiest := p.fewestInARack(rest)
-	crowd = len(rest) + 2
+	emptiest := p.leastCloseness(rest)
+	crowd = math.MaxInt
 	for _, id := range p.usable {
 		free := p.load[id] <= maxLoad && p.joining[id] < maxMoves
 		better := free && (best == 0 || p.load[id] < p.load[best] || p.load[id] == p.load[best] && friends[id] > friends[best])
-		if !better && crowd == emptiest+1 || id == old || slices.Contains(rest, id) {
+		if !better && crowd == emptiest || id == old || slices.Contains(rest, id) {
 			continue
 		}
-		switch shared := p.rackmates(id, rest) + 1; {
+		switch shared := p.closeness(id, rest); {
 		case shared == crowd && better, shared < crowd && free:
 			best, crowd = id, shared
 		case shared < crowd:
@@ -125,25 +129,41 @@ func (p *planner) replacement(group int, old uint64, maxLoad int) (best uint64, 
 	return best, crowd
 }
 
-// rackmates counts those of a set that are in a node's rack.
-func (p *planner) rackmates(id uint64, set []uint64) (count int) {
+// closeness adds up that of a node to each of the others in a set.
+func (p *planner) closeness(id uint64, set []uint64) (sum int) {
 	for _, other := range set {
-		if p.rack[other] == p.rack[id] {
-			count++
+		switch {
+		case other == id:
+		case p.rack[other] == p.rack[id]:
+			sum += sameSite + sameRack
+		case p.site[other] == p.site[id]:
+			sum += sameSite
 		}
 	}
-	return count
+	return sum
 }
 
-// fewestInARack is the least number of a set's members that any usable rack holds.
-func (p *planner) fewestInARack(set []uint64) int {
-	fewest := len(set)
+func (p *planner) sharesRack(id uint64, set []uint64) bool {
+	return slices.ContainsFunc(set, func(other uint64) bool { return p.rack[other] == p.rack[id] })
+}
+
+// leastCloseness is the least to a set that a further node in any usable rack would have.
+func (p *planner) leastCloseness(set []uint64) int {
+	least := math.MaxInt
 	for _, id := range p.perRack {
-		if fewest = min(fewest, p.rackmates(id, set)); fewest == 0 {
+		sum := p.closeness(id, set)
+		if slices.Contains(set, id) { // It stands for its rack.
+			sum += sameSite + sameRack
+		}
+		if least = min(least, sum); least == 0 {
 			break
 		}
 	}
-	return fewest
+	return least
+}
+
+func (p *planner) without(group int, member uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(p.targets[group]), func(id uint64) bool { return id == member })
 }
 
 // strangers counts the new peers that a node would have beside others.
@@ -218,11 +238,10 @@ func (p *planner) balance() {
 		fullest := slices.Clone(target)
 		slices.Reverse(fullest)
 		slices.SortStableFunc(fullest, func(a, b uint64) int { return cmp.Compare(p.load[b], p.load[a]) })
-		emptiest := p.fewestInARack(target)
 		for _, old := range fullest {
-			shared := p.rackmates(old, target)
+			shared := p.closeness(old, target)
 			var fresh uint64
-			if shared > emptiest+1 {
+			if shared > 0 && shared > p.leastCloseness(p.without(group, old)) {
 				if id, crowd := p.replacement(group, old, len(p.targets)); crowd < shared {
 					fresh = id
 				}
@@ -258,7 +277,7 @@ func (p *planner) balanceLeaders() bool {
 		for queue := []uint64{start}; len(queue) > 0; queue = queue[1:] {
 			for _, group := range leads[queue[0]] {
 				for _, id := range p.targets[group] {
-					if _, seen := reachedBy[id]; seen || !usable(p.member(id)) {
+					if _, seen := reachedBy[id]; seen || !usable(p.member(id)) || p.siteRank[id] != p.siteRank[start] {
 						continue
 					}
 					reachedBy[id], queue = group, append(queue, id)

@@ -155,7 +155,7 @@ func TestANewRackEndsCrowding(t *testing.T) {
 func wantOneInEachRack(t *testing.T, d *wire.Directory) {
 	t.Helper()
 	for group, p := range d.Placements {
-		if most := crowding(d, p.Target); most > 1 {
+		if most := crowding(d, p.Target, sameSite+sameRack); most > 1 {
 			t.Errorf("%s has %d replicas in one rack", GroupName(uint32(group)), most)
 		}
 	}

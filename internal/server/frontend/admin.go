@@ -81,3 +81,15 @@ func (a adminService) Remove(ctx context.Context, r *v1.RemoveRequest) (*v1.Remo
 	a.s.log.Info("removed a node", "node", r.Node, "by", requestOf(ctx).who.key.Name)
 	return &v1.RemoveResponse{}, nil
 }
+
+func (a adminService) SetLeadingSites(ctx context.Context, r *v1.SetLeadingSitesRequest) (*v1.SetLeadingSitesResponse, error) {
+	who := requestOf(ctx).who
+	if err := who.needOperator(ClusterNamespace); err != nil {
+		return nil, err
+	}
+	if _, err := a.s.command(ctx, &wire.Command{Kind: &wire.Command_SetLeadingSites{SetLeadingSites: r}}); err != nil {
+		return nil, err
+	}
+	a.s.log.Info("named the sites that lead", "sites", r.Sites, "by", who.key.Name)
+	return &v1.SetLeadingSitesResponse{}, nil
+}

@@ -38,7 +38,7 @@ const (
 // Config describes a node's process.
 type Config struct {
 	Dir                     string
-	Name, Rack              string
+	Name, Site, Rack        string
 	Addr                    string // advertised to clients
 	PeerListen              string
 	PeerAddr                string            // advertised to other nodes
@@ -104,7 +104,7 @@ func Start(c Config) (*Host, error) {
 	h.current.Store(run)
 	h.transport, err = transport.Listen(transport.Config{
 		Listen: c.PeerListen, Advertise: c.PeerAddr, TLS: c.PeerTLS, Log: c.Log,
-		Receive: h.receive, Arriving: h.arriving, Broken: h.broken,
+		Receive: h.receive, Arriving: h.arriving, Sent: h.sent, Broken: h.broken,
 	})
 	if err != nil {
 		defer h.closeSockets()
@@ -192,7 +192,7 @@ func refuse(c *node.Call) {
 }
 
 func (h *Host) self() *v1.Member {
-	return &v1.Member{Name: h.config.Name, Rack: h.config.Rack, Addr: h.config.Addr, PeerAddr: h.config.PeerAddr}
+	return &v1.Member{Name: h.config.Name, Site: h.config.Site, Rack: h.config.Rack, Addr: h.config.Addr, PeerAddr: h.config.PeerAddr}
 }
 
 func (h *Host) receive(from string, e *wire.Envelope) {
@@ -203,6 +203,11 @@ func (h *Host) receive(from string, e *wire.Envelope) {
 func (h *Host) arriving(from string) {
 	run := h.current.Load()
 	run.runners[node.Control].Post(func() { run.node.Arriving(from) })
+}
+
+func (h *Host) sent(addr string, packets, lost int) {
+	run := h.current.Load()
+	run.runners[node.Control].Post(func() { run.node.Sent(addr, packets, lost) })
 }
 
 func (h *Host) broken(addr string, refused bool) {

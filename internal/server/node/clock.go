@@ -91,6 +91,6 @@ func (n *control) saveSeen() {
 // envelopeWithClock is for a ping or a pong.
 func (n *control) envelopeWithClock(to uint64) *wire.Envelope {
 	e := n.Envelope(to)
-	e.Clock = n.keeper.Word(to)
+	e.Clock, e.Link = n.keeper.Word(to), n.Peers.Of(to).Verdict()
 	return e
 }

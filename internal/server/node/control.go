@@ -32,6 +32,7 @@ type control struct {
 	timekeeping
 	balancing
 	lining
+	shunning
 	sampling
 
 	upkeep    upkeep.Upkeep
@@ -93,6 +94,7 @@ func (n *control) tick() {
 		n.publishCondition()
 		return
 	}
+	n.tickShunning()
 	n.tickPeers()
 	n.tickBalance()
 	n.tickLine()

@@ -70,6 +70,11 @@ func (n *control) draftCluster(c *Call) *wire.Directory {
 		c.Fail(connect.CodeFailedPrecondition, "%d replicas need as many nodes, and only %d have met; start the others with --join", replicas, len(members))
 		return nil
 	}
+	for _, m := range members {
+		if level < wire.MoneyLevel { // Every founder must be able to lay the cluster out alike. See tellSite.
+			m.Site = ""
+		}
+	}
 	d := directory.Create(fmt.Sprintf("%016x%016x", n.config.Rand.Uint64(), n.config.Rand.Uint64()), members, int(request.Partitions), int(replicas))
 	d.Founders, d.RestoredFrom = runs, strings.Clone(request.Restore)
 	d.Level, d.FoundingLevel = level, level

@@ -131,6 +131,7 @@ func (n *control) tickMembership() {
 	if n.dir.Member(n.id).Lost {
 		sight(&wire.Sighting{Member: n.id})
 	}
+	n.tellSite()
 	if n.Leads(directory.Group) {
 		n.hailIdleMember()
 	}

@@ -106,6 +106,9 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 		return
 	}
 	peer := n.Peers.Of(e.From)
+	if e.Ping || e.Pong {
+		peer.HeardVerdict(n.now, e.Link)
+	}
 	peer.Heard(n.now, shard.HealthOf(e), e.Busy)
 	n.hearOfLines(e)
 	if e.Receiving {

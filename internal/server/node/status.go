@@ -32,7 +32,7 @@ func (n *control) inspect(c *Call) {
 		}
 	}
 	askShards(n, shardWithin, (*shard.Shard).Inspect, func(parts []*v1.StatusResponse) {
-		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{own}, Warnings: n.warnOfRack()}
+		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{own}, Warnings: append(n.warnOfRack(), n.warnOfLoss()...)}
 		for _, part := range parts {
 			status.Partitions = append(status.Partitions, part.GetPartitions()...)
 			status.Providers = append(status.Providers, part.GetProviders()...)
@@ -69,7 +69,7 @@ func (n *control) status(c *Call) {
 		c.Finish(&wire.Reply{Status: status})
 		return
 	}
-	status := &v1.StatusResponse{Cluster: n.dir.Cluster, Level: n.level(), Warnings: n.dir.Warnings()}
+	status := &v1.StatusResponse{Cluster: n.dir.Cluster, Level: n.level(), LeadingSites: n.dir.LeadingSites, Warnings: n.dir.Warnings()}
 	groups := make([]*v1.PartitionStatus, n.dir.Groups())
 	for id := range n.dir.Groups() {
 		groups[id] = &v1.PartitionStatus{Partition: id}

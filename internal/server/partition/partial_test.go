@@ -164,6 +164,8 @@ func (m *member) Overdue(uint64) bool { return false }
 
 func (m *member) Gone(uint64) bool { return false }
 
+func (m *member) Outranks(_, _ uint64) bool { return false }
+
 func (m *member) WriteTime() time.Duration    { return 0 }
 func (m *member) LongestStall() time.Duration { return 0 }
 

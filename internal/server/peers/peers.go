@@ -15,11 +15,13 @@ import (
 type Status struct {
 	// Silent: it has left a ping unanswered, or its port has refused a connection.
 	Silent bool
+	// Shunned: its link loses many packets, and is treated as cut. It is then Silent too.
+	Shunned bool
 	// Suspected: it is not silent yet, perhaps, but has been quiet for far longer than it ever is.
 	Suspected bool
 	// Overdue: its answer is late enough to go along with another node's suspicion, whatever its history here.
 	Overdue bool
-	// Unsteady: it has come back from a suspicion, and is given no leaderships while it may stutter again.
+	// Unsteady: its link is lossy, or it has come back from a suspicion. It is given no leaderships while it may stutter again.
 	Unsteady bool
 	// Deaf: it has left several pings unanswered, whether or not it sends anything of its own.
 	Deaf bool
@@ -57,6 +59,7 @@ type Peer struct {
 
 	watch
 	history
+	loss
 }
 
 // Status may be called from any goroutine. The result must not be changed.

@@ -113,7 +113,7 @@ func (p *Peer) Tick(now time.Duration, own *Observer) (ping bool) {
 	case !p.Neighbour && now-p.askedAt >= askAgainAfter: // A call is late, and the peer may talk but not hear.
 		ping = true
 	}
-	if ping {
+	if ping = p.tickLoss(now) || ping; ping {
 		p.askedAt, p.askedSince = now, cmp.Or(p.askedSince, now)
 	}
 	p.publish(now)
@@ -159,10 +159,11 @@ func (p *Peer) publish(now time.Duration) {
 		p.unannounced.Store(true) // It was not suspected first, so this is the news that its clients wait for.
 	}
 	status := Status{
-		Silent:       p.down || unanswered,
+		Silent:       p.down || unanswered || p.eitherShuns(),
+		Shunned:      p.eitherShuns(),
 		Suspected:    p.suspected,
 		Overdue:      p.OwesFor(now) > cautiousPatience && now-p.busyAt >= busyFor,
-		Unsteady:     p.unsteady(now),
+		Unsteady:     p.unsteady(now) || p.Lossy(),
 		Deaf:         p.UnansweredFor(now) > deafAfter,
 		Absent:       p.Neighbour && p.UnansweredFor(now) > absentAfter,
 		Busy:         now-p.busyAt < busyFor,

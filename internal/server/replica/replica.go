@@ -83,6 +83,8 @@ type Host interface {
 	Overdue(member uint64) bool
 	// Gone reports that a member is silent, or suspected.
 	Gone(member uint64) bool
+	// Outranks reports that an operator would rather have leaders in one member's site than in another's.
+	Outranks(a, b uint64) bool
 	// Busy reports that a member's node has just said that one of its shards is held up.
 	Busy(member uint64) bool
 	// Diverged reports that the replica holds a history that the group has given up, which

@@ -186,9 +186,11 @@ func (r *Replica) tickFollower() {
 	}
 }
 
-// reclaim asks for the leadership if this replica is the preferred leader, and could serve at once.
+// reclaim asks for the leadership if this replica could serve at once, and is the preferred leader, or stands in
+// for that in a better site than the leader's.
 func (r *Replica) reclaim() {
-	if r.placement().Target[0] != r.self || r.couldNotServe() {
+	preferred := r.placement().Target[0] == r.self || r.host.Outranks(r.self, r.leader) && r.standsIn()
+	if !preferred || r.couldNotServe() {
 		return
 	}
 	r.timer.PostponeReclaim()
@@ -199,11 +201,15 @@ func (r *Replica) reclaim() {
 // lost the election for want of the old leader's last entry. If it did so in all its groups, the winner's node
 // would carry all the lost node's load.
 func (r *Replica) standIn() {
-	order := r.placement().Target
-	first := slices.IndexFunc(order, func(id uint64) bool { return !r.host.Gone(id) })
-	if first > 0 && order[first] == r.self && !r.couldNotServe() {
+	if r.standsIn() && !r.couldNotServe() {
 		r.askToLead()
 	}
+}
+
+func (r *Replica) standsIn() bool {
+	order := r.placement().Target
+	first := slices.IndexFunc(order, func(id uint64) bool { return !r.host.Gone(id) })
+	return first > 0 && order[first] == r.self
 }
 
 func (r *Replica) askToLead() {

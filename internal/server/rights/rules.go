@@ -84,7 +84,7 @@ func (j *judge) request(request any) {
 	case *v1.ReadCatalogRequest, *v1.ReadTasksRequest, *v1.ReadLogRequest, *v1.ReportLossRequest, *v1.EndorseSignerRequest:
 		j.everywhere(operator, backup)
 	case *v1.CreateKeyRequest, *v1.NarrowKeyRequest, *v1.RevokeKeyRequest, *v1.ConfirmKeyRequest,
-		*v1.InitRequest, *v1.VouchRequest, *v1.ReleaseHoldRequest, *v1.DrainRequest, *v1.RemoveRequest,
+		*v1.InitRequest, *v1.VouchRequest, *v1.ReleaseHoldRequest, *v1.DrainRequest, *v1.RemoveRequest, *v1.SetLeadingSitesRequest,
 		*v1.PreviewRetentionRequest, *v1.SetRetentionRequest,
 		*v1.RestoreCatalogRequest, *v1.RestoreTasksRequest:
 		j.administers()

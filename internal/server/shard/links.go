@@ -137,12 +137,15 @@ func (s *Shard) Receive(addr string, e *wire.Envelope) {
 		s.AnswerRemoved(addr, e)
 		return
 	}
+	from := s.link(e.From)
+	if from.Status().Shunned {
+		return
+	}
 	for _, m := range e.Messages {
 		if s.IndexOf(m.Group) == s.index {
 			s.receiveMessage(e, m)
 		}
 	}
-	from := s.link(e.From)
 	s.receiveCalls(from, e)
 	s.receiveSuccessions(from, e.Successions)
 }

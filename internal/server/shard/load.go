@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/balance"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/replica"
 )
@@ -48,8 +49,17 @@ func (h replicaHost) Resting() bool   { return h.s.Node.Condition().Resting }
 
 func (h replicaHost) MayHandBack(r *replica.Replica, to uint64) bool {
 	preferred := h.s.link(to).Status()
+	own, other := h.s.Node.Condition().Health, preferred.Health
+	load := h.s.groups[r.Group()].load
+	if h.Outranks(to, h.s.id) { // The operator wants the load there.
+		other.Load, load = 0, 0
+	}
 	// Behind a transfer, the order to campaign would come after the hand-over has been given up.
-	return !preferred.Unsteady && !preferred.Transferring && balance.MayHandBack(h.s.Node.Condition().Health, preferred.Health, h.s.groups[r.Group()].load)
+	return !preferred.Unsteady && !preferred.Transferring && balance.MayHandBack(own, other, load)
+}
+
+func (h replicaHost) Outranks(a, b uint64) bool {
+	return directory.SiteRank(h.s.dir.Directory, a) < directory.SiteRank(h.s.dir.Directory, b)
 }
 
 func (s *Shard) tickLoad() {
@@ -102,7 +112,7 @@ func (s *Shard) ShedLeaders(verdict balance.Verdict) (shed Shed) {
 				shed.ToFaster = true
 				break
 			}
-			if verdict.Lighter(id, s.groups[r.Group()].load) && r.HandTo(id) {
+			if verdict.Lighter(id, s.groups[r.Group()].load) && !(replicaHost{s}).Outranks(s.id, id) && r.HandTo(id) {
 				shed.ToLighter = true
 				return shed
 			}

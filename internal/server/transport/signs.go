@@ -9,11 +9,12 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// A route names one of the two connections to a peer. Signs of life have their own. Behind a long transfer
+// A route names one of the connections to a peer. Signs of life have their own. Behind a long transfer
 // they would come late, and a node that is only slow to send or to read would pass for dead.
 type route struct {
 	addr  string
 	signs bool
+	lane  int // Of data. It is 0 unless the peer is far.
 }
 
 // Split parts an envelope's signs of life from its data. They are pings, heartbeats, votes, and small
@@ -26,7 +27,7 @@ func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
 	}
 	signs, data = headerOf(e), headerOf(e)
 	signs.Ping, signs.Pong, signs.Busy, signs.Receiving, signs.Successions = e.Ping, e.Pong, e.Busy, e.Receiving, e.Successions
-	signs.Clock = e.Clock
+	signs.Clock, signs.Link = e.Clock, e.Link
 	data.Directory, data.Delta, data.Greeting = e.Directory, e.Delta, e.Greeting
 	signs.Messages, data.Messages = partition(e.Messages, isRaftSign)
 	signs.Forwards, data.Forwards = partition(e.Forwards, isRenewal)

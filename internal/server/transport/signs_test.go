@@ -64,7 +64,7 @@ func TestSplitLosesNoField(t *testing.T) {
 			m.Set(field, map[protoreflect.Kind]protoreflect.Value{
 				protoreflect.BoolKind: protoreflect.ValueOf(true), protoreflect.Int64Kind: protoreflect.ValueOf(int64(1)),
 				protoreflect.Uint32Kind: protoreflect.ValueOf(uint32(1)), protoreflect.Uint64Kind: protoreflect.ValueOf(uint64(1)),
-				protoreflect.Fixed64Kind: protoreflect.ValueOf(uint64(1)),
+				protoreflect.Fixed64Kind: protoreflect.ValueOf(uint64(1)), protoreflect.EnumKind: protoreflect.ValueOfEnum(1),
 			}[field.Kind()])
 		}
 	}

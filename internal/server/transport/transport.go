@@ -1,6 +1,7 @@
 // Package transport carries envelopes between nodes over TCP, with no promise of delivery.
 //
 // A node has two connections to a peer, one for signs of life and one for data, and each keeps its order.
+// A far peer gets more for data.
 // A connection carries one direction. Inside TLS, if there is any, it begins with the line
 // "intentledger/2 <the sender's peer address>\n", and goes on with frames.
 package transport
@@ -38,6 +39,8 @@ type Config struct {
 	// Arriving says that a long transfer from that address has got further. It comes at most once in each
 	// ArrivingEvery for a connection, and must not block.
 	Arriving func(from string)
+	// Sent says, once in each SentEvery, how many packets have gone to a far peer, and how many were lost. It must not block.
+	Sent func(addr string, packets, lost int)
 	// Broken says that envelopes for addr may have been lost. With refused, nothing listens there:
 	// the peer's process is dead.
 	Broken func(addr string, refused bool)
@@ -59,10 +62,13 @@ type limits struct {
 	handshake  time.Duration // For TLS and the first line.
 	idle       time.Duration // By then the sender has closed. The receiver waits half as long again, at least.
 	lookUp     func(ctx context.Context, host string) ([]netip.Addr, error)
+	far        time.Duration // The least round trip to a far peer.
+	count      func(net.Conn) tcpCounts
 }
 
 var defaultLimits = limits{
 	queueBytes: 32 << 20, inbound: inboundFor(socket.MaxOpenFiles()), handshake: 5 * time.Second, idle: time.Minute, lookUp: lookUpHost,
+	far: 10 * time.Millisecond, count: countTCP,
 }
 
 // inboundFor leaves most of the files that the process may open to clients and to the store.
@@ -97,8 +103,10 @@ type Transport struct {
 	cut     context.CancelFunc
 	senders sync.WaitGroup
 
-	mu    sync.Mutex
-	peers map[route]*peer // Nil after Close.
+	mu       sync.Mutex
+	peers    map[route]*peer     // Nil after Close.
+	meters   map[string][]*meter // Of the connections to each far peer. No slice is changed.
+	metering sync.Once
 }
 
 // Listen starts a transport.
@@ -126,6 +134,7 @@ func listen(c Config, l limits) (*Transport, error) {
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		closing:  make(chan struct{}),
 		peers:    map[route]*peer{},
+		meters:   map[string][]*meter{},
 	}
 	t.closed, t.cut = context.WithCancel(context.Background())
 	context.AfterFunc(t.closed, sockets.Close)
@@ -144,14 +153,18 @@ func (t *Transport) Sockets() *socket.Set { return t.sockets }
 func (t *Transport) Send(addr string, e *wire.Envelope) {
 	signs, data := Split(e)
 	if signs != nil {
-		t.send(route{addr, true}, signs)
+		t.send(route{addr: addr, signs: true}, signs)
+	}
+	if e.Cluster != "" && t.isFar(addr) {
+		t.sendOnLanes(addr, e, signs, data)
+		return
 	}
 	// The connection for data stays open as long as the other, so that a new leader need not dial.
-	if data == nil && !t.inUse(route{addr, false}) {
+	if data == nil && !t.inUse(route{addr: addr}) {
 		data = headerOf(e)
 	}
 	if data != nil {
-		t.send(route{addr, false}, data)
+		t.send(route{addr: addr}, data)
 	}
 }
 

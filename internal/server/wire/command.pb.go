@@ -46,6 +46,8 @@ type Command struct {
 	//	*Command_Join
 	//	*Command_Drain
 	//	*Command_Remove
+	//	*Command_SetLeadingSites
+	//	*Command_Locate
 	//	*Command_Sighting
 	//	*Command_Replan
 	//	*Command_Settled
@@ -257,6 +259,24 @@ func (x *Command) GetRemove() *v1.RemoveRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Remove); ok {
 			return x.Remove
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetLeadingSites() *v1.SetLeadingSitesRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetLeadingSites); ok {
+			return x.SetLeadingSites
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLocate() *v1.Member {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Locate); ok {
+			return x.Locate
 		}
 	}
 	return nil
@@ -531,6 +551,14 @@ type Command_Remove struct {
 	Remove *v1.RemoveRequest `protobuf:"bytes,17,opt,name=remove,proto3,oneof"`
 }
 
+type Command_SetLeadingSites struct {
+	SetLeadingSites *v1.SetLeadingSitesRequest `protobuf:"bytes,150,opt,name=set_leading_sites,json=setLeadingSites,proto3,oneof"`
+}
+
+type Command_Locate struct {
+	Locate *v1.Member `protobuf:"bytes,151,opt,name=locate,proto3,oneof"` // Only its id and site.
+}
+
 type Command_Sighting struct {
 	Sighting *Sighting `protobuf:"bytes,18,opt,name=sighting,proto3,oneof"`
 }
@@ -639,6 +667,10 @@ func (*Command_Join) isCommand_Kind() {}
 func (*Command_Drain) isCommand_Kind() {}
 
 func (*Command_Remove) isCommand_Kind() {}
+
+func (*Command_SetLeadingSites) isCommand_Kind() {}
+
+func (*Command_Locate) isCommand_Kind() {}
 
 func (*Command_Sighting) isCommand_Kind() {}
 
@@ -1597,7 +1629,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xc5\x11\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xd1\x12\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1618,7 +1650,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x0eread_directory\x18\b \x01(\v2 .intentledger.wire.ReadDirectoryH\x00R\rreadDirectory\x12-\n" +
 	"\x04join\x18\x0f \x01(\v2\x17.intentledger.v1.MemberH\x00R\x04join\x125\n" +
 	"\x05drain\x18\x10 \x01(\v2\x1d.intentledger.v1.DrainRequestH\x00R\x05drain\x128\n" +
-	"\x06remove\x18\x11 \x01(\v2\x1e.intentledger.v1.RemoveRequestH\x00R\x06remove\x129\n" +
+	"\x06remove\x18\x11 \x01(\v2\x1e.intentledger.v1.RemoveRequestH\x00R\x06remove\x12V\n" +
+	"\x11set_leading_sites\x18\x96\x01 \x01(\v2'.intentledger.v1.SetLeadingSitesRequestH\x00R\x0fsetLeadingSites\x122\n" +
+	"\x06locate\x18\x97\x01 \x01(\v2\x17.intentledger.v1.MemberH\x00R\x06locate\x129\n" +
 	"\bsighting\x18\x12 \x01(\v2\x1b.intentledger.wire.SightingH\x00R\bsighting\x123\n" +
 	"\x06replan\x18\x13 \x01(\v2\x19.intentledger.wire.ReplanH\x00R\x06replan\x126\n" +
 	"\asettled\x18\x14 \x01(\v2\x1a.intentledger.wire.SettledH\x00R\asettled\x12@\n" +
@@ -1741,56 +1775,57 @@ func file_wire_command_proto_rawDescGZIP() []byte {
 
 var file_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_command_proto_goTypes = []any{
-	(*Command)(nil),                // 0: intentledger.wire.Command
-	(*Reply)(nil),                  // 1: intentledger.wire.Reply
-	(*Batch)(nil),                  // 2: intentledger.wire.Batch
-	(*Expiry)(nil),                 // 3: intentledger.wire.Expiry
-	(*Settlement)(nil),             // 4: intentledger.wire.Settlement
-	(*ReadDirectory)(nil),          // 5: intentledger.wire.ReadDirectory
-	(*Inspect)(nil),                // 6: intentledger.wire.Inspect
-	(*Sighting)(nil),               // 7: intentledger.wire.Sighting
-	(*KnownLevel)(nil),             // 8: intentledger.wire.KnownLevel
-	(*Replan)(nil),                 // 9: intentledger.wire.Replan
-	(*Target)(nil),                 // 10: intentledger.wire.Target
-	(*Settled)(nil),                // 11: intentledger.wire.Settled
-	(*Relist)(nil),                 // 12: intentledger.wire.Relist
-	(*FirstKey)(nil),               // 13: intentledger.wire.FirstKey
-	(*v1.Op)(nil),                  // 14: intentledger.v1.Op
-	(*Announcement)(nil),           // 15: intentledger.wire.Announcement
-	(*Review)(nil),                 // 16: intentledger.wire.Review
-	(*Backup)(nil),                 // 17: intentledger.wire.Backup
-	(*Restore)(nil),                // 18: intentledger.wire.Restore
-	(*ReleaseHold)(nil),            // 19: intentledger.wire.ReleaseHold
-	(*Provider)(nil),               // 20: intentledger.wire.Provider
-	(*AccountMail)(nil),            // 21: intentledger.wire.AccountMail
-	(*StoredKey)(nil),              // 22: intentledger.wire.StoredKey
-	(*v1.Member)(nil),              // 23: intentledger.v1.Member
-	(*v1.DrainRequest)(nil),        // 24: intentledger.v1.DrainRequest
-	(*v1.RemoveRequest)(nil),       // 25: intentledger.v1.RemoveRequest
-	(*v1.NarrowKeyRequest)(nil),    // 26: intentledger.v1.NarrowKeyRequest
-	(*v1.ListAuditResponse)(nil),   // 27: intentledger.v1.ListAuditResponse
-	(*v1.StoredRetention)(nil),     // 28: intentledger.v1.StoredRetention
-	(*v1.InitRequest)(nil),         // 29: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),       // 30: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),        // 31: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),    // 32: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),  // 33: intentledger.v1.ReleaseHoldRequest
-	(*v1.Scope)(nil),               // 34: intentledger.v1.Scope
-	(*v1.Result)(nil),              // 35: intentledger.v1.Result
-	(*AnnouncementAck)(nil),        // 36: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),              // 37: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),        // 38: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),      // 39: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),       // 40: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),   // 41: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil), // 42: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),            // 43: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),            // 44: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),               // 45: intentledger.wire.NodeLoad
-	(*AccountMailReply)(nil),       // 46: intentledger.wire.AccountMailReply
-	(*v1.Attempt)(nil),             // 47: intentledger.v1.Attempt
-	(*v1.Finding)(nil),             // 48: intentledger.v1.Finding
-	(*Placement)(nil),              // 49: intentledger.wire.Placement
+	(*Command)(nil),                   // 0: intentledger.wire.Command
+	(*Reply)(nil),                     // 1: intentledger.wire.Reply
+	(*Batch)(nil),                     // 2: intentledger.wire.Batch
+	(*Expiry)(nil),                    // 3: intentledger.wire.Expiry
+	(*Settlement)(nil),                // 4: intentledger.wire.Settlement
+	(*ReadDirectory)(nil),             // 5: intentledger.wire.ReadDirectory
+	(*Inspect)(nil),                   // 6: intentledger.wire.Inspect
+	(*Sighting)(nil),                  // 7: intentledger.wire.Sighting
+	(*KnownLevel)(nil),                // 8: intentledger.wire.KnownLevel
+	(*Replan)(nil),                    // 9: intentledger.wire.Replan
+	(*Target)(nil),                    // 10: intentledger.wire.Target
+	(*Settled)(nil),                   // 11: intentledger.wire.Settled
+	(*Relist)(nil),                    // 12: intentledger.wire.Relist
+	(*FirstKey)(nil),                  // 13: intentledger.wire.FirstKey
+	(*v1.Op)(nil),                     // 14: intentledger.v1.Op
+	(*Announcement)(nil),              // 15: intentledger.wire.Announcement
+	(*Review)(nil),                    // 16: intentledger.wire.Review
+	(*Backup)(nil),                    // 17: intentledger.wire.Backup
+	(*Restore)(nil),                   // 18: intentledger.wire.Restore
+	(*ReleaseHold)(nil),               // 19: intentledger.wire.ReleaseHold
+	(*Provider)(nil),                  // 20: intentledger.wire.Provider
+	(*AccountMail)(nil),               // 21: intentledger.wire.AccountMail
+	(*StoredKey)(nil),                 // 22: intentledger.wire.StoredKey
+	(*v1.Member)(nil),                 // 23: intentledger.v1.Member
+	(*v1.DrainRequest)(nil),           // 24: intentledger.v1.DrainRequest
+	(*v1.RemoveRequest)(nil),          // 25: intentledger.v1.RemoveRequest
+	(*v1.SetLeadingSitesRequest)(nil), // 26: intentledger.v1.SetLeadingSitesRequest
+	(*v1.NarrowKeyRequest)(nil),       // 27: intentledger.v1.NarrowKeyRequest
+	(*v1.ListAuditResponse)(nil),      // 28: intentledger.v1.ListAuditResponse
+	(*v1.StoredRetention)(nil),        // 29: intentledger.v1.StoredRetention
+	(*v1.InitRequest)(nil),            // 30: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),          // 31: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),           // 32: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),       // 33: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),     // 34: intentledger.v1.ReleaseHoldRequest
+	(*v1.Scope)(nil),                  // 35: intentledger.v1.Scope
+	(*v1.Result)(nil),                 // 36: intentledger.v1.Result
+	(*AnnouncementAck)(nil),           // 37: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),                 // 38: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),           // 39: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),         // 40: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),          // 41: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),      // 42: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil),    // 43: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),               // 44: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),               // 45: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),                  // 46: intentledger.wire.NodeLoad
+	(*AccountMailReply)(nil),          // 47: intentledger.wire.AccountMailReply
+	(*v1.Attempt)(nil),                // 48: intentledger.v1.Attempt
+	(*v1.Finding)(nil),                // 49: intentledger.v1.Finding
+	(*Placement)(nil),                 // 50: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1808,47 +1843,49 @@ var file_wire_command_proto_depIdxs = []int32{
 	23, // 12: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
 	24, // 13: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
 	25, // 14: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
-	7,  // 15: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
-	9,  // 16: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
-	11, // 17: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
-	8,  // 18: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
-	20, // 19: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
-	20, // 20: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
-	12, // 21: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
-	13, // 22: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
-	26, // 23: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
-	27, // 24: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
-	28, // 25: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
-	29, // 26: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	30, // 27: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	31, // 28: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	32, // 29: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 30: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	33, // 31: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	34, // 32: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
-	35, // 33: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	36, // 34: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	37, // 35: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	38, // 36: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	39, // 37: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	40, // 38: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	41, // 39: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	42, // 40: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	43, // 41: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	44, // 42: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	45, // 43: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	20, // 44: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	46, // 45: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
-	0,  // 46: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	47, // 47: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	48, // 48: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 49: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	49, // 50: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	26, // 15: intentledger.wire.Command.set_leading_sites:type_name -> intentledger.v1.SetLeadingSitesRequest
+	23, // 16: intentledger.wire.Command.locate:type_name -> intentledger.v1.Member
+	7,  // 17: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
+	9,  // 18: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
+	11, // 19: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
+	8,  // 20: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
+	20, // 21: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
+	20, // 22: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
+	12, // 23: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
+	13, // 24: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
+	27, // 25: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
+	28, // 26: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
+	29, // 27: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
+	30, // 28: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	31, // 29: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	32, // 30: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	33, // 31: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 32: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	34, // 33: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	35, // 34: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
+	36, // 35: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	37, // 36: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	38, // 37: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	39, // 38: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	40, // 39: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	41, // 40: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	42, // 41: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	43, // 42: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	44, // 43: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	45, // 44: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	46, // 45: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	20, // 46: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	47, // 47: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
+	0,  // 48: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	48, // 49: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	49, // 50: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 51: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	50, // 52: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1879,6 +1916,8 @@ func file_wire_command_proto_init() {
 		(*Command_Join)(nil),
 		(*Command_Drain)(nil),
 		(*Command_Remove)(nil),
+		(*Command_SetLeadingSites)(nil),
+		(*Command_Locate)(nil),
 		(*Command_Sighting)(nil),
 		(*Command_Replan)(nil),
 		(*Command_Settled)(nil),

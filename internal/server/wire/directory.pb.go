@@ -89,7 +89,8 @@ type Directory struct {
 	Founders      []uint64 `protobuf:"fixed64,8,rep,packed,name=founders,proto3" json:"founders,omitempty"`
 	Level         uint32   `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"` // Every member knows it. It is 0 in a directory of format 1.
 	FoundingLevel uint32   `protobuf:"varint,10,opt,name=founding_level,json=foundingLevel,proto3" json:"founding_level,omitempty"`
-	RestoredFrom  string   `protobuf:"bytes,11,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The backup that the cluster was made to take, if any.
+	LeadingSites  []string `protobuf:"bytes,150,rep,name=leading_sites,json=leadingSites,proto3" json:"leading_sites,omitempty"` // In order. From level 5.
+	RestoredFrom  string   `protobuf:"bytes,11,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`  // The backup that the cluster was made to take, if any.
 	// The version with which the latest recovery began, or 0. A recovery skips far ahead, so no version
 	// or plan of a history that may have been lost is used again.
 	Generation    uint64            `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -199,6 +200,13 @@ func (x *Directory) GetFoundingLevel() uint32 {
 		return x.FoundingLevel
 	}
 	return 0
+}
+
+func (x *Directory) GetLeadingSites() []string {
+	if x != nil {
+		return x.LeadingSites
+	}
+	return nil
 }
 
 func (x *Directory) GetRestoredFrom() string {
@@ -663,7 +671,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xbe\x05\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xe4\x05\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -679,7 +687,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\bfounders\x18\b \x03(\x06R\bfounders\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12%\n" +
 	"\x0efounding_level\x18\n" +
-	" \x01(\rR\rfoundingLevel\x12#\n" +
+	" \x01(\rR\rfoundingLevel\x12$\n" +
+	"\rleading_sites\x18\x96\x01 \x03(\tR\fleadingSites\x12#\n" +
 	"\rrestored_from\x18\v \x01(\tR\frestoredFrom\x12\x1e\n" +
 	"\n" +
 	"generation\x18\f \x01(\x04R\n" +

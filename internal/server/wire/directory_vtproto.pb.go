@@ -81,6 +81,11 @@ func (m *Directory) CloneVT() *Directory {
 		copy(tmpContainer, rhs)
 		r.Founders = tmpContainer
 	}
+	if rhs := m.LeadingSites; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LeadingSites = tmpContainer
+	}
 	if rhs := m.Merged; rhs != nil {
 		tmpContainer := make([]*Versions, len(rhs))
 		for k, v := range rhs {
@@ -486,6 +491,15 @@ func (this *Directory) EqualVT(that *Directory) bool {
 			}
 		}
 	}
+	if len(this.LeadingSites) != len(that.LeadingSites) {
+		return false
+	}
+	for i, vx := range this.LeadingSites {
+		vy := that.LeadingSites[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -751,6 +765,17 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LeadingSites) > 0 {
+		for iNdEx := len(m.LeadingSites) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LeadingSites[iNdEx])
+			copy(dAtA[i:], m.LeadingSites[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeadingSites[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.Retentions) > 0 {
 		for iNdEx := len(m.Retentions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1532,6 +1557,12 @@ func (m *Directory) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.LeadingSites) > 0 {
+		for _, s := range m.LeadingSites {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2286,6 +2317,38 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadingSites", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadingSites = append(m.LeadingSites, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4205,6 +4268,42 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadingSites", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LeadingSites = append(m.LeadingSites, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -24,6 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What a node makes of its link to the recipient.
+type Link int32
+
+const (
+	Link_LINK_UNSPECIFIED       Link = 0
+	Link_LINK_LOSSY             Link = 1 // Many of its packets are lost.
+	Link_LINK_SHUNNED           Link = 2 // It sends only pings, and heeds nothing else.
+	Link_LINK_LOSSY_AND_SHUNNED Link = 3
+)
+
+// Enum value maps for Link.
+var (
+	Link_name = map[int32]string{
+		0: "LINK_UNSPECIFIED",
+		1: "LINK_LOSSY",
+		2: "LINK_SHUNNED",
+		3: "LINK_LOSSY_AND_SHUNNED",
+	}
+	Link_value = map[string]int32{
+		"LINK_UNSPECIFIED":       0,
+		"LINK_LOSSY":             1,
+		"LINK_SHUNNED":           2,
+		"LINK_LOSSY_AND_SHUNNED": 3,
+	}
+)
+
+func (x Link) Enum() *Link {
+	p := new(Link)
+	*p = x
+	return p
+}
+
+func (x Link) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Link) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_peer_proto_enumTypes[0].Descriptor()
+}
+
+func (Link) Type() protoreflect.EnumType {
+	return &file_wire_peer_proto_enumTypes[0]
+}
+
+func (x Link) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Link.Descriptor instead.
+func (Link) EnumDescriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{0}
+}
+
 // All that one node has for another after one pass of a loop. Any envelope is a sign
 // of life. Envelopes may be lost, repeated or reordered.
 type Envelope struct {
@@ -57,6 +110,7 @@ type Envelope struct {
 	// How long a line of TLS handshakes has stood at the sender, and the longest that another node has told it of its own.
 	LineMs        uint32 `protobuf:"varint,150,opt,name=line_ms,json=lineMs,proto3" json:"line_ms,omitempty"`
 	ToldLineMs    uint32 `protobuf:"varint,151,opt,name=told_line_ms,json=toldLineMs,proto3" json:"told_line_ms,omitempty"`
+	Link          Link   `protobuf:"varint,152,opt,name=link,proto3,enum=intentledger.wire.Link" json:"link,omitempty"` // With a ping or a pong.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +332,13 @@ func (x *Envelope) GetToldLineMs() uint32 {
 		return x.ToldLineMs
 	}
 	return 0
+}
+
+func (x *Envelope) GetLink() Link {
+	if x != nil {
+		return x.Link
+	}
+	return Link_LINK_UNSPECIFIED
 }
 
 // The sender has been elected in place of a leader that seems to be lost. Only a hint, which a node of level 1 ignores.
@@ -1951,7 +2012,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xc4\a\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xf2\a\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1983,7 +2044,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\treceiving\x18( \x01(\bR\treceiving\x12\x18\n" +
 	"\aline_ms\x18\x96\x01 \x01(\rR\x06lineMs\x12!\n" +
 	"\ftold_line_ms\x18\x97\x01 \x01(\rR\n" +
-	"toldLineMs\">\n" +
+	"toldLineMs\x12,\n" +
+	"\x04link\x18\x98\x01 \x01(\x0e2\x17.intentledger.wire.LinkR\x04link\">\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
@@ -2128,7 +2190,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"FoundEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
-	"\x05entry\x18\x02 \x01(\v2\x1c.intentledger.wire.RaftEntryR\x05entryB#Z!intentledger/internal/server/wireb\x06proto3"
+	"\x05entry\x18\x02 \x01(\v2\x1c.intentledger.wire.RaftEntryR\x05entry*Z\n" +
+	"\x04Link\x12\x14\n" +
+	"\x10LINK_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"LINK_LOSSY\x10\x01\x12\x10\n" +
+	"\fLINK_SHUNNED\x10\x02\x12\x1a\n" +
+	"\x16LINK_LOSSY_AND_SHUNNED\x10\x03B#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_peer_proto_rawDescOnce sync.Once
@@ -2142,81 +2210,84 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
+var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_peer_proto_goTypes = []any{
-	(*Envelope)(nil),       // 0: intentledger.wire.Envelope
-	(*Succession)(nil),     // 1: intentledger.wire.Succession
-	(*Greeting)(nil),       // 2: intentledger.wire.Greeting
-	(*Bid)(nil),            // 3: intentledger.wire.Bid
-	(*Forward)(nil),        // 4: intentledger.wire.Forward
-	(*Answer)(nil),         // 5: intentledger.wire.Answer
-	(*GroupMessage)(nil),   // 6: intentledger.wire.GroupMessage
-	(*Start)(nil),          // 7: intentledger.wire.Start
-	(*RaftMessage)(nil),    // 8: intentledger.wire.RaftMessage
-	(*RaftEntry)(nil),      // 9: intentledger.wire.RaftEntry
-	(*Position)(nil),       // 10: intentledger.wire.Position
-	(*Ask)(nil),            // 11: intentledger.wire.Ask
-	(*Report)(nil),         // 12: intentledger.wire.Report
-	(*Config)(nil),         // 13: intentledger.wire.Config
-	(*Learner)(nil),        // 14: intentledger.wire.Learner
-	(*PageRequest)(nil),    // 15: intentledger.wire.PageRequest
-	(*Page)(nil),           // 16: intentledger.wire.Page
-	(*EntryRequest)(nil),   // 17: intentledger.wire.EntryRequest
-	(*EntryReply)(nil),     // 18: intentledger.wire.EntryReply
-	(*FoundEntry)(nil),     // 19: intentledger.wire.FoundEntry
-	(*Directory)(nil),      // 20: intentledger.wire.Directory
-	(*Delta)(nil),          // 21: intentledger.wire.Delta
-	(*ClockWord)(nil),      // 22: intentledger.wire.ClockWord
-	(*v1.Member)(nil),      // 23: intentledger.v1.Member
-	(*Command)(nil),        // 24: intentledger.wire.Command
-	(*Reply)(nil),          // 25: intentledger.wire.Reply
-	(*SalvageRequest)(nil), // 26: intentledger.wire.SalvageRequest
-	(*Salvage)(nil),        // 27: intentledger.wire.Salvage
-	(*Relist)(nil),         // 28: intentledger.wire.Relist
-	(*Handoff)(nil),        // 29: intentledger.wire.Handoff
+	(Link)(0),              // 0: intentledger.wire.Link
+	(*Envelope)(nil),       // 1: intentledger.wire.Envelope
+	(*Succession)(nil),     // 2: intentledger.wire.Succession
+	(*Greeting)(nil),       // 3: intentledger.wire.Greeting
+	(*Bid)(nil),            // 4: intentledger.wire.Bid
+	(*Forward)(nil),        // 5: intentledger.wire.Forward
+	(*Answer)(nil),         // 6: intentledger.wire.Answer
+	(*GroupMessage)(nil),   // 7: intentledger.wire.GroupMessage
+	(*Start)(nil),          // 8: intentledger.wire.Start
+	(*RaftMessage)(nil),    // 9: intentledger.wire.RaftMessage
+	(*RaftEntry)(nil),      // 10: intentledger.wire.RaftEntry
+	(*Position)(nil),       // 11: intentledger.wire.Position
+	(*Ask)(nil),            // 12: intentledger.wire.Ask
+	(*Report)(nil),         // 13: intentledger.wire.Report
+	(*Config)(nil),         // 14: intentledger.wire.Config
+	(*Learner)(nil),        // 15: intentledger.wire.Learner
+	(*PageRequest)(nil),    // 16: intentledger.wire.PageRequest
+	(*Page)(nil),           // 17: intentledger.wire.Page
+	(*EntryRequest)(nil),   // 18: intentledger.wire.EntryRequest
+	(*EntryReply)(nil),     // 19: intentledger.wire.EntryReply
+	(*FoundEntry)(nil),     // 20: intentledger.wire.FoundEntry
+	(*Directory)(nil),      // 21: intentledger.wire.Directory
+	(*Delta)(nil),          // 22: intentledger.wire.Delta
+	(*ClockWord)(nil),      // 23: intentledger.wire.ClockWord
+	(*v1.Member)(nil),      // 24: intentledger.v1.Member
+	(*Command)(nil),        // 25: intentledger.wire.Command
+	(*Reply)(nil),          // 26: intentledger.wire.Reply
+	(*SalvageRequest)(nil), // 27: intentledger.wire.SalvageRequest
+	(*Salvage)(nil),        // 28: intentledger.wire.Salvage
+	(*Relist)(nil),         // 29: intentledger.wire.Relist
+	(*Handoff)(nil),        // 30: intentledger.wire.Handoff
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	20, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
-	2,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
-	6,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
-	4,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
-	5,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
-	21, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
-	22, // 6: intentledger.wire.Envelope.clock:type_name -> intentledger.wire.ClockWord
-	1,  // 7: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
-	23, // 8: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	3,  // 9: intentledger.wire.Greeting.backs:type_name -> intentledger.wire.Bid
-	24, // 10: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	25, // 11: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
-	8,  // 12: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
-	11, // 13: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
-	12, // 14: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
-	15, // 15: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
-	16, // 16: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	26, // 17: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
-	27, // 18: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
-	17, // 19: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
-	18, // 20: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
-	28, // 21: intentledger.wire.GroupMessage.found:type_name -> intentledger.wire.Relist
-	7,  // 22: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
-	9,  // 23: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	10, // 24: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	29, // 25: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
-	10, // 26: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	13, // 27: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	13, // 28: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	14, // 29: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	15, // 30: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	10, // 31: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
-	12, // 32: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
-	19, // 33: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
-	10, // 34: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
-	9,  // 35: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	21, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
+	3,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
+	7,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
+	5,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
+	6,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
+	22, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
+	23, // 6: intentledger.wire.Envelope.clock:type_name -> intentledger.wire.ClockWord
+	2,  // 7: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
+	0,  // 8: intentledger.wire.Envelope.link:type_name -> intentledger.wire.Link
+	24, // 9: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	4,  // 10: intentledger.wire.Greeting.backs:type_name -> intentledger.wire.Bid
+	25, // 11: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	26, // 12: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	9,  // 13: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
+	12, // 14: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
+	13, // 15: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
+	16, // 16: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
+	17, // 17: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
+	27, // 18: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
+	28, // 19: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
+	18, // 20: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
+	19, // 21: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
+	29, // 22: intentledger.wire.GroupMessage.found:type_name -> intentledger.wire.Relist
+	8,  // 23: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
+	10, // 24: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	11, // 25: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	30, // 26: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
+	11, // 27: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	14, // 28: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	14, // 29: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	15, // 30: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	16, // 31: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	11, // 32: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	13, // 33: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	20, // 34: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	11, // 35: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	10, // 36: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2247,13 +2318,14 @@ func file_wire_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_peer_proto_goTypes,
 		DependencyIndexes: file_wire_peer_proto_depIdxs,
+		EnumInfos:         file_wire_peer_proto_enumTypes,
 		MessageInfos:      file_wire_peer_proto_msgTypes,
 	}.Build()
 	File_wire_peer_proto = out.File

@@ -50,6 +50,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Receiving = m.Receiving
 	r.LineMs = m.LineMs
 	r.ToldLineMs = m.ToldLineMs
+	r.Link = m.Link
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -814,6 +815,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.ToldLineMs != that.ToldLineMs {
+		return false
+	}
+	if this.Link != that.Link {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1833,6 +1837,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Link != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Link))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ToldLineMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToldLineMs))
@@ -3836,6 +3847,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.ToldLineMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToldLineMs))
 	}
+	if m.Link != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Link))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5201,6 +5215,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToldLineMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
+			}
+			m.Link = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Link |= Link(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9720,6 +9753,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToldLineMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
+			}
+			m.Link = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Link |= Link(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

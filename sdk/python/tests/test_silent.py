@@ -120,6 +120,17 @@ def test_in_a_crowd_a_light_client_has_one_connection(standby_within):
         eventually(lambda: ledger.effects("trip") == [] and sum(node.streams for node in nodes) > 1)
 
 
+def test_the_leading_site_is_dialled_at_once_and_dropped_on_the_word_of_another(standby_within):
+    standby_within(1e6)
+    with scripted("r", "r", leader=2) as (far, leading), Ledger(far.address, silence=1e4, timeout=20) as ledger:
+        far.routes.members[0].site, far.routes.members[1].site, far.routes.routes[0].replicas = "far", "leading", [2]
+        ledger.effects("trip")
+        eventually(lambda: leading.streams)
+        eventually(lambda: ledger.effects("trip") == [] and leading.asked)
+        leading.mute, far.reports = True, [leading.address]
+        assert ledger.effects("trip") == []
+
+
 def test_a_silent_home_has_its_standby_dialled_at_once(standby_within):
     standby_within(1e6)
     with scripted("a", "b") as (home, other), Ledger(home.address, timeout=20) as ledger:

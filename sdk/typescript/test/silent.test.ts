@@ -71,6 +71,17 @@ test("in a crowd a leader must get more requests to be dialled", async (t) => {
   await eventually(() => ledger.getTask("trip").then(() => last.asked > 0));
 });
 
+test("the leading site is dialled at once, and dropped on the word of another", async (t) => {
+  const { ledger, home, last, routes } = await scripted(t, ["r", "r"], { silenceMs: 10_000_000, retryMs: 20_000 });
+  for (const member of routes.members) member.site = `site-${member.id}`;
+  for (const route of routes.routes) route.replicas = [route.leader];
+  await ledger.getTask("trip");
+  await eventually(() => ledger.setProvider({ name: "any" }).then(() => last.asked > 0)); // It goes to the home.
+  last.mute = true;
+  home.reports.push(last.addr);
+  await ledger.getTask("trip");
+});
+
 test("a silent home's work goes to a standby in another rack", async (t) => {
   const { ledger, home, nodes } = await scripted(t, ["a", "a", "a", "b"], { silenceMs: 2_000 });
   home.mute = true;

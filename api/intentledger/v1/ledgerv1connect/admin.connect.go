@@ -38,6 +38,8 @@ const (
 	AdminDrainProcedure = "/intentledger.v1.Admin/Drain"
 	// AdminRemoveProcedure is the procedure name of the Admin's Remove RPC.
 	AdminRemoveProcedure = "/intentledger.v1.Admin/Remove"
+	// AdminSetLeadingSitesProcedure is the procedure name of the Admin's SetLeadingSites RPC.
+	AdminSetLeadingSitesProcedure = "/intentledger.v1.Admin/SetLeadingSites"
 	// AdminCreateKeyProcedure is the procedure name of the Admin's CreateKey RPC.
 	AdminCreateKeyProcedure = "/intentledger.v1.Admin/CreateKey"
 	// AdminNarrowKeyProcedure is the procedure name of the Admin's NarrowKey RPC.
@@ -93,6 +95,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("Remove"),
 			Procedure:  AdminRemoveProcedure,
+		}
+	})
+	adminSetLeadingSitesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_admin_proto.Services().ByName("Admin").Methods().ByName("SetLeadingSites"),
+			Procedure:  AdminSetLeadingSitesProcedure,
 		}
 	})
 	adminCreateKeySpec = sync.OnceValue(func() connect.Spec {
@@ -152,6 +161,8 @@ type AdminClient interface {
 	Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
 	// Ends the membership of a node that holds no replicas.
 	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
+	// Names the sites that lead, in order.
+	SetLeadingSites(context.Context, *v1.SetLeadingSitesRequest) (*v1.SetLeadingSitesResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
 	// Takes rights or time from a key. Nothing gives them back.
 	NarrowKey(context.Context, *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error)
@@ -182,6 +193,8 @@ type AdminHandler interface {
 	Drain(context.Context, *v1.DrainRequest) (*v1.DrainResponse, error)
 	// Ends the membership of a node that holds no replicas.
 	Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error)
+	// Names the sites that lead, in order.
+	SetLeadingSites(context.Context, *v1.SetLeadingSitesRequest) (*v1.SetLeadingSitesResponse, error)
 	CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error)
 	// Takes rights or time from a key. Nothing gives them back.
 	NarrowKey(context.Context, *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error)
@@ -203,6 +216,7 @@ func RegisterAdminHandler(server *connect.Server, svc AdminHandler) {
 		connect.Method{Spec: adminReleaseHoldSpec(), Handler: adapter.releaseHold},
 		connect.Method{Spec: adminDrainSpec(), Handler: adapter.drain},
 		connect.Method{Spec: adminRemoveSpec(), Handler: adapter.remove},
+		connect.Method{Spec: adminSetLeadingSitesSpec(), Handler: adapter.setLeadingSites},
 		connect.Method{Spec: adminCreateKeySpec(), Handler: adapter.createKey},
 		connect.Method{Spec: adminNarrowKeySpec(), Handler: adapter.narrowKey},
 		connect.Method{Spec: adminRevokeKeySpec(), Handler: adapter.revokeKey},
@@ -237,6 +251,10 @@ func (UnimplementedAdminHandler) Drain(context.Context, *v1.DrainRequest) (*v1.D
 
 func (UnimplementedAdminHandler) Remove(context.Context, *v1.RemoveRequest) (*v1.RemoveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.Remove is not implemented")
+}
+
+func (UnimplementedAdminHandler) SetLeadingSites(context.Context, *v1.SetLeadingSitesRequest) (*v1.SetLeadingSitesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Admin.SetLeadingSites is not implemented")
 }
 
 func (UnimplementedAdminHandler) CreateKey(context.Context, *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error) {
@@ -310,6 +328,14 @@ func (c *adminClient) Drain(ctx context.Context, req *v1.DrainRequest) (*v1.Drai
 func (c *adminClient) Remove(ctx context.Context, req *v1.RemoveRequest) (*v1.RemoveResponse, error) {
 	var res v1.RemoveResponse
 	if err := c.client.CallUnary(ctx, adminRemoveSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminClient) SetLeadingSites(ctx context.Context, req *v1.SetLeadingSitesRequest) (*v1.SetLeadingSitesResponse, error) {
+	var res v1.SetLeadingSitesResponse
+	if err := c.client.CallUnary(ctx, adminSetLeadingSitesSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -431,6 +457,18 @@ func (h adminHandler) remove(ctx context.Context, _ connect.Spec, stream connect
 		return err
 	}
 	res, err := h.svc.Remove(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminHandler) setLeadingSites(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetLeadingSitesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetLeadingSites(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-// Racks, nodes and partitions. What needs attention comes first, so that a large cluster is read
+// Sites, racks, nodes and partitions. What needs attention comes first, so that a large cluster is read
 // as quickly as a small one.
 
 import { badge, commas, empty, field, form, h, href, line, link, muted, name, notice, table, tiles, visible } from "./dom.js";
@@ -67,8 +67,7 @@ export async function clusterPage({ params, call }) {
     ],
     h("h2", {}, "Partitions"),
     partitionMap(partitions),
-    h("h2", {}, "Racks"),
-    racks(nodes, partitions),
+    sites(nodes, partitions, status.leadingSites ?? []),
   ];
 }
 
@@ -118,6 +117,18 @@ function partitionMap(partitions) {
     h("div", { className: "filters" },
       form(() => (location.hash = href("cluster", { partition: number.value })), field("Partition", number), h("button", {}, "Show")),
       line([healthy, ...troubles].map((t) => [badge(t.tone, t.text), " "]))));
+}
+
+/** @param {NodeStatus[]} nodes @param {PartitionStatus[]} partitions @param {string[]} leading */
+function sites(nodes, partitions, leading) {
+  const bySite = [...Map.groupBy(nodes, (n) => n.member.site ?? "")].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  return [
+    leading.length > 0 && h("p", { className: "totals muted" }, "The sites that lead, in order: ", commas(leading.map((site) => name(site)))),
+    bySite.map(([site, members]) => {
+      const led = partitions.filter((p) => members.some((n) => n.member.id === p.leader));
+      return [h("h2", {}, site ? ["Site ", name(site), " ", muted(`leads ${count(led.length)} of ${count(partitions.length)} partitions`)] : "Racks"), racks(members, partitions)];
+    }),
+  ];
 }
 
 /** @param {NodeStatus[]} nodes @param {PartitionStatus[]} partitions */

@@ -29,7 +29,7 @@ const hasher = await xxhash();
 const jittered = (ms: number) => (ms * (1 + Math.random())) / 2;
 
 class Node {
-  /** Empty unless it is a working member. */
+  /** Empty unless it is a working member. In a cluster that spans sites, each site counts as one rack. */
   rack = "";
   link: Link | undefined;
   failure: LedgerError | undefined;
@@ -60,6 +60,8 @@ export class Cluster {
   #busy = false;
   #routes: GetRoutesResponse | undefined;
   #generation = 0n;
+  #spansSites = false;
+  #leadingSite: string | undefined;
   #members = new Map<bigint, Node>();
   /** An answer has named a member that is not among those. */
   #stale = false;
@@ -91,7 +93,7 @@ export class Cluster {
     if (by !== 0n || this.#members.get(route.leader)?.link !== through) route.leader = by || (this.#routes?.members.find(({ addr }) => addr === through.addr)?.id ?? 0n);
     const leader = this.#members.get(route.leader);
     if (++this.#requests >= DIAL_PAYS_IN_CROWD) this.#busy = true;
-    if (leader) leader.demand++;
+    if (leader) leader.demand += this.#betterHome(leader, this.#nodes.get(through.addr)) ? this.#dialPays() : 1;
     else this.#stale ||= by !== 0n;
   }
 
@@ -149,6 +151,11 @@ export class Cluster {
 
   #racks(without?: Node): Set<string> {
     return new Set(this.#inUse().flatMap((node) => (node !== without && node.rack) || []));
+  }
+
+  /** Whether only the first is in the site that has all the leaders. */
+  #betterHome(node: Node | undefined, home: Node | undefined): boolean {
+    return Boolean(this.#leadingSite) && node?.rack === this.#leadingSite && home?.rack !== this.#leadingSite;
   }
 
   #patience(): number {
@@ -209,7 +216,7 @@ export class Cluster {
   }
 
   async #connect(node: Node): Promise<void> {
-    const link = new Link(node.addr, this.settings, () => this.#generation, () => this.#announce(), (addr) => this.#reportSilent(addr));
+    const link = new Link(node.addr, this.settings, () => this.#generation, () => this.#announce(), (addr) => this.#reportSilent(node, addr));
     node.dialledAt = now();
     this.#dials.set(node, link);
     try {
@@ -243,7 +250,8 @@ export class Cluster {
     if (routes.routes.length > 0) this.#install(routes);
     this.crowded ||= routes.crowded;
     // A few seeds could not be the homes of a whole fleet.
-    const takesOver = this.crowded && this.#seeds.some((seed) => seed === this.#up[0]) && !this.#seeds.includes(node);
+    const leavesSeed = this.crowded && this.#seeds.some((seed) => seed === this.#up[0]) && !this.#seeds.includes(node);
+    const takesOver = this.#betterHome(node, this.#up[0]) || (leavesSeed && !this.#betterHome(this.#up[0], node));
     this.#up.splice(takesOver ? 0 : Infinity, 0, Object.assign(node, { link, failure: undefined, known: true }));
     this.#announce();
   }
@@ -252,17 +260,23 @@ export class Cluster {
     [this.#routes, this.#stale, this.#members] = [routes, false, new Map<bigint, Node>()];
     const oneRack = new Set(routes.members.map(({ rack }) => rack)).size === 1; // Each node then counts as a rack.
     for (const known of this.#nodes.values()) known.rack = "";
-    for (const { id, addr, rack } of routes.members.filter(({ lost, removed }) => !lost && !removed)) {
-      const member = Object.assign(this.#nodes.get(addr) ?? new Node(addr), { rack: oneRack ? addr : rack || addr });
+    this.#spansSites = new Set(routes.members.map(({ site }) => site)).size > 1;
+    for (const { id, addr, site, rack } of routes.members.filter(({ lost, removed }) => !lost && !removed)) {
+      const inOneSite = oneRack ? "" : rack;
+      const member = Object.assign(this.#nodes.get(addr) ?? new Node(addr), { rack: (this.#spansSites ? site || rack : inOneSite) || addr });
       this.#nodes.set(addr, member);
       this.#members.set(id, member);
     }
+    const sites = new Set(routes.routes.map(({ replicas }) => this.#members.get(replicas[0] ?? 0n)?.rack));
+    this.#leadingSite = this.#spansSites && sites.size === 1 ? [...sites][0] : undefined;
   }
 
-  #reportSilent(addr: string): void {
-    const link = this.#nodes.get(addr)?.link;
-    if (!link?.reportSilent()) return;
-    this.doubt(link);
+  #reportSilent(reporter: Node, addr: string): void {
+    const node = this.#nodes.get(addr);
+    if (!node?.link?.reportSilent()) return;
+    this.doubt(node.link);
+    // A site that loses packets answers just often enough to keep its operations.
+    if (this.#spansSites && node.rack !== reporter.rack) node.link.fail(new Error("another site has replaced it"));
     this.#lookIn(TICK_MS);
   }
 

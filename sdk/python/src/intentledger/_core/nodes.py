@@ -12,6 +12,7 @@ import time
 from bisect import bisect_right
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from xxhash import xxh64_intdigest
 
@@ -42,7 +43,7 @@ class _Node:
     known: bool = False
     """It is a seed, or has answered before. Any other may be out of reach for good."""
     rack: str = ""
-    """Empty unless it is a working member."""
+    """Empty unless it is a working member. In a cluster that spans sites, each site counts as one rack."""
     link: Link | None = None
     failure: LedgerError | None = None
     demand: int = 0
@@ -63,6 +64,7 @@ class Nodes:
         self._standby_at, self._patient_until = math.inf, 0.0
         self._routes, self._stale = wire.GetRoutesResponse(), False
         self._members: dict[int, _Node] = {}
+        self._spans_sites, self._leading_site = False, ""
         self._starts: list[int] = []
         self._leaders: list[_Node | None] = []  # By partition. A wrong hint costs only a hop.
         self._mixed, self.crowded, self._generation = "", False, 0
@@ -114,7 +116,7 @@ class Nodes:
         if leader is None:
             self._stale = True
         else:
-            leader.demand += 1
+            leader.demand += self._dial_pays() if self._better_home(leader, self._up.get(link)) else 1
 
     def doubt(self, link: Link, task: str = "") -> None:
         """Turns traffic away from a node that does not serve. If it is cut off, so may all be that have links."""
@@ -136,6 +138,10 @@ class Nodes:
 
     def _racks(self, without: Link | None = None) -> set[str]:
         return {self._up[link].rack for link in self.links() if link is not without} - {""}
+
+    def _better_home(self, node: _Node | None, home: _Node | None) -> bool:
+        """Whether only the first is in the site that has all the leaders."""
+        return bool(self._leading_site and node and home and node.rack == self._leading_site != home.rack)
 
     def _patience(self) -> int:
         return _PATIENCE_TIMES if time.monotonic() < self._patient_until else 1
@@ -203,7 +209,7 @@ class Nodes:
             node.dialled_at, node.turn, self._dials[node] = now, node.turn + 1, spawn(self._connect(node))
 
     async def _connect(self, node: _Node) -> None:
-        link = Link(node.address, self._settings, self._announce, self._report_silent)
+        link = Link(node.address, self._settings, self._announce, partial(self._report_silent, node))
         known = wire.GetRoutesRequest(known_cluster=self._routes.cluster, known_version=self._routes.version)
         known.generation = self._generation
         link.dial_timeout *= self._patience()
@@ -238,8 +244,11 @@ class Nodes:
         if routes.routes:  # Otherwise they are as before.
             self._install(routes)
         self.crowded |= routes.crowded
-        if self.crowded and node not in self._seeds and next(iter(self._up.values()), None) in self._seeds:
-            self._up = {link: node} | self._up  # A few seeds could not be the homes of a whole fleet.
+        home = next(iter(self._up.values()), None)
+        # A few seeds could not be the homes of a whole fleet.
+        leaves_seed = self.crowded and node not in self._seeds and home in self._seeds
+        if self._better_home(node, home) or (leaves_seed and not self._better_home(home, node)):
+            self._up = {link: node} | self._up
         node.link, node.failure, node.known, self._up[link] = link, None, True, node
         self._generation = max(self._generation, routes.generation)
         for each in self._up:
@@ -249,19 +258,26 @@ class Nodes:
     def _install(self, routes: wire.GetRoutesResponse) -> None:
         self._routes, self._stale, self._members = routes, False, {}
         one_rack = len({member.rack for member in routes.members}) == 1  # Each node then counts as a rack.
+        self._spans_sites = len({member.site for member in routes.members}) > 1
         for node in self._nodes.values():
             node.rack = ""
         for member in routes.members:
             with suppress(Invalid):  # A member that cannot be dialled is reached through the others.
                 node = self._members[member.id] = self._nodes.setdefault(member.addr, _Node(parse_address(member.addr)))
                 if not member.lost and not member.removed:
-                    node.rack = member.addr if one_rack else member.rack or member.addr
+                    rack = member.site or member.rack if self._spans_sites else "" if one_rack else member.rack
+                    node.rack = rack or member.addr
+        preferred = [self._members.get(member) for route in routes.routes for member in route.replicas[:1]]
+        sites = {node.rack for node in preferred if node}
+        self._leading_site = sites.pop() if self._spans_sites and len(sites) == 1 else ""
         self._starts = [route.first_hash for route in routes.routes]
         self._leaders = [self._members.get(route.leader) for route in routes.routes]
 
-    def _report_silent(self, address: str) -> None:
+    def _report_silent(self, reporter: _Node, address: str) -> None:
         if (node := self._nodes.get(address)) and node.link and node.link.report_silent():
             self.doubt(node.link)
+            if self._spans_sites and node.rack != reporter.rack:
+                node.link.close()  # A site that loses packets answers just often enough to keep its operations.
             self._next_look.cancel()
             self._next_look = self._later(TICK, self._look, TICK)
 

@@ -1,0 +1,23 @@
+package transport
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func countTCP(conn net.Conn) (counts tcpCounts) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return counts
+	}
+	_ = raw.Control(func(fd uintptr) { // It fails once the connection is closed.
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			// A peer that is short of CPU causes repeats too, and then reports them as duplicates.
+			counts = tcpCounts{time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond, info.Data_segs_out, info.Total_retrans - info.Dsack_dups}
+		}
+	})
+	return counts
+}

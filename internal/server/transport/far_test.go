@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"intentledger/internal/server/wire"
+)
+
+func TestAFarPeersGroupsTakeLanesAndKeepTheirOrder(t *testing.T) {
+	var packets atomic.Uint32
+	far, reports := defaultLimits, make(chan int, 1000)
+	far.count = func(net.Conn) tcpCounts {
+		return tcpCounts{leastRoundTrip: 80 * time.Millisecond, packets: packets.Load()}
+	}
+	a, b := start(t, Config{Sent: func(_ string, packets, _ int) { reports <- packets }}, far), plain(t)
+	sendUntilHeard(t, a, b)
+
+	const groups, rounds = 3, 50
+	for round := range uint64(rounds) {
+		e := &wire.Envelope{Cluster: "c"}
+		for group := range uint32(groups) {
+			e.Messages = append(e.Messages, &wire.GroupMessage{Group: group, Start: round})
+		}
+		a.Send(b.Addr(), e)
+	}
+	for next := [groups]uint64{}; next != [groups]uint64{rounds, rounds, rounds}; {
+		if got := receive(t, b.got); got.Cluster != "" {
+			if m := got.Messages[0]; len(got.Messages) != 1 || m.Start != next[m.Group] {
+				t.Fatalf("after %v came %v", next, got.Envelope)
+			}
+			next[got.Messages[0].Group]++
+		}
+	}
+	packets.Store(10)
+	for counted := 0; counted < 10*(1+groups); {
+		counted += receive(t, reports)
+	}
+}
