@@ -52,7 +52,7 @@ func run(t *testing.T, workload string, args ...string) *outcome {
 // mustBeClean forgives only a busy machine's late arrivals.
 func (o *outcome) mustBeClean(t *testing.T) {
 	t.Helper()
-	if n := len(o.Failures); n > 1 || n == 1 && o.Generator.KeptUp || len(o.Audit) != 9 || o.EffectsBooked == 0 {
+	if n := len(o.Failures); n > 1 || n == 1 && o.Generator.KeptUp || len(o.Audit) != 12 || o.EffectsBooked == 0 {
 		t.Fatal(o.output)
 	}
 }
@@ -146,6 +146,17 @@ func TestHoldsCapturesAndRefunds(t *testing.T) {
 	o := run(t, "testdata/stated.json", "--random-faults", "2s")
 	o.mustBeClean(t)
 	if d := o.Drawn; min(d.Holds, d.Captures, d.Refunds, d.Unfounded, d.Ended) == 0 {
+		t.Error(o.output)
+	}
+}
+
+func TestTripsThatShareCardsAndTravellers(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/accounts.json", "--random-faults", "2s")
+	if o.mustBeClean(t); min(o.Drawn.OverBudget, o.Drawn.HeldByOthers, o.Drawn.Swapped+o.Drawn.Amended) == 0 {
+		t.Error(o.output)
+	}
+	if o := run(t, "testdata/accounts.json", "--unprotected"); min(o.Audit["over_limit"], o.Audit["shared_overlaps"]) == 0 {
 		t.Error(o.output)
 	}
 }

@@ -28,6 +28,7 @@ type Provider struct {
 type Options struct {
 	Providers []Provider
 	TaskName  func(task uint32) string
+	Sharing
 	// NoLedger is for a run in which nothing lists effects.
 	NoLedger bool
 	// From and To bound the commits that count in Result.Kept.
@@ -43,6 +44,7 @@ type Auditor struct {
 	opt     Options
 	history *history
 	shards  [shardCount]shard
+	shared  sharedBooks
 
 	mu     sync.Mutex
 	recent []uint32 // ended tasks, oldest first; at most KeepWhole
@@ -73,6 +75,7 @@ type seal struct {
 // New returns an Auditor with no tasks.
 func New(opt Options) *Auditor {
 	a := &Auditor{opt: opt}
+	a.shared = sharedBooks{standing: map[[2]uint64]sharedBooking{}, spent: map[int]int64{}, holders: map[Night]holder{}}
 	if opt.History != nil {
 		a.history = newHistory(&a.opt)
 	}
@@ -106,6 +109,7 @@ func (a *Auditor) Open(number uint32, budget int64) {
 
 // Record adds an event. A provider records its own before anyone can learn of them.
 func (a *Auditor) Record(number uint32, e Event) {
+	a.share(number, &e)
 	s := a.lock(number)
 	defer s.Unlock()
 	a.history.event(number, &e, nil)

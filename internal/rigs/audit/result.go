@@ -21,12 +21,16 @@ const (
 	UnfinishedSteps
 	WrongMoney
 	WrongEntries
+	OverLimit
+	SharedOverlaps
+	WrongAccounts
 	items
 )
 
 func (i Item) String() string {
 	return [items]string{
 		"duplicates", "strays", "lost", "overspend", "fenced_commits_accepted", "nonlinearizable_reads", "unfinished_steps", "wrong_money", "wrong_entries",
+		"over_limit", "shared_overlaps", "wrong_accounts",
 	}[i]
 }
 
@@ -115,13 +119,17 @@ func (a *Auditor) account(number uint32, j *judge) {
 }
 
 func (a *Auditor) sealBroken(number uint32, item Item, detail string) {
+	a.violate(item, a.opt.TaskName(number), detail,
+		"Every step had finished, and each effect was booked once and its commit acknowledged.",
+		"The events of such a task are dropped after a while; a history file has them.")
+}
+
+// violate notes what no one task's judge can see.
+func (a *Auditor) violate(item Item, task, detail string, story ...string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.result.Violations[item]++
-	if name := a.opt.TaskName(number); a.result.wants(item, name) {
-		a.result.Examples = append(a.result.Examples, Violation{item, name, detail, []string{
-			"Every step had finished, and each effect was booked once and its commit acknowledged.",
-			"The events of such a task are dropped after a while; a history file has them.",
-		}})
+	if a.result.wants(item, task) {
+		a.result.Examples = append(a.result.Examples, Violation{item, task, detail, story})
 	}
 }

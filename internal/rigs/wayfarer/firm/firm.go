@@ -76,7 +76,7 @@ type Firm struct {
 	busy    atomic.Int64 // arrivals, deliveries and reads that are scheduled or under way
 	stopped atomic.Bool
 	chores  atomic.Uint64
-	counts  struct{ live, commits, crashes, pauses, redelivered, overBudget, healthyFenced, unfounded, surprises atomic.Int64 }
+	counts  struct{ live, commits, crashes, pauses, redelivered, overBudget, heldByOthers, healthyFenced, unfounded, surprises atomic.Int64 }
 	first   atomic.Pointer[error] // the first surprise
 }
 
@@ -94,7 +94,7 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 		}))
 	}
 	f.audit = audit.New(audit.Options{
-		Providers: known, TaskName: f.taskName, NoLedger: o.Unprotected,
+		Providers: known, TaskName: f.taskName, NoLedger: o.Unprotected, Sharing: w.Sharing,
 		From: w.Warmup, To: w.Duration, KeepWhole: wholeTasks, History: o.History,
 	})
 	for _, shape := range w.Shapes {
@@ -133,6 +133,9 @@ func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 		if err := f.fleet.first().SetProvider(ctx, f.describe(i)); err != nil {
 			return fmt.Errorf("set provider %s: %w", f.names[i], err)
 		}
+	}
+	if err := f.openCards(ctx); err != nil {
+		return fmt.Errorf("set the cards: %w", err)
 	}
 	for number := range f.sharedCount {
 		if err := f.setTask(ctx, f.taskName(number), 0, true); err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -145,7 +146,8 @@ func intentOf(m *client.Intent) audit.Intent {
 	if span := m.GetSpan(); span != nil {
 		return audit.Intent{First: span.From, Nights: span.To - span.From}
 	}
-	number, _ := strconv.ParseInt(m.GetSubject(), 10, 64) // No planned name is 0.
+	name, _, _ := strings.Cut(m.GetSubject(), travellerMark)
+	number, _ := strconv.ParseInt(name, 10, 64) // No planned name is 0.
 	return audit.Intent{First: number}
 }
 

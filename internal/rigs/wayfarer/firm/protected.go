@@ -216,6 +216,9 @@ func (a *attempt) book(ctx context.Context, w plan.Want, at *spot, last bool) (h
 		case errors.Is(err, client.ErrOverBudget):
 			a.f.counts.overBudget.Add(1)
 			return nil, nil
+		case isHeldByOther(err):
+			a.f.counts.heldByOthers.Add(1)
+			return nil, nil
 		case errors.Is(err, client.ErrNotPerformed):
 			a.backOff(this, err, &sample)
 		case errors.Is(err, client.ErrConflict) && len(client.InTheWay(err)) > 0 && *at == this:
@@ -268,6 +271,7 @@ func (a *attempt) effect(w order, at *spot, sample *report.Sample) client.Effect
 			return made.Receipt, err
 		},
 	}
+	a.f.share(a.step.trip.task.number, w.Intent, &e)
 	if a.step.trip.Budget > 0 && w.Intent != audit.Charge {
 		e.Budget = budgetName
 	}

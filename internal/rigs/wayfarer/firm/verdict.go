@@ -115,6 +115,17 @@ func (f *Firm) Tasks() int { return int(f.sharedCount + f.trips.Load()) }
 
 // Audit reads every task once more, after all faults, and writes the verdict into the report.
 func (f *Firm) Audit(ctx context.Context, r *report.Report) {
+	f.auditTasks(ctx)
+	if err := f.auditAccounts(ctx, f.audit.Result().ParkedSteps > 0); err != nil {
+		r.Failures = append(r.Failures, err.Error())
+	}
+	f.fill(r, f.audit.Result())
+	if err := f.audit.Flush(); err != nil {
+		r.Failures = append(r.Failures, "write the history: "+err.Error())
+	}
+}
+
+func (f *Firm) auditTasks(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var pages atomic.Int64
@@ -145,10 +156,6 @@ func (f *Firm) Audit(ctx context.Context, r *report.Report) {
 		}
 		f.audit.Close(task, final)
 	})
-	f.fill(r, f.audit.Result())
-	if err := f.audit.Flush(); err != nil {
-		r.Failures = append(r.Failures, "write the history: "+err.Error())
-	}
 }
 
 func (f *Firm) fill(r *report.Report, result audit.Result) {
@@ -176,7 +183,7 @@ func (f *Firm) fill(r *report.Report, result audit.Result) {
 		Crashes: f.counts.crashes.Load(), Pauses: f.counts.pauses.Load(), Redelivered: f.counts.redelivered.Load(), OverBudget: f.counts.overBudget.Load(),
 		Adopted: result.Adopted, Compensated: result.Compensated, Voided: result.Voided, FencedCommits: result.FencedCommits,
 		Swapped: result.Swapped, Amended: result.Amended, Unfounded: f.counts.unfounded.Load(), Ended: result.Ended,
-		Holds: result.Holds, Captures: result.Captures, Refunds: result.Refunds,
+		Holds: result.Holds, Captures: result.Captures, Refunds: result.Refunds, HeldByOthers: f.counts.heldByOthers.Load(),
 	}
 
 	var providers, shapes, gates []string

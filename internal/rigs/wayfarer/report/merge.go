@@ -142,6 +142,7 @@ func (d *Drawn) add(s Drawn) {
 	d.FencedCommits += s.FencedCommits
 	d.Redelivered += s.Redelivered
 	d.OverBudget += s.OverBudget
+	d.HeldByOthers += s.HeldByOthers
 }
 
 func (e *Event) add(s *Event) {

@@ -123,6 +123,7 @@ type Drawn struct {
 	FencedCommits int64 `json:"fenced_commits"`
 	Redelivered   int64 `json:"redelivered"`
 	OverBudget    int64 `json:"over_budget"`
+	HeldByOthers  int64 `json:"held_by_others"`
 	Holds         int64 `json:"holds"`
 	Captures      int64 `json:"captures"`
 	Refunds       int64 `json:"refunds"`

@@ -78,6 +78,13 @@ func (w *Workload) read(o *object) {
 			Split: o.chance("split", 0), Drop: o.chance("drop", 0), Rebook: o.chance("rebook", 0),
 		}
 	})
+	o.child("accounts", func(o *object) {
+		s := &w.Sharing
+		s.Cards, s.TripsPerTraveller = o.count("cards", 0, 0, maxParts), o.count("trips_per_traveller", 0, 0, maxCount)
+		if s.Cards > 0 {
+			s.TripsPerCard, s.Limit = o.count("trips_per_card", 1, 1, maxCount), int64(o.count("limit", maxCount, 0, maxCount))
+		}
+	})
 	o.child("crash", w.Crash.read)
 	o.child("pause", func(o *object) {
 		w.Pause.read(o)

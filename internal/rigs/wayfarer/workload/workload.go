@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"intentledger/internal/rigs/audit"
 	"intentledger/internal/rigs/wayfarer/dice"
 )
 
@@ -24,6 +25,7 @@ type Workload struct {
 	DuplicateAfter          Times
 	Shapes                  []Shape
 	Providers               []Provider
+	Sharing                 audit.Sharing
 	Diverge                 Diverge
 	Crash, Pause            Points
 	PauseFor                Times
