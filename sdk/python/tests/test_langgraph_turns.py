@@ -359,3 +359,24 @@ def test_a_long_turn_is_judged_whole(trip, tools, hotel):
         trip.start(tools, *rooms, ("charge", {"cents": 5000}))
     assert hotel.standing() == []
     assert trip.start(tools, *rooms, ("charge", {"cents": 450})).result and len(hotel.standing()) == 50
+
+
+def test_no_room_is_booked_if_a_shared_card_cannot_pay_for_it(trip, ledger, task, hotel, bank):
+    ledger.set_account(task, limit=299, currency="usd")
+
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging", task), exclusive=True)
+    def book(grant, name: str) -> str:
+        """Books a room."""
+        return hotel.book(grant, name)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=300, accounts=lambda card: card)
+    def charge(grant, card: str) -> str:
+        """Charges the card."""
+        return bank.charge(grant.token, 300)
+
+    with pytest.raises(il.Unmet):
+        trip.start([book, charge], ("book", {"name": "Larch"}), ("charge", {"card": task}))
+    assert "What is left is 299" in trip.answers["charge"].content and hotel.standing() == []
+    ledger.set_account(task, limit=300, currency="usd")
+    trip.start([book, charge], ("book", {"name": "Larch"}), ("charge", {"card": task}))
+    assert (hotel.standing(), bank.total()) == (["Larch"], 300)

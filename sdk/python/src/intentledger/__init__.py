@@ -3,6 +3,8 @@
 import typing as _typing
 
 from . import checks as checks
+from ._accounts import Account as Account
+from ._accounts import Holder as Holder
 from ._asyncio import AsyncAttempt as AsyncAttempt
 from ._asyncio import AsyncLedger as AsyncLedger
 from ._asyncio import AsyncWorker as AsyncWorker

@@ -6,8 +6,9 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, NoReturn, Self, Unpack
 
 from . import _base, _current
+from ._accounts import Account, Holder, Period
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
-from ._core import resolve, review
+from ._core import accounts, resolve, review
 from ._core import step as steps
 from ._core import task as tasks
 from ._core.cluster import Cluster
@@ -175,6 +176,20 @@ class AsyncLedger(BaseLedger):
     async def close_task(self, task: str, *, cancel: bool = False, note: str = "", retention: float = 0) -> None:
         """As `Ledger.close_task`."""
         await self._engine.arun(cluster_job(review.close_task, task, cancel, note, retention))
+
+    async def set_account(
+        self, name: str, *, limit: int, currency: str, every: Period | None = None, zone: str = "UTC"
+    ) -> Account:
+        """As `Ledger.set_account`."""
+        return await self._engine.arun(cluster_job(accounts.set_account, name, limit, currency, every, zone))
+
+    async def get_account(self, name: str, at: float = 0) -> Account:
+        """As `Ledger.get_account`."""
+        return await self._engine.arun(cluster_job(accounts.get_account, name, at))
+
+    async def holders(self, intent: Intent) -> list[Holder]:
+        """As `Ledger.holders`."""
+        return await self._engine.arun(cluster_job(accounts.holders, intent))
 
     async def effects(self, task: str, after: int = 0) -> list[Claim]:
         """As `Ledger.effects`."""

@@ -6,8 +6,9 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NoReturn, Self, Unpack
 
 from . import _base, _current
+from ._accounts import Account, Holder, Period
 from ._base import BaseAttempt, BaseLedger, StepOptions, cluster_job
-from ._core import resolve, review
+from ._core import accounts, resolve, review
 from ._core import step as steps
 from ._core import task as tasks
 from ._core.cluster import Cluster
@@ -234,6 +235,20 @@ class Ledger(BaseLedger):
         With `retention`, it shrinks to a tombstone once it has been settled for that many seconds.
         """
         self._engine.run(cluster_job(review.close_task, task, cancel, note, retention))
+
+    def set_account(
+        self, name: str, *, limit: int, currency: str, every: Period | None = None, zone: str = "UTC"
+    ) -> Account:
+        """Opens a limit that many tasks share, with an operator's key. Later only `limit` can change."""
+        return self._engine.run(cluster_job(accounts.set_account, name, limit, currency, every, zone))
+
+    def get_account(self, name: str, at: float = 0) -> Account:
+        """Reads one in its present period, or in that of the Unix time `at`."""
+        return self._engine.run(cluster_job(accounts.get_account, name, at))
+
+    def holders(self, intent: Intent) -> list[Holder]:
+        """Up to 1,000 tasks whose exclusive slots overlap an intent."""
+        return self._engine.run(cluster_job(accounts.holders, intent))
 
     def effects(self, task: str, after: int = 0) -> list[Claim]:
         """The task's commits and their ends in order, less the first `after`. The read is linearizable."""

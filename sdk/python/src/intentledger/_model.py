@@ -103,6 +103,7 @@ class Claim(HasPart):
         self.state = cast(State, message.state.name.lower())
         self.provider = message.provider
         self.budget = message.budget
+        self.accounts, self.exclusive = message.accounts, message.exclusive
         self.amount_unknown, self.request_unknown = message.amount_unknown, message.request_unknown
         """Reading `amount` or `request` then raises, so that nothing is sent on a made-up 0."""
         self._amount = message.amount

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, Literal, Required, TypedDict, get_args
 
+from ._accounts import Accounts
 from ._core.effect import Effect
 from ._core.makers import Maker
 from ._gen.intentledger.v1 import ledger_pb as pb
@@ -34,6 +35,10 @@ class EffectOptions(TypedDict, total=False):
     """Names the caller, if the request alone does not say what the call does. Another tool's call then differs."""
     _maker: Maker
     budget: str
+    accounts: Accounts
+    """Limits that many tasks share, such as a card's. The amount must fit each."""
+    exclusive: bool
+    """Holds the intent's slot against the exclusive calls of all other tasks. The intent needs a subject."""
     amount: int | Callable[[Needs], int] | None
     """In minor units. It and `request` may be functions of the list of effects that the call needs."""
     purpose: Purpose | None
@@ -71,6 +76,8 @@ class Item:
     _: KW_ONLY
     request: Any = None
     budget: str = ""
+    accounts: Accounts = ()
+    exclusive: bool = False
     amount: int | None = None
     purpose: Literal["book", "charge", "hold"] | None = None
     currency: str = ""
@@ -107,6 +114,8 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         provider=provider.name if isinstance(provider, Provider) else provider,
         tool=options.get("tool", ""),
         budget=options.get("budget", ""),
+        accounts=_account_names(options.get("accounts", ())),
+        exclusive=bool(options.get("exclusive")),
         if_differs=pb.IfDiffers[if_differs.upper()],
         strict=True,
         trace_id=trace_id(),
@@ -125,6 +134,12 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
     return Effect(
         intent, request, finish, needs_token(provider), lambda needs: context.run(_priced, request, terms, needs)
     )
+
+
+def _account_names(accounts: Accounts) -> list[str]:
+    if not isinstance(accounts, Sequence):
+        raise Invalid(f"accounts must be a name or a list of names, not {accounts!r}")
+    return [accounts] if isinstance(accounts, str) else [text("each of accounts", name) for name in accounts]
 
 
 def _with_terms(claim: pb.ClaimRequest, request: Any, amount: Any) -> pb.ClaimRequest:

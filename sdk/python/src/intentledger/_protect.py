@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
+from ._accounts import Accounts
 from ._asyncio import AsyncAttempt
 from ._base import BaseAttempt
 from ._blocking import Attempt
@@ -72,6 +73,8 @@ def protect(
     releases_rest: bool = False,
     net: bool = False,
     budget: str | Callable[..., str] = "",
+    accounts: Accounts | Callable[..., Accounts] = (),
+    exclusive: bool = False,
     if_differs: IfDiffers = "refuse",
     needs: Sequence[Need] | Callable[..., Sequence[Need]] = (),
     on_loss: OnLoss = "list",
@@ -111,12 +114,12 @@ def protect(
         intent_of = from_arguments("intent", intent, signature)
         guard = from_arguments("before", cast(Any, before), signature)
         sources: dict[str, Any] = dict(provider=provider, budget=budget, needs=needs, replaces=replaces, amends=amends)
-        sources |= dict(currency=currency, key=key, of=of)
+        sources |= dict(currency=currency, key=key, of=of, accounts=accounts)
         options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
         options_of["amount"] = _from_arguments_and_needs("amount", amount, signature)
         options_of["request"] = _from_arguments_and_needs("request", request, signature)
         constants: dict[str, Any] = dict(if_differs=if_differs, on_loss=on_loss, tool=name or "")
-        constants |= dict(purpose=purpose, releases_rest=releases_rest, net=net)
+        constants |= dict(purpose=purpose, releases_rest=releases_rest, net=net, exclusive=exclusive)
         unstated = UnstatedTool(tool) if request is None and name is None and not key else None
         if request is None:
             options_of["request"] = default_request(tool, signature)

@@ -7,6 +7,7 @@ import re
 from collections.abc import Sequence
 from typing import Any
 
+from ._accounts import Account, Holder
 from ._model import Claim, Intent
 
 _CLAIMS_SHOWN, _CHARACTERS_SHOWN = 5, 160
@@ -30,7 +31,7 @@ class Invalid(LedgerError, ValueError):
 
 
 class NotFound(LedgerError):
-    """An unknown provider, budget or token."""
+    """An unknown provider, budget, account or token."""
 
 
 class Denied(LedgerError):
@@ -127,6 +128,8 @@ class Conflict(Refused):
 
     version = 0
     """From `set_provider`: the version of the settings that stand."""
+    holder: Holder | None = None
+    """The other task that holds an exclusive slot."""
 
 
 class Differs(Refused):
@@ -138,7 +141,9 @@ class Drift(Refused):
 
 
 class OverBudget(Refused):
-    """The amount does not fit the budget."""
+    """The amount does not fit the task's budget, or a shared account."""
+
+    account: Account | None = None
 
 
 class Kept(Refused):

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 from protobuf import Message
 
 from .. import errors
+from .._accounts import account_from, holder_from
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
 from .._model import Claim, intent_from
@@ -97,6 +98,9 @@ def _refused(message: str, details: pb.Refusal) -> errors.Refused:
         refusal.intents = [intent_from(i) for i in details.missing] or [c.intent for c in refusal.claims]
     if isinstance(refusal, errors.Conflict):
         refusal.version = details.version
+        refusal.holder = None if details.holder is None else holder_from(details.holder)
+    if isinstance(refusal, errors.OverBudget) and details.account is not None:
+        refusal.account = account_from(details.account)
     return refusal
 
 

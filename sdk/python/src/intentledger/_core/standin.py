@@ -178,6 +178,7 @@ class _StandIn:
         call.amount_unknown, call.pending = unclear, claim.pending
         call.needs, call.cancel_on_loss, call.claimed_amount = asked.needs, asked.cancel_on_loss, asked.amount
         call.tool, call.decimals, call.terms = asked.tool, asked.decimals, asked.terms
+        call.accounts, call.exclusive = asked.accounts, asked.exclusive
         self._observer.record(call)
 
     def _resolve(self, r: pb.ResolveRequest) -> pb.Claim:
