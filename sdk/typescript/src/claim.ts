@@ -48,6 +48,8 @@ export interface Claim<Request = unknown, Receipt = unknown> extends Part {
   /** The answer had no room for `request`, `receipt` and `amended`. Never so in a check, or from `inherited`. */
   readonly payloadsLeftOut: boolean;
   readonly budget: string;
+  readonly accounts: readonly string[];
+  readonly exclusive: boolean;
   /** What its sale has paid and holds, in minor units: reserved until known, then actual. It is NaN if it is unknown, so that no sum can leave it out. */
   readonly amount: number;
   /** Its place among the task's effects; 0 if never committed. */
@@ -109,6 +111,8 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     },
     payloadsLeftOut: claim.payloadsLeftOut,
     budget: claim.budget,
+    accounts: claim.accounts,
+    exclusive: claim.exclusive,
     amount,
     commitSeq: Number(claim.commitSeq),
     commitEpoch: Number(claim.commitEpoch),

@@ -55,6 +55,10 @@ export interface Effect<Receipt> extends Terms {
   /** @internal The protected tool that asks, if the caller has given it no name and no request. */
   unnamed?: object;
   budget?: string;
+  /** Limits that many tasks share, such as a card's. The amount must fit each. */
+  accounts?: string | readonly string[];
+  /** Holds the intent's slot against the exclusive calls of all other tasks. The intent needs a subject. */
+  exclusive?: boolean;
   /** In minor units. A function works it out from the needs. It may run more than once, and must do nothing else. */
   amount?: number | ((basis: Basis) => number);
   /**
@@ -92,7 +96,7 @@ export interface Effect<Receipt> extends Terms {
 }
 
 /** One effect of a batch. */
-export interface Member extends Pick<Effect<unknown>, "intent" | "budget" | "currency" | "net" | "needs" | "onLoss"> {
+export interface Member extends Pick<Effect<unknown>, "intent" | "budget" | "accounts" | "exclusive" | "currency" | "net" | "needs" | "onLoss"> {
   purpose?: Exclude<Purpose, FollowUp>;
   request?: unknown;
   amount?: number;

@@ -1,3 +1,4 @@
+import type { Account, Holder } from "./accounts.js";
 import type { Claim, Intent } from "./claim.js";
 
 /** Why a request failed. docs/typescript-sdk.md says what to do about each. */
@@ -51,6 +52,8 @@ interface Details extends ErrorOptions {
   cancelled?: Claim;
   made?: Claim;
   missing?: Intent;
+  account?: Account;
+  holder?: Holder;
   undone?: Undone;
   version?: number;
   approval?: string;
@@ -80,6 +83,10 @@ export class LedgerError extends Error {
   readonly made: Claim | undefined;
   /** With `unmet` from `finish`: what is still to be done. */
   readonly missing: Intent | undefined;
+  /** With `over_budget`: the shared account that has no room, if it is not the task's budget. */
+  readonly account: Account | undefined;
+  /** With `conflict`: the other task that holds an exclusive slot. */
+  readonly holder: Holder | undefined;
   /**
    * A short text that tells a model what happened and what to do next. It is undefined if
    * the failure is not the model's to handle, as when the attempt is fenced.
@@ -101,6 +108,8 @@ export class LedgerError extends Error {
     this.cancelled = details.cancelled;
     this.made = details.made;
     this.missing = details.missing;
+    this.account = details.account;
+    this.holder = details.holder;
     this.standing = details.standing ?? [];
     this.undone = details.undone;
     this.version = details.version;
@@ -114,8 +123,8 @@ export class LedgerError extends Error {
 
   /** @internal A copy with another message, and more details. */
   saying(message: string, more: Details): LedgerError {
-    const { claims, standing, undone, parked, cancelled, made, missing, advice, view, cause } = this;
-    return new LedgerError(this.code, message, { claims, standing, undone, parked, cancelled, made, missing, advice, view, cause, ...more });
+    const { claims, standing, undone, parked, cancelled, made, missing, account, holder, advice, view, cause } = this;
+    return new LedgerError(this.code, message, { claims, standing, undone, parked, cancelled, made, missing, account, holder, advice, view, cause, ...more });
   }
 }
 

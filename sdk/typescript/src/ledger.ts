@@ -1,9 +1,10 @@
 import { AsyncLocalStorage } from "node:async_hooks";
+import { type Account, type AccountSettings, getAccount, type Holder, readHolders, setAccount } from "./accounts.js";
 import { currentToolCall, toolCallOf } from "./agent/call.js";
 import { Attempt, type CallOptions } from "./attempt.js";
 import { Bridge, type SendOptions } from "./bridge.js";
 import { ChoreWorker } from "./chores.js";
-import type { Claim } from "./claim.js";
+import type { Claim, Intent } from "./claim.js";
 import { json } from "./codec.js";
 import { invalid, isCode, must } from "./errors.js";
 import { integer } from "./inputs.js";
@@ -195,6 +196,21 @@ export class Ledger {
   /** Every move of a task's money after the given id, in order. They add up to its totals. The read is linearizable. */
   async entries(task: string, options?: CallOptions & { after?: number }): Promise<MoneyEntry[]> {
     return readEntries(this.#bridge, task, integer("after", options?.after ?? 0, 0n), options?.signal);
+  }
+
+  /** Opens a limit that many tasks share, or changes it. It needs an operator's key. */
+  async setAccount(name: string, settings: AccountSettings, options?: CallOptions): Promise<Account> {
+    return setAccount(this.#bridge, name, settings, options?.signal);
+  }
+
+  /** Reads one in its present period, or in that of `at`. */
+  async getAccount(name: string, options?: CallOptions & { at?: Date }): Promise<Account> {
+    return getAccount(this.#bridge, name, options?.at, options?.signal);
+  }
+
+  /** Up to 1,000 tasks whose exclusive slots overlap an intent. */
+  async holders(intent: Intent, options?: CallOptions): Promise<Holder[]> {
+    return readHolders(this.#bridge, intent, options?.signal);
   }
 
   /** A task's log of commits and of their ends after the given seq, in order. The read is linearizable. */

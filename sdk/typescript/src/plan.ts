@@ -1,17 +1,18 @@
 // Checks an effect, and encodes it as the fields of a Claim.
+import { wireAccounts } from "./accounts.js";
 import type { RequestOf } from "./bridge.js";
 import { type Intent, wireIntent } from "./claim.js";
 import { type Codec, encodeRequest } from "./codec.js";
 import { type Effect, POLICIES } from "./effect.js";
 import { invalid } from "./errors.js";
 import { IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
-import { integer, MAX_NAME, oneOf, text } from "./inputs.js";
+import { flag, integer, MAX_NAME, oneOf, text } from "./inputs.js";
 import type { Life } from "./life.js";
 import { type FollowUp, isFollowUp, wireTerms } from "./money.js";
 import { type Basis, basisOf, isIntent, type Shown, tokenOf, wireNeeds } from "./needs.js";
 import { nameOf } from "./provider.js";
 
-export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool" | "terms"> & {
+export type Slot = Pick<RequestOf<"claim">, "intent" | "provider" | "request" | "budget" | "accounts" | "exclusive" | "amount" | "amountIsZero" | "needs" | "cancelOnLoss" | "ifDiffers" | "pricedOn" | "tool" | "terms"> & {
   follows?: { token: string; how: Succession };
 };
 
@@ -43,6 +44,8 @@ export function planOf({ bridge: { codec }, ref }: Life, effect: Asked): Plan {
     intent: wireIntent(intent),
     provider: text("provider", nameOf(provider)),
     budget: text("budget", budget ?? ""),
+    accounts: effect.accounts === undefined ? undefined : wireAccounts(effect.accounts),
+    exclusive: flag("exclusive", effect.exclusive ?? false),
     tool: toolOf(effect, ref.step),
     terms: wireTerms(effect),
     needs: wireNeeds(needs ?? []),

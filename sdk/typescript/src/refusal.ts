@@ -1,3 +1,4 @@
+import { accountOf, holderOf } from "./accounts.js";
 import { claimOf, intentOf } from "./claim.js";
 import type { Codec } from "./codec.js";
 import { type ErrorCode, LedgerError } from "./errors.js";
@@ -25,6 +26,8 @@ export function errorOf(codec: Codec, { code, message, refusal }: { code: number
     cancelled: refusal.cancelled && claimOf(codec, refusal.cancelled),
     undone: name === "undone" ? { task, step, finish: Number(refusal.finish), result: codec.decode(refusal.result), changedBy: refusal.changedBy } : undefined,
     missing: missing && intentOf(missing),
+    account: refusal.account && accountOf(refusal.account),
+    holder: refusal.holder && holderOf(refusal.holder),
     version: Number(refusal.version) || undefined,
     advice: refusal.advice || undefined,
     view: refusal.view || undefined,

@@ -24,6 +24,8 @@ export interface Tool<Args, Receipt> extends Pick<Terms, "purpose" | "releasesRe
   /** What is journaled for the provider's check, and compared on a retry. Default: the arguments. */
   request?: (args: Args, basis: Basis) => unknown;
   budget?: From<Args, string>;
+  accounts?: From<Args, string | readonly string[]>;
+  exclusive?: boolean;
   amount?: number | ((args: Args, basis: Basis) => number);
   currency?: From<Args, string>;
   key?: From<Args, string>;
@@ -55,6 +57,8 @@ export function effectOf<Args, Receipt>(tool: Tool<Args, Receipt>, args: Args, c
     tool: tool.name ?? (request ? undefined : calledAs),
     unnamed: tool.name === undefined && !request && calledAs === undefined ? tool : undefined,
     budget: valueFor(tool.budget, args),
+    accounts: given(tool.accounts, ""),
+    exclusive: tool.exclusive,
     amount: typeof amount === "function" ? (basis) => amount(args, basis) : amount,
     ifDiffers: tool.ifDiffers,
     ...{ purpose, releasesRest, net, currency: given(tool.currency, ""), key: given(tool.key, ""), of: given(tool.of, "") },

@@ -56,8 +56,8 @@ export class Observer {
   record(asked: ClaimRequest, made: Claim): void {
     const { task, step, intent, provider, token, request, receipt, budget, amountUnknown, pending } = made;
     const amount = amountUnknown ? 0n : made.amount;
-    const { needs, cancelOnLoss, amount: claimedAmount, tool, terms } = asked;
-    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, terms, observed: true });
+    const { needs, cancelOnLoss, amount: claimedAmount, tool, terms, accounts, exclusive } = asked;
+    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, terms, accounts, exclusive, observed: true });
     this.#judge(made, () => this.bridge.import(effect));
   }
 
