@@ -60,6 +60,9 @@ type tool struct {
 	Done     matchers `json:"done"`
 	Pending  matchers `json:"pending"`
 
+	Accounts  []template `json:"accounts"`
+	Exclusive bool       `json:"exclusive"`
+
 	Needs  []slot `json:"needs"`
 	OnLoss string `json:"on_loss"`
 
@@ -209,6 +212,9 @@ func (u *upstreamConfig) validate(m *mistakes) {
 func (t *tool) templates() map[string]template {
 	all := map[string]template{"task": t.Task, "step": t.Step, "amount": t.Amount, "adds": t.Adds, "subtracts": t.Subtracts, "currency": t.Currency, "key": t.Key}
 	t.slot().addTemplates(all, "")
+	for i, account := range t.Accounts {
+		all[fmt.Sprintf("accounts[%d]", i)] = account
+	}
 	for i, need := range t.Needs {
 		need.addTemplates(all, fmt.Sprintf("needs[%d].", i))
 	}

@@ -49,6 +49,8 @@ func (t *tool) validateMoney(m *mistakes, key string) {
 	m.add(t.Purpose == "release" && t.Amount != nil, key+".amount", "a release gives up all that is held, so leave it out")
 	m.add(t.Purpose != "" && t.Purpose != "release" && t.Purpose != "book" && t.Amount == nil, key+".amount", "is needed with this purpose")
 	m.add(t.ReleasesRest && t.Purpose != "capture", key+".releases_rest", "goes only with a capture")
+	m.add(t.Accounts != nil && t.Amount == nil && t.Amends == nil && !t.isFollowUp(), key+".amount", "is needed with accounts")
+	m.add(t.Exclusive && t.Subject == nil, key+".subject", "is needed with exclusive")
 	if t.Of != nil {
 		t.Amends = t.Of
 	}
@@ -57,6 +59,9 @@ func (t *tool) validateMoney(m *mistakes, key string) {
 // stateMoney gives an effect its terms. The model's arguments go out as they are, so the ledger must take nothing off them.
 func (t *tool) stateMoney(r *reader, e *client.Effect) {
 	e.Purpose, e.Currency, e.Key, e.ReleasesRest = purposes[t.Purpose], r.text(t.Currency), r.text(t.Key), t.ReleasesRest
+	for _, account := range t.Accounts {
+		e.Accounts = append(e.Accounts, r.text(account))
+	}
 	e.Net = e.Purpose == client.Charge || e.Purpose == client.Capture
 	text, negative := r.text(t.statedAmount()), false
 	if e.Purpose == client.Add {

@@ -55,7 +55,7 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 		return notDone("this part of the task has already been finished. Do not repeat this call. Tell the user.")
 	case errors.Is(err, client.ErrStale):
 		return withNote(advised(err), "In full:\n"+c.describe(c.whole(ctx, shownAsStale(err)), c.taskArguments()))
-	case errors.Is(err, client.ErrTaskClosed), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):
+	case isAboutAccount(err), errors.Is(err, client.ErrTaskClosed), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):
 		return advised(err)
 	case errors.Is(err, client.ErrConflict) && slices.ContainsFunc(holders, isCancelled):
 		return notDone("someone else has already changed this. Do not arrange another. Tell the user. %s", c.standsNow(err))
@@ -91,6 +91,12 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 		return notDone("the ledger that guards against duplicates is on hold until an operator releases it. Do not try an alternative. Tell the user.")
 	}
 	return notDone("the ledger that guards against duplicates could not clear this call in time. An earlier call may have gone through, so do not try an alternative. Repeat this one later, or tell the user.")
+}
+
+// isAboutAccount is also true of a conflict with no claim in its way, such as a wrong currency. Repeating that call cannot help.
+func isAboutAccount(err error) bool {
+	refusal, ok := errors.AsType[*client.Error](err)
+	return ok && (refusal.Account != nil || errors.Is(err, client.ErrConflict) && len(refusal.Claims) == 0)
 }
 
 // standsNow describes what has taken the place of the cancelled effects in a refusal.
