@@ -110,6 +110,10 @@ type ClusterStatus = {
   level?: number;
 };
 
+type Account = { name: string; limit?: string; currency: string; period?: string; timeZone: string; version: string; used?: string; recounting?: boolean };
+type SlotHolder = { task: string; from?: string; to?: string };
+type AccountRule = { provider?: string; kind?: string; account?: string; exclusive?: boolean };
+
 type Responses = {
   "Admin/ListAudit": { records?: { atMs: string; actor: string; namespace: string; kind: string; subject: string; change: string }[] };
   "Admin/ListKeys": { keys?: { namespace: string }[] };
@@ -125,7 +129,9 @@ type Responses = {
   "Review/DescribeTask": TaskSummary;
   "Review/FenceAttempt": object;
   "Review/GetHistory": { events?: TaskEvent[]; nextCursor?: string };
-  "Review/ListProviders": { providers?: Provider[] };
+  "Review/ListAccounts": { accounts?: Account[]; nextAfter?: string; overlaps?: { holders: SlotHolder[] }[]; unreached?: number[] };
+  "Review/SetAccount": { account: Account };
+  "Review/ListProviders": { providers?: Provider[]; accountRules?: AccountRule[] };
   "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string; younger?: string };
 };
 

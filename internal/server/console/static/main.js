@@ -1,6 +1,7 @@
 // The frame: addresses, signing in, refreshing and keys. An address is #/PAGE?PARAMS, so a task's
 // name never reaches a server's or a proxy's log of URLs.
 
+import { accountsPage } from "./accounts.js";
 import { ApiError, callEverywhere, callsIn, hasKey, keepKey, refusalOfKey, signOut, whoami } from "./api.js";
 import { auditPage } from "./audit.js";
 import { clusterPage } from "./cluster.js";
@@ -18,6 +19,7 @@ const pages = new Map([
   ["task", { title: "Task", draw: taskPage }],
   ["search", { title: "Search", draw: searchPage }],
   ["providers", { title: "Providers", draw: providersPage }],
+  ["accounts", { title: "Accounts", draw: accountsPage }],
   ["cluster", { title: "Cluster", draw: clusterPage }],
   ["audit", { title: "Audit log", draw: auditPage }],
 ]);
@@ -123,7 +125,7 @@ function identity() {
 
 /** @param {string} current */
 function namespaceChoice(current) {
-  const onchange = () => (location.hash = href(address().id === "providers" ? "providers" : "queue", { ns: choice.value }));
+  const onchange = () => (location.hash = href(["providers", "accounts"].includes(address().id) ? address().id : "queue", { ns: choice.value }));
   const choice = h("select", { ariaLabel: "Namespace", onchange }, namespaces.map((value) => h("option", { value, selected: value === current }, value)));
   return choice;
 }

@@ -71,7 +71,7 @@ export const token = (claim) => h("code", { className: "token" }, claim.token);
 
 /** The ledger does not know a span's unit. As on the server, it is taken for days since 1970 if both ends are in this century.
  * @param {{from?: string, to?: string}} span */
-function spanWords({ from = "0", to = "0" }) {
+export function spanWords({ from = "0", to = "0" }) {
   const [year2000, year2100, dayMs] = [10_957, 47_482, 86_400_000];
   const areDays = Number(from) >= year2000 && Number(to) < year2100;
   /** @param {string} end */
