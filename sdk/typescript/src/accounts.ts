@@ -55,7 +55,7 @@ export async function getAccount(bridge: Bridge, name: string, at: Date | undefi
 }
 
 export async function setAccount(bridge: Bridge, name: string, { limit, currency, every, zone = "" }: AccountSettings, signal?: Signal): Promise<Account> {
-  const period = every === undefined ? 0 : 1 + PERIODS.indexOf(oneOf("every", every, PERIODS));
+  const period = every === undefined ? undefined : { day: v1.Period.DAY, week: v1.Period.WEEK, month: v1.Period.MONTH }[oneOf("every", every, PERIODS)];
   const settings = { name: text("name", name), limit: integer("limit", limit), currency: text("currency", currency), period, timeZone: text("zone", zone) };
   const current = await bridge.review("getAccount", name, { name }, signal);
   const version = isCode(current, "not_found") ? 0n : must(current).account?.version;

@@ -146,7 +146,7 @@ export class Life {
   /** A node of 0.6.0 would ignore a field of level 5, and so take a refund for a repeat of its charge. A newer one refuses by itself. */
   refuseOldNode(): void {
     if (this.level >= FULL_LEVEL || this.observed) return;
-    throw invalid("a step's input, and a call's purpose or currency, need cluster level 5: finish the upgrade first");
+    throw invalid("a step's input, and a call's purpose, currency or accounts, need cluster level 5: finish the upgrade first");
   }
 
   /** Repeats the Begin, for its briefing as of now. With a paused turn's id, the attempt carries that on, and hears what has changed since. */

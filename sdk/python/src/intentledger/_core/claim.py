@@ -57,7 +57,7 @@ async def patiently(a: AttemptState, scope: Scope, request: pb.ClaimRequest | pb
 async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.ClaimResponse]:
     """For each claim, returns a grant that is taken for this flight's call, or the effect that it is handed."""
     asker, disowned, members = _Asker(a, scope), -1, _members(request)
-    if any(member.terms is not None for member in members):
+    if any(member.terms is not None or member.accounts or member.exclusive for member in members):
         refuse_old_node(a.begun)
     # The ledger may have taken an equal amendment that went unanswered for the repeat of an earlier attempt's.
     # Under a new id it would grant this one as a second.

@@ -13,6 +13,6 @@ FULL_LEVEL = 5
 def refuse_old_node(begun: pb.BeginResponse) -> None:
     if begun.level < FULL_LEVEL:
         raise Invalid(
-            "a step's input or approval, and a call's purpose or currency, need cluster level 5: "
+            "a step's input or approval, and a call's purpose, currency or accounts, need cluster level 5: "
             "finish the upgrade first"
         )
