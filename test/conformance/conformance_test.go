@@ -213,7 +213,7 @@ func (s *scenario) do(l line) (problem string) {
 			err = s.cluster.WaitServing(s.t.Context())
 		}
 	case "load":
-		s.startLoad(l.args.number("callers"))
+		s.startLoad(l.args.number("callers"), cmp.Or(l.args.text("by"), "run"))
 	case "progress":
 		return s.progress()
 	case "audit":

@@ -9,6 +9,7 @@ import (
 
 // load is callers that each run one-effect steps, in tasks of their own, until stopped.
 type load struct {
+	op       string
 	stop     atomic.Bool
 	running  sync.WaitGroup
 	finished []atomic.Int64 // Steps, by caller.
@@ -18,15 +19,15 @@ func (s *scenario) loadTask(caller int, n int64) string {
 	return fmt.Sprint(s.task, "-", caller, "-", n)
 }
 
-func (s *scenario) startLoad(callers int) {
-	l, p := &load{finished: make([]atomic.Int64, callers)}, s.driver("main")
+func (s *scenario) startLoad(callers int, op string) {
+	l, p := &load{op: op, finished: make([]atomic.Int64, callers)}, s.driver("main")
 	s.load = l
 	s.t.Cleanup(func() { l.stop.Store(true); l.running.Wait() })
 	for caller := range callers {
 		l.running.Go(func() {
 			for n := &l.finished[caller]; !l.stop.Load(); n.Add(1) {
 				task := s.loadTask(caller, n.Load())
-				if reply := replyTo(p.send("run", s.complete(fields{"task": task}))); reply["error"] != nil {
+				if reply := replyTo(p.send(op, s.complete(fields{"task": task}))); reply["error"] != nil {
 					s.t.Errorf("the step of %s: %v", task, reply)
 					return
 				}
@@ -64,5 +65,9 @@ func (s *scenario) audit() string {
 		}
 	}
 	s.t.Logf("audited %d steps", steps)
-	return fields{"calls": s.world.counts["call"], "works": s.world.counts["work"]}.mismatch(fields{"calls": steps, "works": steps})
+	works := steps
+	if s.load.op == "one_call" {
+		works = 0
+	}
+	return fields{"calls": s.world.counts["call"], "works": s.world.counts["work"]}.mismatch(fields{"calls": steps, "works": works})
 }

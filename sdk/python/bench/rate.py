@@ -1,56 +1,81 @@
-"""One process's steps a second, each with one effect, against the cluster at $INTENTLEDGER_ADDR."""
+"""One process's steps a second, each with one call at a fencing provider, against the cluster at $INTENTLEDGER_ADDR."""
 
+import argparse
 import asyncio
-import sys
+import itertools
+import secrets
+import statistics
 import time
-import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from intentledger import AsyncLedger, Intent, Ledger, Provider
+import intentledger as il
 
-SECONDS, AT_ONCE = 3, int(sys.argv[1]) if len(sys.argv) > 1 else 64
-ROOM, PAYLOAD = Intent("lodging"), "x" * 256
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--api", nargs="+", default=["threads", "asyncio"], choices=["threads", "asyncio"])
+parser.add_argument("--by", default="call", choices=["call", "run"], help="a step of one call, or ledger.run")
+parser.add_argument("--callers", type=int, default=64)
+parser.add_argument("--bytes", type=int, default=256, help="of each request and receipt")
+parser.add_argument("--seconds", type=float, default=3)
+options = parser.parse_args()
 
-
-def blocking(until: float) -> int:
-    def work(attempt):
-        return attempt.perform(ROOM, lambda _: PAYLOAD, provider="bench", request=PAYLOAD).receipt
-
-    def caller(_):
-        steps = 0
-        while time.monotonic() < until:
-            steps += ledger.run(uuid.uuid4().hex, "hotel", work) == PAYLOAD
-        return steps
-
-    with Ledger() as ledger, ThreadPoolExecutor(AT_ONCE) as pool:
-        return sum(pool.map(caller, range(AT_ONCE)))
+hotel = il.Provider("bench-fencing", check=il.checks.fencing(lambda claim: None))
+protected = il.protect(provider=hotel, intent=il.Intent("lodging"))
+PAYLOAD, RUN, numbers = secrets.token_urlsafe(options.bytes)[: options.bytes], secrets.token_hex(8), itertools.count()
 
 
-def awaiting(until: float) -> int:
-    async def call(_):
-        return PAYLOAD
-
-    async def work(attempt):
-        return (await attempt.perform(ROOM, call, provider="bench", request=PAYLOAD)).receipt
-
-    async def caller(ledger):
-        steps = 0
-        while time.monotonic() < until:
-            steps += await ledger.run(uuid.uuid4().hex, "hotel", work) == PAYLOAD
-        return steps
-
-    async def callers():
-        async with AsyncLedger() as ledger:
-            return sum(await asyncio.gather(*(caller(ledger) for _ in range(AT_ONCE))))
-
-    return asyncio.run(callers())
+@protected
+def book(grant: il.Grant, wish: str) -> str:
+    return grant.token + wish
 
 
-if __name__ == "__main__":
-    with Ledger() as ledger:
-        ledger.set_provider(Provider("bench"))
-    for client in (blocking, awaiting):
-        began, cpu = time.monotonic(), time.process_time()
-        steps = client(began + SECONDS)
-        rate, cost = steps / (time.monotonic() - began), (time.process_time() - cpu) / steps
-        print(f"{client.__name__:>9}: {rate:5.0f} steps/s, {cost * 1e6:4.0f} us of CPU a step")
+@protected
+async def abook(grant: il.Grant, wish: str) -> str:
+    return grant.token + wish
+
+
+def with_threads(until: float) -> list[float]:
+    waits = []
+
+    def caller(_: int) -> None:
+        while (began := time.monotonic()) < until:
+            task = f"{RUN}-{next(numbers)}"
+            if options.by == "call":
+                receipt = ledger.step(task, "hotel").call(book, PAYLOAD)
+            else:
+                receipt = ledger.run(task, "hotel", lambda _: book(PAYLOAD))
+            assert receipt.endswith(PAYLOAD)
+            waits.append(time.monotonic() - began)
+
+    with il.Ledger() as ledger, ThreadPoolExecutor(options.callers) as pool:
+        list(pool.map(caller, range(options.callers)))
+    return waits
+
+
+def with_asyncio(until: float) -> list[float]:
+    waits = []
+
+    async def caller(ledger: il.AsyncLedger) -> None:
+        while (began := time.monotonic()) < until:
+            task = f"{RUN}-{next(numbers)}"
+            if options.by == "call":
+                receipt = await ledger.step(task, "hotel").call(abook, PAYLOAD)
+            else:
+                receipt = await ledger.run(task, "hotel", lambda _: abook(PAYLOAD))
+            assert receipt.endswith(PAYLOAD)
+            waits.append(time.monotonic() - began)
+
+    async def callers() -> None:
+        async with il.AsyncLedger() as ledger:
+            await asyncio.gather(*(caller(ledger) for _ in range(options.callers)))
+
+    asyncio.run(callers())
+    return waits
+
+
+with il.Ledger() as operator:
+    operator.set_provider(hotel)
+for api in options.api:
+    start, cpu = time.monotonic(), time.process_time()
+    waits = (with_threads if api == "threads" else with_asyncio)(start + options.seconds)
+    rate, cost = len(waits) / (time.monotonic() - start), (time.process_time() - cpu) / len(waits)
+    print(f"{api}: {rate:.0f} steps/s, {cost * 1e6:.0f} us of CPU each, median {statistics.median(waits) * 1e3:.2f} ms")

@@ -8,7 +8,7 @@ import { isCode, LedgerError, must } from "./errors.js";
 import { type BeginResponse, CallEnd, ClaimState } from "./gen/intentledger/v1/ledger_pb.js";
 import { text } from "./inputs.js";
 import { Journal, type Note } from "./journal.js";
-import type { Flight, Life } from "./life.js";
+import { type Flight, FULL_LEVEL, type Life } from "./life.js";
 import { Line } from "./line.js";
 import { type EffectRef, type Need, tokenOf, wireNeeds } from "./needs.js";
 import { Outcomes } from "./outcomes.js";
@@ -235,11 +235,13 @@ export class Attempt {
   async #finish(result: Uint8Array, signal: Signal): Promise<Uint8Array> {
     await this.#resolver.adoptInherited(signal);
     const { task, step, requires, leaveUnfounded, allowUndone } = this.#life.step;
-    const request = { result, requires, leaveUnfounded, allowUndone, calls: this.#outcomes.forFinish(`${task}/${step}`), seen: this.#life.seen };
-    await this.#journal.flush(signal);
+    const [calls, seen] = [this.#outcomes.forFinish(`${task}/${step}`), this.#life.seen];
+    await (this.#life.level >= FULL_LEVEL ? this.#journal.makeFit(signal) : this.#journal.flush(signal));
+    const request = { result, requires, leaveUnfounded, allowUndone, calls, seen, decisions: this.#journal.unsent };
     await this.#life.finishing(result, async () => {
       for (const wait = this.#life.wait(signal); ; ) {
         const answer = await this.#life.send("finish", request, signal);
+        if (!isCode(answer, "fenced", "invalid", "denied")) this.#journal.journaled(request.decisions);
         if (isCode(answer, "unmet") && request.calls.length > 0) throw answer.saying(answer.message, { cause: this.#outcomes.lastFailure });
         if (!isCode(answer, "unresolved")) return Boolean(must(answer));
         // Finish cannot be parked, but a Resolve of what is in its way can.

@@ -3,7 +3,6 @@ import { type Claim, claimOf } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import { type Claim as WireClaim, type ClaimResponse, IfDiffers, type StartUnread, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { startUnread } from "./grant.js";
-import { MAX_PAYLOAD } from "./inputs.js";
 import type { Journal, Note } from "./journal.js";
 import type { Flight, Life, TurnRef } from "./life.js";
 import type { Shown } from "./needs.js";
@@ -12,9 +11,6 @@ import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, lingering, type Signal, sleep, within } from "./signals.js";
 import { MIN_ROUND_MS, type Wait } from "./wait.js";
-
-/** Keeps a Claim well within the ledger's limits. */
-const NOTES_PER_CLAIM = 100;
 
 type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; turn?: TurnRef; startUnread: StartUnread };
 
@@ -69,8 +65,17 @@ export class Claimer {
 
   /** Returns a grant that the flight has taken, or the committed effect in exactly the slot. */
   async claim(flight: Flight, slot: Slot, kind: ProviderKind | undefined): Promise<Answer> {
+    const first = this.life.firstCall;
+    if (first?.granted && first.plan.slot === slot) {
+      const early = this.#answerOf(first.granted, slot);
+      first.granted = undefined;
+      this.#taken.add(early.claim.token);
+      this.resolver.nextSeq();
+      flight.calling = true;
+      return early;
+    }
     // An earlier copy of the claim may be the one that is granted, and it lacks the newer notes.
-    await (this.#unheard.has(amendmentOf(slot)) ? this.journal.flush(flight) : this.journal.flush(flight, NOTES_PER_CLAIM, MAX_PAYLOAD));
+    await (this.#unheard.has(amendmentOf(slot)) ? this.journal.flush(flight) : this.journal.makeFit(flight));
     const [answer] = await this.#claim(flight, [slot], false, kind);
     if (!answer) throw new Error("intentledger: an answer lacks its claim");
     return answer;

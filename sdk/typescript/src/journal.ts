@@ -1,7 +1,11 @@
 import { must } from "./errors.js";
 import type { Decision } from "./gen/intentledger/v1/ledger_pb.js";
+import { MAX_PAYLOAD } from "./inputs.js";
 import type { Life } from "./life.js";
 import type { Signal } from "./signals.js";
+
+/** Keeps a Claim or a Finish well within the ledger's limits. */
+const NOTES_PER_WRITE = 100;
 
 export interface Note {
   key: string;
@@ -50,7 +54,12 @@ export class Journal {
     }
   }
 
-  /** Records that notes went in with a grant. Like the ledger, it keeps this attempt's first value. */
+  /** Leaves only as many notes as can go with another write. */
+  makeFit(signal: Signal): Promise<void> {
+    return this.flush(signal, NOTES_PER_WRITE, MAX_PAYLOAD);
+  }
+
+  /** Records that notes went in with a grant or a finish. Like the ledger, it keeps this attempt's first value. */
   journaled(notes: Note[]): void {
     const { epoch } = this.life.ref;
     for (const { key, value } of notes) {

@@ -6,13 +6,16 @@ import { Bridge, type SendOptions } from "./bridge.js";
 import { ChoreWorker } from "./chores.js";
 import type { Claim, Intent } from "./claim.js";
 import { json } from "./codec.js";
+import type { Effect } from "./effect.js";
 import { invalid, isCode, must } from "./errors.js";
 import { integer } from "./inputs.js";
 import { Life } from "./life.js";
 import { type FollowUp, type MoneyEntry, readEntries } from "./money.js";
 import { Observer } from "./observe/observer.js";
 import { StandIn } from "./observe/standin.js";
+import { firstCallOf } from "./onecall.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
+import type { Asked } from "./plan.js";
 import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
 import { type Entry, readEffects, readStanding, type Standing } from "./reads.js";
 import { record, type RecordOptions, report, type ReportOptions, type ReportOutcome } from "./report.js";
@@ -40,6 +43,8 @@ export class Ledger {
   readonly #observer: Observer | undefined;
   readonly #current = new AsyncLocalStorage<Attempt | undefined>();
   readonly #running = new Set<Attempt>();
+  /** By protected tool, what gives the effect of a call. */
+  readonly #effects = new WeakMap<object, (args: never) => unknown>();
   readonly #twins = new Twins();
   readonly #workers = new Map<string, ChoreWorker>();
   /** The providers of protected tools. The next attempt starts serving them, since it may inherit a claim that awaits their check. */
@@ -80,6 +85,24 @@ export class Ledger {
     return this.#during(life, attempt, async () => attempt.finish(await work(attempt)));
   }
 
+  /**
+   * Runs a step that is one call, such as a queue's job, and returns its receipt. It is `run` with work that only performs
+   * the effect, but a first attempt waits for the ledger twice where that waits four times.
+   */
+  async perform<Receipt>(step: Step, effect: Omit<Effect<Receipt>, "finish">): Promise<Receipt> {
+    const life = this.#lifeOf(step);
+    const last: Effect<Receipt> = { ...effect, finish: (receipt) => receipt };
+    const attempt = await this.#begin(life, last);
+    if (attempt.done) return attempt.result as Receipt;
+    return this.#during(life, attempt, async () => attempt.finish((await attempt.perform(last)).receipt));
+  }
+
+  /** Is `perform` for a tool that `protect` has made. */
+  async call<Args, Receipt>(step: Step, tool: (args: Args) => Promise<Receipt>, args: Args): Promise<Receipt> {
+    const effect = this.#effects.get(tool)?.(args as never) as Effect<Receipt> | undefined;
+    return effect ? this.perform(step, effect) : this.run(step, () => tool(args));
+  }
+
   /** Starts an attempt, for callers that `run` does not suit. The caller must finish or release it. */
   async begin(step: Step): Promise<Attempt | Finished> {
     return this.#begin(this.#lifeOf(step));
@@ -91,9 +114,13 @@ export class Ledger {
    */
   protect<Args, Receipt>(tool: Tool<Args, Receipt>): (args: Args, options?: CallOptions) => Promise<Receipt> {
     const amongTwins = tool.name === undefined && !tool.request ? this.#twins.add(tool) : undefined;
-    const protectedTool = async (args: Args, options?: CallOptions): Promise<Receipt> => {
+    const effectFor = (args: Args, options?: CallOptions): Effect<Receipt> => {
       const effect = effectOf(tool, args, currentToolCall.getStore()?.nameOf?.(protectedTool), options?.signal);
       effect.tool ??= amongTwins?.(args);
+      return effect;
+    };
+    const protectedTool = async (args: Args, options?: CallOptions): Promise<Receipt> => {
+      const effect = effectFor(args, options);
       const current = this.#current.getStore();
       const step = valueFor(tool.step, args);
       // An event listener runs in the async context of whoever emitted the event, which may be another task's run.
@@ -105,13 +132,14 @@ export class Ledger {
       if (!step) throw invalid("a protected tool was called outside ledger.run, and names no step of its own");
       const life = this.#lifeOf({ ...step, signal: step.signal ?? options?.signal });
       life.standsAlone = true;
-      const attempt = await this.#begin(life);
+      const attempt = await this.#begin(life, effect);
       if (attempt.done) throw invalid(`${step.task}/${step.step} has finished, so the tool needs a step of its own`);
       // The step is never finished, so that a later call with other arguments is judged, and not handed this receipt.
       return this.#during(life, attempt, async () => (await attempt.perform(effect)).receipt);
     };
     if (typeof tool.provider === "object") this.#toServe.add(tool.provider);
     foresight.set(protectedTool, (args, _context, calledAs) => effectOf(tool, args as Args, calledAs));
+    this.#effects.set(protectedTool, effectFor);
     return protectedTool;
   }
 
@@ -270,11 +298,13 @@ export class Ledger {
     return this.#observer ? new Life(new StandIn(this.#bridge, this.#observer), settings, true) : new Life(this.#bridge, settings);
   }
 
-  async #begin(life: Life): Promise<Attempt | Finished> {
+  /** `first` is the effect of a step of one call. */
+  async #begin(life: Life, first?: Asked): Promise<Attempt | Finished> {
     try {
       for (const provider of this.#toServe) this.#use(provider);
       this.#toServe.clear();
       const begun = await traced("begin", life, async (span) => {
+        life.firstCall = first && firstCallOf(life, first, this.#use(first.provider), span.traceId);
         const answer = await life.begin();
         if (answer.done) span.set({ outcome: "finished" });
         return answer;

@@ -3,6 +3,7 @@ import type { Channel, Method, RequestOf, ResponseOf } from "./bridge.js";
 import type { Claim } from "./claim.js";
 import { invalid, isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import { type FirstCall, withdrawBegin } from "./onecall.js";
 import { attending } from "./rest.js";
 import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
@@ -57,6 +58,8 @@ export class Life {
   level = 0;
   /** The step is one tool call's, and is never finished. */
   standsAlone = false;
+  /** Set before the Begin of a step of one call. */
+  firstCall: FirstCall | undefined;
   /** By the old effect's token, the replacements and swaps that have not been seen through. */
   readonly halfway = new Map<string, Halfway>();
 
@@ -111,24 +114,36 @@ export class Life {
 
   async begin(): Promise<BeginResponse> {
     const { task, step, leaseMs, takeover, rank, reopen, requires, approval, input } = this.step;
-    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval, input };
+    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim };
     let lost = 0;
+    this.signal.throwIfAborted();
     for (const wait = this.wait(this.signal); ; ) {
       const sentAt = new Moment();
       this.#fresh = { since: sentAt, ms: freshPartOf(leaseMs) };
       const lease = { id: this.#lease, until: this.#deadline };
-      let answer = await this.bridge.send("begin", { ...request, attemptId: this.#attemptId, waitMs: wait.next() }, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
-      // A lease cannot be renewed until the answer has come, so a slow node can use it up.
-      const late = sentAt.elapsedMs > leaseMs / 2;
-      if (late && !(answer instanceof LedgerError)) answer = await this.#unlessFenced(answer);
+      const sent = { ...request, attemptId: this.#attemptId, waitMs: wait.next() };
+      let answer, late;
+      try {
+        answer = await this.bridge.send("begin", sent, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
+        // A lease cannot be renewed until the answer has come, so a slow node can use it up.
+        late = sentAt.elapsedMs > leaseMs / 2;
+        if (late && !(answer instanceof LedgerError)) answer = await this.#unlessFenced(answer);
+      } catch (error) {
+        if (sent.claim && !isCode(error, "invalid", "denied")) await withdrawBegin(this.bridge, sent);
+        throw error;
+      }
       if (!(answer instanceof LedgerError)) {
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
         this.seen = answer.view;
         this.level = answer.level;
+        if (this.firstCall) this.firstCall.granted = answer.claim;
         if (input?.length) this.refuseOldNode();
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
+      const mayBeOfClaim = request.claim && ["invalid", "not_found", "denied"].includes(answer.code);
+      request.claim = undefined; // Only a step's first attempt gets it.
+      if (mayBeOfClaim) continue; // Its call is then told of that fault.
       if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {
         // That attempt has done nothing. Another may have followed it, which this one must not fence.
         request.takeover = false;
@@ -282,6 +297,8 @@ export class Life {
         await this.quiet(late);
         this.end();
         if (this.result) return;
+        const unused = this.firstCall?.granted?.claim; // It would otherwise fall in doubt.
+        if (unused) await this.send("fail", { token: unused.token, declined: true }, late);
         // After a whole lease the step is free anyway.
         const answer = await within(this.step.leaseMs, late, (signal) => this.send("release", {}, signal));
         if (!isCode(answer, "fenced")) must(answer);

@@ -103,6 +103,7 @@ export class Performer {
 
   /** An adapter notes a malformed call under its tool's name. */
   #planOf(effect: Asked): Plan {
+    if (this.life.firstCall?.effect === effect) return this.life.firstCall.plan;
     try {
       return planOf(this.life, effect);
     } catch (error) {

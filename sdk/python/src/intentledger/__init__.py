@@ -31,6 +31,8 @@ from ._model import nights as nights
 from ._model import total as total
 from ._money import Entry as Entry
 from ._money import Part as Part
+from ._one_call import AsyncStep as AsyncStep
+from ._one_call import Step as Step
 from ._options import EffectOptions as EffectOptions
 from ._options import Item as Item
 from ._protect import protect as protect

@@ -12,12 +12,14 @@ from ._core import accounts, resolve, review
 from ._core import step as steps
 from ._core import task as tasks
 from ._core.cluster import Cluster
+from ._core.effect import Effect
 from ._core.worker import Server
 from ._engine import Engine, interrupted_by
 from ._grant import Grant
 from ._input import payload
 from ._model import Claim, Deadline, Event, Intent, Performed, Standing, Task
 from ._money import Entry, FollowUp
+from ._one_call import AsyncStep
 from ._options import EffectOptions, Item, Need, may_change
 from ._provider import Finding, Provider
 from ._tracing import span
@@ -41,6 +43,10 @@ class AsyncAttempt(BaseAttempt):
             if self._state.drift.owed and isinstance(intent, Intent) and not may_change(options):
                 await self._state.drift.let_others_start(intent)
             return traced.performed(await self._engine.arun(self._perform_job(intent, call, options), call))
+
+    async def _perform_planned(self, effect: Effect, call: Callable[[Grant], Awaitable[Any]]) -> Performed:
+        with self._planned_span(effect) as traced:
+            return traced.performed(await self._engine.arun(self._effect_job(effect), call))
 
     async def perform_all(
         self,
@@ -133,6 +139,10 @@ class AsyncLedger(BaseLedger):
             return done.result
         async with attempt:
             return await attempt.finish(await work(attempt))
+
+    def step(self, task: str, step: str, *, input: Any = None, **options: Unpack[StepOptions]) -> AsyncStep:
+        """As `Ledger.step`."""
+        return AsyncStep(self, task, step, input, options)
 
     async def begin(self, task: str, step: str, *, input: Any = None, **options: Unpack[StepOptions]) -> AsyncAttempt:
         """As `Ledger.begin`."""

@@ -247,6 +247,14 @@ class BaseAttempt:
             effect = self._effect(intent, described(self._state.ref, call, options))
         except Invalid as error:
             return _then_raise(self._turned_down_job(None, error), error)
+        return self._effect_job(effect)
+
+    def _planned_span(self, effect: Effect) -> AbstractContextManager[TraceSpan]:
+        """Takes on an effect that was worked out before this attempt began."""
+        effect.request.attempt = self._state.ref
+        return self._span("perform", kind=effect.intent.kind, provider=effect.request.provider)
+
+    def _effect_job(self, effect: Effect) -> Work[Performed]:
         guard = guard_place.get()
         return watched(self._state, [effect], lambda job: perform(self._state, job.scope, job.post, effect, guard))
 

@@ -12,6 +12,7 @@ from ._core import accounts, resolve, review
 from ._core import step as steps
 from ._core import task as tasks
 from ._core.cluster import Cluster
+from ._core.effect import Effect
 from ._core.scope import Scope
 from ._core.worker import Server
 from ._engine import Engine, Job
@@ -19,6 +20,7 @@ from ._grant import Grant
 from ._input import payload
 from ._model import Claim, Deadline, Event, Intent, Performed, Standing, Task
 from ._money import Entry, FollowUp
+from ._one_call import Step
 from ._options import EffectOptions, Item, Need
 from ._provider import Finding, Provider
 from ._tracing import span
@@ -47,6 +49,10 @@ class Attempt(BaseAttempt):
             raise Invalid("the call is async, so it needs an attempt from an AsyncLedger")
         with self._perform_span(intent, options) as traced:
             return traced.performed(self._engine.run(self._perform_job(intent, call, options), call))
+
+    def _perform_planned(self, effect: Effect, call: Callable[[Grant], Any]) -> Performed:
+        with self._planned_span(effect) as traced:
+            return traced.performed(self._engine.run(self._effect_job(effect), call))
 
     def perform_all(
         self, items: Sequence[Item], call: Callable[[list[Grant]], Sequence[Any]], *, provider: str | Provider
@@ -170,6 +176,10 @@ class Ledger(BaseLedger):
             if attempt is not None:
                 _current.forget(attempt)
             raise
+
+    def step(self, task: str, step: str, *, input: Any = None, **options: Unpack[StepOptions]) -> Step:
+        """Names a step that is one call, such as a queue's job: `ledger.step(order, "pay").call(charge, 300)`."""
+        return Step(self, task, step, input, options)
 
     def begin(self, task: str, step: str, *, input: Any = None, **options: Unpack[StepOptions]) -> Attempt:
         """Starts an attempt, which the caller must finish or release. Raises Finished if the step is done."""

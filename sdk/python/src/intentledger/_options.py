@@ -13,7 +13,7 @@ from ._gen.intentledger.v1 import money_pb
 from ._input import checked_intent, payload, text, whole
 from ._model import Claim, IfDiffers, Intent, Needs, Performed, intent_message
 from ._money import FollowUp, Purpose
-from ._provider import Provider, needs_token
+from ._provider import Provider, start_unread
 from ._sameness import definition_of, held_by, hidden_in, tool_name
 from ._tracing import trace_id
 from ._values import decimals_in
@@ -118,6 +118,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         exclusive=bool(options.get("exclusive")),
         if_differs=pb.IfDiffers[if_differs.upper()],
         strict=True,
+        start_unread=start_unread(provider),
         trace_id=trace_id(),
         decisions=[pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()],
         needs=need_messages(options.get("needs", ())),
@@ -127,13 +128,11 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
     )
     terms, finish = (options.get("request"), options.get("amount")), options.get("finish", False)
     if not any(map(callable, terms)):
-        return Effect(intent, _with_terms(request, *terms), finish, needs_token(provider), maker=options.get("_maker"))
+        return Effect(intent, _with_terms(request, *terms), finish, maker=options.get("_maker"))
     if not request.needs:
         raise Invalid("amount and request can be functions of the needs only if the call has needs")
     context = contextvars.copy_context()
-    return Effect(
-        intent, request, finish, needs_token(provider), lambda needs: context.run(_priced, request, terms, needs)
-    )
+    return Effect(intent, request, finish, lambda needs: context.run(_priced, request, terms, needs))
 
 
 def _account_names(accounts: Accounts) -> list[str]:

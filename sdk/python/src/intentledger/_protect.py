@@ -17,6 +17,7 @@ from ._injected import default_request
 from ._input import checked_intent
 from ._model import IfDiffers, Intent, Performed
 from ._money import Purpose
+from ._one_call import OneCall, last_effect
 from ._options import EffectOptions, Need, OnLoss, Ref
 from ._provider import Provider
 from ._sameness import UnstatedTool
@@ -169,11 +170,20 @@ def protect(
                 performed = await attempt.perform(wanted, call, **options)
             return _answer(performed, plan, returns_text)
 
+        def one_call(task: str, step: str, args: Any, kwargs: Any) -> OneCall:
+            def send(grant: Grant) -> Any:
+                return tool(grant, *args, **kwargs)
+
+            wanted, options = plan(arguments_of(signature, args, kwargs))
+            effect = last_effect(task, step, wanted, send, options)
+            return OneCall(effect, send, lambda performed: _answer(performed, plan, returns_text))
+
         wrapper: Any = functools.wraps(tool)(awaiting if is_async else blocking)
         wrapper.__signature__ = signature
         wrapper.__annotations__ = {k: v for k, v in tool.__annotations__.items() if k != parameters[0].name}
         wrapper._intentledger_plan, wrapper._intentledger_guarded = plan, before is not None
         wrapper._intentledger_unstated = unstated
+        wrapper._intentledger_one_call = wrapper, one_call if before is None else None
         return cast(Callable[P, R], wrapper)
 
     return decorate

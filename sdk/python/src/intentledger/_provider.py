@@ -60,6 +60,7 @@ class Traits:
     """What a ready check says of itself. It is the function's attribute `traits`, which `functools.wraps` copies."""
 
     needs_token: bool = False
+    fencing: bool = False
     heeds_search_only: bool = False
     future_tolerance: float = 5
     """How far ahead of this clock a claim's stamp may be before one of the two clocks counts as wrong."""
@@ -94,6 +95,11 @@ class Provider:
 
     `checks.idempotent` and `checks.fencing` imply this. Set it for a check that you wrote or wrapped yourself.
     """
+    fencing: bool = False
+    """Its check finds a token's effect or bars the token, and never sends the call. That saves each call a write.
+
+    It implies `needs_token`, and `checks.fencing` implies it.
+    """
     late_call_bound: float | None = None
     """The longest that a call can take to show after its claim fell in doubt. With none, "absent" frees nothing."""
     keys_per_item: bool = False
@@ -116,18 +122,21 @@ class Provider:
                 raise Invalid(f"{name} must be above 0")
         if self.nothing_to_undo and self.cancel is not None:
             raise Invalid(f"provider {self.name!r} has nothing to undo, so it takes no cancel")
-        if traits_of(self).needs_token:
+        if traits_of(self).needs_token or self.fencing:
             object.__setattr__(self, "needs_token", True)
 
 
 _needs_token: dict[str, bool] = {}
 """By name, for the providers that any client of this process has set or served."""
+_fences: dict[str, bool] = {}
+"""The same, for whether its check never sends the call."""
 
 
 def remember(provider: Provider) -> None:
     """Clients of two clusters may mean different things by a name, so it counts only while all agree."""
     if provider.check or provider.check_batch or provider.needs_token:
         _needs_token[provider.name] = _needs_token.get(provider.name, True) and provider.needs_token
+        _fences[provider.name] = fences(provider)
 
 
 def needs_token(provider: str | Provider) -> bool:
@@ -135,6 +144,26 @@ def needs_token(provider: str | Provider) -> bool:
         return _needs_token.get(provider, False)
     has_check = provider.check or provider.check_batch
     return provider.needs_token or (not has_check and needs_token(provider.name))
+
+
+def fences(provider: str | Provider) -> bool:
+    """Once any check of that name may repeat calls, this is false."""
+    if not isinstance(provider, Provider):
+        return _fences.get(provider, False)
+    if not (provider.check or provider.check_batch or provider.needs_token):
+        return fences(provider.name)
+    traits = traits_of(provider)
+    return (traits.fencing if traits.needs_token else provider.fencing) and _fences.get(provider.name, True)
+
+
+def start_unread(provider: str | Provider) -> pb.StartUnread:
+    """Asks for a grant that no check completes until its token has been read.
+
+    That costs a Mark, which buys nothing at a fencing provider: its check only bars the token of an unsent call.
+    """
+    if fences(provider):
+        return pb.StartUnread.UNSPECIFIED
+    return pb.StartUnread.ALWAYS if needs_token(provider) else pb.StartUnread.IF_NEEDED
 
 
 def provider_message(p: Provider) -> pb.SetProviderRequest:

@@ -29,7 +29,7 @@ def fencing(find_or_bar: Ask) -> Chore:
 
     `find_or_bar` returns the receipt, or None once it has barred the token.
     """
-    return _ready(lambda claim: _ask(find_or_bar, claim, if_none="barred"), needs_token=True)
+    return _ready(lambda claim: _ask(find_or_bar, claim, if_none="barred"), needs_token=True, fencing=True)
 
 
 def lookup(search: Ask) -> Chore:

@@ -22,6 +22,7 @@ from ._blocking import Attempt, Ledger
 from ._engine import Pulse, while_waiting
 from ._input import whole
 from ._model import Intent
+from ._one_call import OneCall, one_call_of
 from ._protect import arguments_of, from_arguments
 from ._values import Pending, encode
 from .errors import NotPerformed, Stale, TaskClosed, Undone, Unmet
@@ -84,6 +85,8 @@ def as_step(
 ) -> Callable[[Callable[P, R]], Callable[P, R]]:
     """Runs each try of an activity as an attempt at a step. Put it below `@activity.defn`.
 
+    Directly above `@protect`, it makes a step of one call, which waits for the ledger only twice.
+
     `task`, `step`, `round`, `requires` and `reopen` may be functions of any of the activity's arguments, which they ask
     for by name. Take the names from the business, never from a run or activity id.
 
@@ -109,7 +112,7 @@ def as_step(
         reopen_of = from_arguments("reopen", cast(Any, reopen), signature)
         requires_of = from_arguments("requires", requires, signature)
 
-        def step_for(args: Any, kwargs: Any) -> tuple[str, str, StepOptions]:
+        def step_for(this: Try, args: Any, kwargs: Any) -> tuple[str, str, StepOptions, OneCall | None]:
             info, arguments = activity.info(), arguments_of(signature, args, kwargs)
             limit = info.start_to_close_timeout
             options = StepOptions(
@@ -124,8 +127,11 @@ def as_step(
                 step_input=input_of(arguments),
             )
             # A local activity's time is its worker's, which cannot order tries. So it fences none, and waits.
-            order = {"rank": 0} if info.is_local else {"may_fence": _try().may_fence}
-            return task_of(arguments), step_of(arguments), cast(StepOptions, {**options, **order})
+            order = {"rank": 0} if info.is_local else {"may_fence": this.may_fence}
+            signed = {**options, **order, "decisions": [this.signature()]}
+            task, step, options = task_of(arguments), step_of(arguments), cast(StepOptions, signed)
+            call = None if approval is not None else one_call_of(function, task, step, args, kwargs)
+            return task, step, options if call is None else call.joined_to(options), call
 
         def approval_in(attempt: BaseAttempt, args: Any, kwargs: Any) -> Approval:
             attempt._state.calls.by_adapter = True
@@ -141,31 +147,36 @@ def as_step(
         def run(*args: Any, **kwargs: Any) -> Any:
             def work(attempt: Attempt) -> Any:
                 given = approval_in(attempt, args, kwargs)
-                attempt._engine.run(attempt._job(_try().sign))
+                if not this.has_signed(attempt._state):
+                    attempt._engine.run(attempt._job(this.sign))
                 try:
                     with _checking(given, attempt):
-                        attempt._engine.run(attempt._job(given.take_up))
-                        return attempt.finish(_storable(function(*args, **kwargs)))
+                        if given.id:
+                            attempt._engine.run(attempt._job(given.take_up))
+                        return attempt.finish(_storable(call.make(attempt) if call else function(*args, **kwargs)))
                 except Pause as pause:
                     raise pause from _question(attempt._engine.run(attempt._job(given.ask)), pause)
 
             with _retry_rules(), _heartbeats(None):
-                task, step, options = step_for(args, kwargs)
+                task, step, options, call = step_for(this := _try(), args, kwargs)
                 return _restored(cast(Ledger, ledger).run(task, step, work, **options))
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
             async def work(attempt: AsyncAttempt) -> Any:
                 given = approval_in(attempt, args, kwargs)
-                await attempt._engine.arun(attempt._job(_try().sign))
+                if not this.has_signed(attempt._state):
+                    await attempt._engine.arun(attempt._job(this.sign))
                 try:
                     with _checking(given, attempt):
-                        await attempt._engine.arun(attempt._job(given.take_up))
-                        return await attempt.finish(_storable(await cast(Any, function(*args, **kwargs))))
+                        if given.id:
+                            await attempt._engine.arun(attempt._job(given.take_up))
+                        result: Any = call.amake(attempt) if call else function(*args, **kwargs)
+                        return await attempt.finish(_storable(await result))
                 except Pause as pause:
                     raise pause from _question(await attempt._engine.arun(attempt._job(given.ask)), pause)
 
             with _retry_rules(), _heartbeats(asyncio.get_running_loop()):
-                task, step, options = step_for(args, kwargs)
+                task, step, options, call = step_for(this := _try(), args, kwargs)
                 return _restored(await cast(AsyncLedger, ledger).run(task, step, work, **options))
 
         return cast(Callable[P, R], functools.wraps(function)(arun if is_async else run))

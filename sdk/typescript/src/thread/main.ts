@@ -58,8 +58,8 @@ async function send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>
 
 /** A grant and a commit repeat payloads that the caller sent, which would be copied to its thread for nothing. */
 function dropEchoes({ response }: Result): void {
-  if (response.case !== "commit" && !(response.case === "claim" && response.value.granted)) return;
-  const { claim } = response.value;
+  const echoes = response.case === "commit" || (response.case === "claim" && response.value.granted);
+  const claim = echoes ? response.value.claim : response.case === "begin" && response.value.claim?.claim;
   if (claim) claim.request = claim.receipt = new Uint8Array();
 }
 

@@ -215,6 +215,9 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 			return p.GetReceipt(), err
 		})
 		return object{"result": string(result)}, err
+	case "one_call":
+		result, err := d.ledger.Perform(ctx, step, d.effect(c))
+		return object{"result": string(result)}, err
 	case "decide":
 		decide := a.Decide
 		if c.Revise {

@@ -116,6 +116,9 @@ def call_of(c):
     async def awaiting(grant):
         if c.get("wait"):
             await asyncio.wrap_future(ask(ask="wait", id=c["id"]))
+        if "charged" in c:
+            await grant.set_charged(c.pop("charged"))
+        await grant.read_token()
         answer, cancelled = asyncio.wrap_future(ask(**call_question(c, grant))), None
         while not answer.done():
             try:
@@ -235,6 +238,8 @@ def item_of(c, subject):
 
 def guarded(attempt, tool):
     """Calls a protected tool in an attempt that outlives this command, which a `with` block would release."""
+    if isinstance(attempt, il.Step | il.AsyncStep):
+        return attempt.call(tool)
 
     async def awaiting():
         with current():
@@ -325,6 +330,9 @@ async def do(c):
             return {"entries": [f"{e.purpose}:{e.paid}:{e.held}" for e in await sdk(ledger.entries, c["task"])]}
         case "run":
             return {"result": await sdk(ledger.run, c["task"], c["step"], work_of(c), **step)}
+        case "one_call":
+            named = ledger.step(c["task"], c["step"], **step)
+            return {"result": await (abortable(c, perform, named, c) if BLOCKING else perform(named, c))}
         case "decide":
             return {"value": await sdk(a.decide, c["key"], c["value"], **options(c, "revise"))}
         case "inherited":

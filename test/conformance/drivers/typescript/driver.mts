@@ -152,6 +152,10 @@ async function onLedger(c: Command): Promise<object | undefined> {
       });
       return { result };
     }
+    case "one_call": {
+      const effect = effectOf(c);
+      return { result: await ledger.perform(stepOf(c), { ...effect, before: c.fail === "guard" ? effect.before : undefined }) };
+    }
     case "set_task": {
       const { budget, currency, version } = c;
       const deadline = c.requires ? { requires: [{ kind: c.requires }], withinMs: c.within_ms, otherwise: c.otherwise } : undefined;

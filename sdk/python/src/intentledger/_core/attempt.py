@@ -49,6 +49,10 @@ class Step:
     approval: str | None = None
     may_fence: Callable[[Cluster, "Step"], Awaitable[bool]] | None = None
     """For an adapter: decides on `takeover` each time that the step is found held."""
+    decisions: Sequence[pb.Decision] = ()
+    """For an adapter: journaled with the Begin, if the cluster can."""
+    first_claim: pb.ClaimRequest | None = None
+    """That of a step of one call, which goes with the Begin."""
 
     def __post_init__(self) -> None:
         if millis("lease", self.lease) == 0:
@@ -116,9 +120,11 @@ class AttemptState:
         # while its owner's answer may still be on the way.
         self.taken: set[str] = set()
         self.disowned: set[str] = set()
+        self.early_grant = begun.claim
+        """The answer to the step's `first_claim`, until its call takes it."""
         self.unheard: dict[object, str] = {}
         """By amendment, the id of its claim that went unanswered."""
-        self.seq = itertools.count(1)
+        self.seq = itertools.count(1 if begun.claim is None else 2)
         self.resolving: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._parked: set[str] = set()
 

@@ -56,6 +56,11 @@ async def patiently(a: AttemptState, scope: Scope, request: pb.ClaimRequest | pb
 
 async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.ClaimResponse]:
     """For each claim, returns a grant that is taken for this flight's call, or the effect that it is handed."""
+    if (early := a.early_grant) is not None and request is a.step.first_claim and isinstance(request, pb.ClaimRequest):
+        a.early_grant = None
+        a.taken.update(_granted(a, request, [early]))
+        a.calling.add(scope)
+        return [early]
     asker, disowned, members = _Asker(a, scope), -1, _members(request)
     if any(member.terms is not None or member.accounts or member.exclusive for member in members):
         refuse_old_node(a.begun)

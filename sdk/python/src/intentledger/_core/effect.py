@@ -16,15 +16,15 @@ class Effect:
     intent: Intent
     request: pb.ClaimRequest
     finish: bool
-    needs_token: bool
-    """No call can be made at its provider without the token."""
     price: Callable[[Needs], pb.ClaimRequest] | None = None
     """Completes `request` from the effects that it needs. It runs the caller's code, so not on the core's thread."""
     maker: Maker | None = None
     """Its function, if the caller has not stated what the call is."""
 
-    def __post_init__(self) -> None:
-        self.request.start_unread = pb.StartUnread.ALWAYS if self.needs_token else pb.StartUnread.IF_NEEDED
+    @property
+    def needs_token(self) -> bool:
+        """This process knows that no call can be made at its provider without the token."""
+        return self.request.start_unread != pb.StartUnread.IF_NEEDED
 
     @property
     def follow_up(self) -> str:

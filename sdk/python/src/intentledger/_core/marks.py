@@ -20,14 +20,15 @@ from .write import Write
 class Marks:
     """Made on the core's thread as a call is offered, and closed once the call has ended."""
 
-    def __init__(self, a: AttemptState, call: Call) -> None:
+    def __init__(self, a: AttemptState, call: Call, *, starts_unread: bool) -> None:
         self._a, self._tokens = a, [grant._token for grant in call.grants]
         self._loop = asyncio.get_running_loop()
         self._scopes: list[Scope] = []
         self._over: Ended | None = None
         self._sending_amount = asyncio.Lock()
         for grant in call.grants:
-            grant._record_read = partial(Write, self._loop, self._mark_tokens, needed=True)
+            if starts_unread:
+                grant._record_read = partial(Write, self._loop, self._mark_tokens, needed=True)
             grant._record_amount = partial(self._record_amount, grant._token)
 
     async def close(self) -> None:

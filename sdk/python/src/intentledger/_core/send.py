@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 from .._gen.intentledger.v1 import ledger_pb as pb
@@ -83,15 +84,26 @@ async def _call(
         # An observed tool may send a key of its own, so its unread token proves nothing.
         grants = Grant._of(answers, needs_token=needed and not a.observed)
         call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch, observed=a.observed)
-        marks = Marks(a, call)
+        starts_unread = any(answer.unread for answer in answers)
+        marks = Marks(a, call, starts_unread=starts_unread)
         try:
             ends = await _offer(scope, offer, call)
         finally:
             await marks.close()
         if ends is not None:
+            if call.grant._needs_token and not (starts_unread or call.grant._exposed):
+                await _mark_unread(a, scope, call, ends)
             return call, ends
     await _decline(a, scope, answers)
     raise scope.cause
+
+
+async def _mark_unread(a: AttemptState, scope: Scope, call: Call, ends: list[Outcome]) -> None:
+    """A receipt from a call that never read its token is listed for a person, if the ledger knows."""
+    for grant, end in zip(call.grants, ends, strict=True):
+        if isinstance(end, Receipt):
+            with suppress(LedgerError):  # The Commit meets the same failure.
+                await a.report(scope, pb.MarkRequest(attempt=a.ref, token=grant._token), pb.MarkResponse)
 
 
 async def _await_renewal(a: AttemptState, scope: Scope) -> None:

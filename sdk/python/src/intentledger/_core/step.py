@@ -1,8 +1,10 @@
 """Beginning, deciding, finishing and releasing."""
 
 import asyncio
+import copy
 import os
 import secrets
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
@@ -10,22 +12,26 @@ from typing import NoReturn
 from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._input import millis, payload
+from .._model import Claim
 from .._values import decode
 from ..errors import (
     Busy,
     Conflict,
     DeadlineExceeded,
+    Denied,
     Ended,
     Fenced,
     Finished,
+    Invalid,
     LedgerError,
+    NotFound,
     NotPerformed,
     Paused,
     Undone,
     Unmet,
     Unresolved,
 )
-from .attempt import AttemptState, Step
+from .attempt import UNANSWERED, AttemptState, Step
 from .cluster import Cluster
 from .leases import RENEW_TIMEOUT, Lease
 from .level import refuse_old_node
@@ -62,6 +68,7 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
     attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience, set())
     asked = payload("input", step.step_input, is_request=True)
     lost, takeover, looked = 0, step.takeover, step.may_fence is None
+    claim = _stamped(step.first_claim)
     while True:
         sent = now()
         # A lease cannot be renewed until the answer has come, so a slow node can use it up.
@@ -78,6 +85,8 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             reopen=step.finish_to_override(),
             approval=step.approval or "",
             wait_ms=wait.next_ms() if looked else 0,
+            decisions=list(step.decisions),
+            claim=claim,
         )
         try:
             answer = await scope.wait(cluster.do(request, pb.BeginResponse, elsewhere=lost % 2 == 1))
@@ -96,7 +105,7 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             attempt_id, lost = secrets.token_hex(16), lost + 1
             continue
         except (Busy, Unresolved) as refusal:  # The second while an effect of the finished step is being cancelled.
-            looked = True
+            looked, claim = True, None  # Only a step's first attempt gets its claim.
             if step.may_fence is not None and isinstance(refusal, Busy) and not takeover:
                 takeover = await scope.wait(step.may_fence(cluster, step))
                 if takeover:
@@ -106,7 +115,42 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
         except Undone as refusal:
             refusal.task, refusal.step = step.task, step.name
             raise
+        except (Invalid, NotFound, Denied):
+            if claim is None:
+                raise
+            claim = None  # The fault may be the claim's, which is then told as its call's.
+            continue
+        except UNANSWERED:
+            if claim is not None:
+                await _withdraw(cluster, request)
+            raise
         return a
+
+
+def _stamped(claim: pb.ClaimRequest | None) -> pb.ClaimRequest | None:
+    if claim is not None:
+        claim.claim_id, claim.seq, claim.worker_time_ms = secrets.token_hex(16), 1, max(int(time.time() * 1000), 1)
+    return claim
+
+
+async def _withdraw(cluster: Cluster, unanswered: pb.BeginRequest) -> None:
+    """Makes sure that a Begin whose caller stopped waiting holds no slot. Only a repeat can learn its token."""
+    repeat = copy.copy(unanswered)  # It may be the first copy to land.
+    repeat.takeover, repeat.reopen, repeat.wait_ms, repeat.lease_ms = False, 0, 0, millis("lease", GRACE)
+    with suppress(LedgerError, TimeoutError):
+        async with asyncio.timeout(GRACE):
+            begun = await cluster.do(repeat, pb.BeginResponse)
+            if begun.claim is not None:
+                await _give_up(cluster, begun.attempt, begun.claim)
+
+
+async def _give_up(cluster: Cluster, attempt: pb.Attempt | None, unused: pb.ClaimResponse | None) -> None:
+    """Releases an attempt. A grant that came with its Begin, and that no call took, would otherwise fall in doubt."""
+    if unused is not None:
+        await cluster.do(
+            pb.FailRequest(attempt=attempt, token=Claim(unused.claim).token, declined=True), pb.FailResponse
+        )
+    await cluster.do(pb.ReleaseRequest(attempt=attempt), pb.ReleaseResponse)
 
 
 async def _await_renewal(a: AttemptState, scope: Scope) -> None:
@@ -208,4 +252,4 @@ async def release(a: AttemptState) -> None:
         a.end(released, orderly=True)
         if a.result is None:
             async with asyncio.timeout(a.step.lease):  # After a whole lease the step is free anyway.
-                await a.cluster.do(pb.ReleaseRequest(attempt=a.ref), pb.ReleaseResponse)
+                await _give_up(a.cluster, a.ref, a.early_grant)

@@ -1,0 +1,82 @@
+"""Steps of one call. What they share with the other SDKs is in test/conformance."""
+
+import asyncio
+import functools
+import threading
+
+import pytest
+from conftest import eventually
+from temporalio.testing import ActivityEnvironment
+
+import intentledger as il
+from intentledger._core.cluster import Cluster
+from intentledger.temporal import as_step
+
+ROOM = il.Intent("lodging")
+
+
+@pytest.fixture
+def writes(monkeypatch):
+    do, sent = Cluster.do, []
+
+    async def noting(self, request, response, **options):
+        if hasattr(request, "attempt") or hasattr(request, "attempt_id"):
+            sent.append(type(request).__name__.removesuffix("Request"))
+        return await do(self, request, response, **options)
+
+    monkeypatch.setattr(Cluster, "do", noting)
+    return sent
+
+
+def test_only_a_provider_that_repeats_costs_a_mark(ledger, task, hotel, bank, writes):
+    book = il.protect(provider=hotel.provider.name, intent=ROOM)(hotel.book)
+    assert ledger.step(task, "hotel").call(book, "the Harbour") == "the Harbour"
+    assert writes == ["Begin", "Commit"]
+    ledger.step(task, "pay").perform(il.Intent("payment"), lambda g: bank.charge(g.token, 5), provider=bank.provider)
+    assert writes[2:] == ["Begin", "Mark", "Commit"]
+
+
+def test_an_activity_that_is_a_protected_tool_takes_two_writes(ledger, task, hotel, writes):
+    activity = as_step(ledger, task=task, step="hotel")(il.protect(provider=hotel.provider, intent=ROOM)(hotel.book))
+    assert ActivityEnvironment().run(activity, "the Harbour") == "the Harbour"
+    assert writes == ["Begin", "Commit"]
+    assert ActivityEnvironment().run(activity, "the Station") == "the Harbour"
+
+
+def test_another_decorator_runs_before_the_claim(ledger, task, hotel):
+    book = il.protect(provider=hotel.provider, intent=ROOM)(hotel.book)
+
+    @functools.wraps(book)
+    def checked(room):
+        return book(f"{room}, with {len(ledger.get_task(task).open)} claims open")
+
+    assert ledger.step(task, "hotel").call(checked, "a room") == "a room, with 0 claims open"
+
+
+def test_a_fenced_call_without_its_token_is_listed(ledger, task, hotel):
+    ledger.step(task, "hotel").perform(ROOM, lambda _: "sold out", provider=hotel.provider)
+    assert [claim.loose_ends for claim in ledger.get_task(task).open] == [["contradicted"]]
+
+
+def test_an_unanswered_begin_holds_no_slot(ledger, task, monkeypatch):
+    do, granted = Cluster.do, threading.Event()
+
+    async def lose_the_first_grant(self, request, response, **options):
+        answer = await do(self, request, response, **options)
+        if hasattr(request, "attempt_id") and not granted.is_set():
+            granted.set()
+            await asyncio.sleep(60)
+        return answer
+
+    async def main():
+        async with il.AsyncLedger() as client:
+            step = client.step(task, "hotel", lease=600)
+            booking = asyncio.create_task(step.perform(ROOM, pytest.fail, provider=task))
+            assert await asyncio.to_thread(granted.wait, 30)
+            assert len(ledger.get_task(task).open) == 1
+            booking.cancel()
+            await asyncio.to_thread(eventually, lambda: not ledger.get_task(task).open)
+
+    ledger.set_provider(il.Provider(task))
+    monkeypatch.setattr(Cluster, "do", lose_the_first_grant)
+    asyncio.run(main())
