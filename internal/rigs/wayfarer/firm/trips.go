@@ -180,7 +180,8 @@ func (f *Firm) startStep(t *trip, id audit.Step, due time.Duration) {
 		f.retire(t, id.Agent)
 		return
 	}
-	if due >= f.w.Duration {
+	// A trip that has booked is paid for and changed however late that is. Otherwise a slow machine would leave the rules of money untried.
+	if due >= f.w.Duration && id.Agent != t.closingAgent() {
 		return
 	}
 	s := &step{trip: t, id: id, dice: f.planner.Dice(id)}
