@@ -22,6 +22,8 @@ var commands = []command{
 	{"report", "pass on a provider's late word on a call", runReport},
 	{"fence", "end an attempt whose call hangs", runFence},
 	{"task", "find a task, show it, what stands in it or its history, or close it", runTask},
+	{"feed", "turn a namespace's feed on or off", runFeed},
+	{"watch", "follow entries, effects and loose ends, or post them as webhooks", runWatch},
 	{"provider", "set and list providers", runProvider},
 	{"retention", "show or set when a namespace's idle tasks are erased", runRetention},
 	{"account", "set and show the limits and slots that tasks share", runAccount},

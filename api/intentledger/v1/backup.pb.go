@@ -37,6 +37,7 @@ type Catalog struct {
 	Providers     []*CatalogProvider     `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"`
 	Keys          []*CatalogKey          `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Audit         []*AuditRecord         `protobuf:"bytes,125,rep,name=audit,proto3" json:"audit,omitempty"` // Oldest first.
+	Feeds         []*StoredFeed          `protobuf:"bytes,126,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +96,13 @@ func (x *Catalog) GetKeys() []*CatalogKey {
 func (x *Catalog) GetAudit() []*AuditRecord {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *Catalog) GetFeeds() []*StoredFeed {
+	if x != nil {
+		return x.Feeds
 	}
 	return nil
 }
@@ -1472,14 +1480,15 @@ var File_intentledger_v1_backup_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xf1\x01\n" +
+	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xa4\x02\n" +
 	"\aCatalog\x12A\n" +
 	"\n" +
 	"retentions\x18\x8c\x01 \x03(\v2 .intentledger.v1.StoredRetentionR\n" +
 	"retentions\x12>\n" +
 	"\tproviders\x18\x01 \x03(\v2 .intentledger.v1.CatalogProviderR\tproviders\x12/\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.v1.CatalogKeyR\x04keys\x122\n" +
-	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\"p\n" +
+	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\x121\n" +
+	"\x05feeds\x18~ \x03(\v2\x1b.intentledger.v1.StoredFeedR\x05feeds\"p\n" +
 	"\x0fCatalogProvider\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12?\n" +
 	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\"H\n" +
@@ -1632,49 +1641,51 @@ var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*RestoreTasksResponse)(nil),   // 21: intentledger.v1.RestoreTasksResponse
 	(*StoredRetention)(nil),        // 22: intentledger.v1.StoredRetention
 	(*AuditRecord)(nil),            // 23: intentledger.v1.AuditRecord
-	(*SetProviderRequest)(nil),     // 24: intentledger.v1.SetProviderRequest
-	(*Key)(nil),                    // 25: intentledger.v1.Key
-	(*GetRoutesResponse)(nil),      // 26: intentledger.v1.GetRoutesResponse
+	(*StoredFeed)(nil),             // 24: intentledger.v1.StoredFeed
+	(*SetProviderRequest)(nil),     // 25: intentledger.v1.SetProviderRequest
+	(*Key)(nil),                    // 26: intentledger.v1.Key
+	(*GetRoutesResponse)(nil),      // 27: intentledger.v1.GetRoutesResponse
 }
 var file_intentledger_v1_backup_proto_depIdxs = []int32{
 	22, // 0: intentledger.v1.Catalog.retentions:type_name -> intentledger.v1.StoredRetention
 	1,  // 1: intentledger.v1.Catalog.providers:type_name -> intentledger.v1.CatalogProvider
 	2,  // 2: intentledger.v1.Catalog.keys:type_name -> intentledger.v1.CatalogKey
 	23, // 3: intentledger.v1.Catalog.audit:type_name -> intentledger.v1.AuditRecord
-	24, // 4: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
-	25, // 5: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
-	0,  // 6: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
-	26, // 7: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
-	6,  // 8: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
-	7,  // 9: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
-	9,  // 10: intentledger.v1.ReadTasksRequest.by_time:type_name -> intentledger.v1.ChunksWanted
-	5,  // 11: intentledger.v1.ChunksWanted.after:type_name -> intentledger.v1.LogPosition
-	6,  // 12: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
-	5,  // 13: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
-	10, // 14: intentledger.v1.ReadTasksResponse.by_time:type_name -> intentledger.v1.ChunkPage
-	5,  // 15: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
-	5,  // 16: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
-	5,  // 17: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
-	0,  // 18: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
-	3,  // 19: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
-	8,  // 20: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
-	12, // 21: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
-	14, // 22: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
-	16, // 23: intentledger.v1.Backup.EndorseSigner:input_type -> intentledger.v1.EndorseSignerRequest
-	18, // 24: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
-	20, // 25: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
-	4,  // 26: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
-	11, // 27: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
-	13, // 28: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
-	15, // 29: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
-	17, // 30: intentledger.v1.Backup.EndorseSigner:output_type -> intentledger.v1.EndorseSignerResponse
-	19, // 31: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
-	21, // 32: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	24, // 4: intentledger.v1.Catalog.feeds:type_name -> intentledger.v1.StoredFeed
+	25, // 5: intentledger.v1.CatalogProvider.settings:type_name -> intentledger.v1.SetProviderRequest
+	26, // 6: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
+	0,  // 7: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
+	27, // 8: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
+	6,  // 9: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
+	7,  // 10: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
+	9,  // 11: intentledger.v1.ReadTasksRequest.by_time:type_name -> intentledger.v1.ChunksWanted
+	5,  // 12: intentledger.v1.ChunksWanted.after:type_name -> intentledger.v1.LogPosition
+	6,  // 13: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
+	5,  // 14: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
+	10, // 15: intentledger.v1.ReadTasksResponse.by_time:type_name -> intentledger.v1.ChunkPage
+	5,  // 16: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
+	5,  // 17: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
+	5,  // 18: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
+	0,  // 19: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
+	3,  // 20: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
+	8,  // 21: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
+	12, // 22: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
+	14, // 23: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
+	16, // 24: intentledger.v1.Backup.EndorseSigner:input_type -> intentledger.v1.EndorseSignerRequest
+	18, // 25: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
+	20, // 26: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
+	4,  // 27: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
+	11, // 28: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
+	13, // 29: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
+	15, // 30: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
+	17, // 31: intentledger.v1.Backup.EndorseSigner:output_type -> intentledger.v1.EndorseSignerResponse
+	19, // 32: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
+	21, // 33: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_backup_proto_init() }
@@ -1683,6 +1694,7 @@ func file_intentledger_v1_backup_proto_init() {
 		return
 	}
 	file_intentledger_v1_admin_proto_init()
+	file_intentledger_v1_feed_proto_init()
 	file_intentledger_v1_ledger_proto_init()
 	file_intentledger_v1_retention_proto_init()
 	file_intentledger_v1_rights_proto_init()

@@ -117,6 +117,7 @@ const (
 	AuditKind_AUDIT_KIND_PROVIDER    AuditKind = 2
 	AuditKind_AUDIT_KIND_LIMIT       AuditKind = 3
 	AuditKind_AUDIT_KIND_RETENTION   AuditKind = 4
+	AuditKind_AUDIT_KIND_FEED        AuditKind = 5
 )
 
 // Enum value maps for AuditKind.
@@ -127,6 +128,7 @@ var (
 		2: "AUDIT_KIND_PROVIDER",
 		3: "AUDIT_KIND_LIMIT",
 		4: "AUDIT_KIND_RETENTION",
+		5: "AUDIT_KIND_FEED",
 	}
 	AuditKind_value = map[string]int32{
 		"AUDIT_KIND_UNSPECIFIED": 0,
@@ -134,6 +136,7 @@ var (
 		"AUDIT_KIND_PROVIDER":    2,
 		"AUDIT_KIND_LIMIT":       3,
 		"AUDIT_KIND_RETENTION":   4,
+		"AUDIT_KIND_FEED":        5,
 	}
 )
 
@@ -490,13 +493,14 @@ const file_intentledger_v1_rights_proto_rawDesc = "" +
 	"\fACTION_FENCE\x10\v\x12\x14\n" +
 	"\x10ACTION_SET_LIMIT\x10\f\x12\x10\n" +
 	"\fACTION_AUDIT\x10\r\x12\x11\n" +
-	"\rACTION_BACKUP\x10\x0e*\x84\x01\n" +
+	"\rACTION_BACKUP\x10\x0e*\x99\x01\n" +
 	"\tAuditKind\x12\x1a\n" +
 	"\x16AUDIT_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eAUDIT_KIND_KEY\x10\x01\x12\x17\n" +
 	"\x13AUDIT_KIND_PROVIDER\x10\x02\x12\x14\n" +
 	"\x10AUDIT_KIND_LIMIT\x10\x03\x12\x18\n" +
-	"\x14AUDIT_KIND_RETENTION\x10\x04B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
+	"\x14AUDIT_KIND_RETENTION\x10\x04\x12\x13\n" +
+	"\x0fAUDIT_KIND_FEED\x10\x05B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_intentledger_v1_rights_proto_rawDescOnce sync.Once

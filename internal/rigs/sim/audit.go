@@ -32,6 +32,7 @@ func (a *actor) audit() {
 	a.auditTours()
 	a.auditBills()
 	a.auditStays()
+	a.auditBooks()
 	a.closed = true
 	a.demand(healWithin, a.unansweredCall)
 	a.demand(healWithin, a.levelToRise)

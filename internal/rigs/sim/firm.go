@@ -76,6 +76,7 @@ func (w *world) startClients() {
 	}
 	if hasKeys(w.result.Seed) {
 		w.employ("intruder", (*actor).intrude)
+		w.employ("bookkeeper", (*actor).keepBooks)
 	}
 	w.spawn("reader", (*actor).read)
 	if w.closes {

@@ -4,14 +4,20 @@ import "testing"
 
 func TestSeedsWithKeys(t *testing.T) {
 	t.Parallel()
-	denied, audited := 0, 0
+	counts := map[string]int{}
 	for r := range Sweep(firstSeedWithKeys, *seeds/6, Options{}) {
 		if r.Failure != nil {
 			t.Fatal(Explain(r.Seed, Options{}, 40))
 		}
-		denied, audited = denied+r.Counts["keys: an intruder denied"], audited+r.Counts["keys: an event audited"]
+		for what, n := range r.Counts {
+			counts[what] += n
+		}
 	}
-	if denied == 0 || audited == 0 {
-		t.Errorf("%d requests were denied, and %d events audited", denied, audited)
+	for _, what := range []string{
+		"keys: an intruder denied", "keys: an event audited", "feed: an entry audited", "feed: REPLAY_REASON_EXPIRED", "feed: REPLAY_REASON_RESTORED",
+	} {
+		if counts[what] == 0 {
+			t.Errorf("this never happened: %s", what)
+		}
 	}
 }

@@ -61,6 +61,7 @@ const (
 	checkAccounts     = "accounts"
 	checkLinearizable = "linearizability"
 	checkAgreement    = "agreement"
+	checkFeed         = "feed"
 	checkRights       = "rights"
 	checkLevel        = "level"
 	checkRestore      = "restore"

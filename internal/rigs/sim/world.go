@@ -32,8 +32,9 @@ type world struct {
 	promises  *promises
 	firm
 	tourism
-	till   *till   // nil unless the run has bills
-	hostel *hostel // nil unless it has stays
+	till   *till       // nil unless the run has bills
+	hostel *hostel     // nil unless it has stays
+	books  *bookkeeper // nil unless it has a feed
 	office
 	restoration
 	clocks
@@ -85,6 +86,7 @@ func (w *world) play(story func(*actor)) (result Result) {
 		a.audit()
 		if a.copies != nil {
 			a.restoreAllDisks()
+			a.auditBooksAfterRestore()
 		}
 		if a.epilogue != nil {
 			a.epilogue(a)

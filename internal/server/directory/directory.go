@@ -232,6 +232,8 @@ func (d draft) change(c *wire.Command) *v1.Result {
 		return d.putKey(kind.PutKey)
 	case *wire.Command_RevokeKey:
 		return d.revokeKey(kind.RevokeKey, c.SuspendsDescendants, c.Actor)
+	case *wire.Command_SetFeed:
+		return d.setFeed(kind.SetFeed)
 	case *wire.Command_NarrowKey:
 		return d.narrowKey(kind.NarrowKey)
 	case *wire.Command_PutAudit:

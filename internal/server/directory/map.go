@@ -149,7 +149,7 @@ func (m *Map) rackWarnings() []string {
 
 // Catalog returns what a backup holds of the directory.
 func (m *Map) Catalog() *v1.Catalog {
-	catalog := &v1.Catalog{Audit: AuditLog(m.Directory)}
+	catalog := &v1.Catalog{Audit: AuditLog(m.Directory), Feeds: m.Feeds}
 	for _, p := range m.Providers {
 		// The map has corrected what format 1 stored, such as a bound of 0, which a restore would refuse.
 		catalog.Providers = append(catalog.Providers, &v1.CatalogProvider{Namespace: p.Namespace, Settings: m.Settings(nameOf(p))})

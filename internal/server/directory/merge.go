@@ -25,6 +25,9 @@ func (d draft) merge(c *wire.Directory, newer bool) {
 	for _, retention := range c.Retentions {
 		d.mergeRetention(retention, newer)
 	}
+	for _, setting := range c.Feeds {
+		d.mergeFeed(setting)
+	}
 	for _, key := range c.Keys {
 		d.mergeKey(key)
 	}

@@ -91,6 +91,7 @@ func (m *Machine) recover(d draft) {
 	}
 	d.Generation = m.unusedNumber(d.Directory)
 	d.Version = d.Generation
+	d.renewFeeds()
 	for _, p := range d.Placements {
 		p.Plan = d.Generation
 	}

@@ -10,6 +10,7 @@
 //	      4 | as 1                                                            a Change that leaves its task Idle, from level 2
 //	      5 | as 1                                                            one that leaves it Live, from level 2
 //	      7 | new: byte | key: bytes | value: bytes                           a Record, from level 5
+//	      9 | change: bytes                                                   a wire.FeedChange, from level 5
 //
 // A uint is a varint, and bytes are a uint length and then that many. An entry of format 1 is a
 // protocol buffer, which never starts with 0.
@@ -34,6 +35,7 @@ const (
 	itemLive     = 5
 	itemStamp    = 6
 	itemPlain    = 7
+	itemFeed     = 9
 )
 
 // A Listing says how the store must list a task after a change, so that a follower need not fold it.
@@ -76,6 +78,8 @@ type Entry struct {
 	Changes []Change
 	// Record is a partition's new wire.Hold, or the directory's wire.Delta. It is nil in most entries.
 	Record []byte
+	// Feeds has an encoded wire.FeedChange for each batch of events, and each change of a feed.
+	Feeds [][]byte
 	// Providers has an encoded wire.Provider for each change of settings that a partition takes over.
 	Providers [][]byte
 	Accounts  []Record
@@ -117,6 +121,9 @@ func (e *Entry) appendTo(data []byte) []byte {
 		data = protowire.AppendString(data, c.Task)
 		data = protowire.AppendVarint(data, c.Offset)
 		data = protowire.AppendBytes(data, c.Facts)
+	}
+	for _, change := range e.Feeds {
+		data = protowire.AppendBytes(append(data, itemFeed), change)
 	}
 	if e.Record != nil {
 		data = protowire.AppendBytes(append(data, itemRecord), e.Record)
@@ -170,6 +177,8 @@ func (e *Entry) Decode(data []byte) error {
 			e.Changes = append(e.Changes, r.change(Live))
 		case itemStamp:
 			e.Stamp = r.fixed64()
+		case itemFeed:
+			e.Feeds = append(e.Feeds, r.bytes())
 		case itemRecord:
 			e.Record = r.bytes()
 		case itemProvider:

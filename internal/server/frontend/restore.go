@@ -57,6 +57,9 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 	for _, p := range r.Catalog.GetProviders() {
 		commands.Go(func() error { return b.restoreProvider(ctx, p) })
 	}
+	for _, setting := range r.Catalog.GetFeeds() {
+		commands.Go(func() error { return b.s.setFeed(ctx, setting, "") })
+	}
 	commands.Go(func() error { return b.s.audit(ctx, r.Catalog.GetAudit()...) })
 	for _, retention := range r.Catalog.GetRetentions() {
 		commands.Go(func() error { return b.restoreRetention(ctx, retention) })
@@ -86,7 +89,7 @@ func (b backupService) restoreProvider(ctx context.Context, p *v1.CatalogProvide
 }
 
 func checkCatalog(c *v1.Catalog) error {
-	if count := len(c.GetProviders()) + len(c.GetKeys()) + len(c.GetAudit()) + len(c.GetRetentions()); count > maxRestoredAtOnce {
+	if count := len(c.GetProviders()) + len(c.GetKeys()) + len(c.GetAudit()) + len(c.GetRetentions()) + len(c.GetFeeds()); count > maxRestoredAtOnce {
 		return fmt.Errorf("it has %d providers, keys and records; the limit is %d", count, maxRestoredAtOnce)
 	}
 	for _, p := range c.GetProviders() {

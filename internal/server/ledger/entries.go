@@ -159,16 +159,25 @@ func (t presenter) listEntries(r *v1.ListEntriesRequest) *v1.Result {
 func (t presenter) entryAt(at offset) *v1.Entry {
 	var f fact
 	t.read(at, &f)
-	e := f.entry
-	if f.kind == factMoved && !f.status.entered {
-		e = t.openingAt(&f)
-	}
+	e := t.entryOf(&f)
 	if e.saleTotals == (saleTotals{}) {
 		return nil
 	}
-	part := t.claimAsOf(cmp.Or(e.part, f.claim))
-	shown := &v1.Entry{
-		Id: uint64(at), AtMs: t.bornMs + f.ms, Token: part.tokenText(), Sale: t.firstPart(part).tokenText(), Purpose: e.purpose, Source: e.source,
+	shown := &v1.Entry{}
+	t.showEntry(shown, &f, e, t.claimAsOf(cmp.Or(e.part, f.claim)))
+	return shown
+}
+
+func (t presenter) entryOf(f *fact) entry {
+	if f.kind == factMoved && !f.status.entered {
+		return t.openingAt(f)
+	}
+	return f.entry
+}
+
+func (t presenter) showEntry(shown *v1.Entry, f *fact, e entry, part *claim) {
+	*shown = v1.Entry{
+		Id: uint64(f.at), AtMs: t.bornMs + f.ms, Token: part.tokenText(), Sale: t.firstPart(part).tokenText(), Purpose: e.purpose, Source: e.source,
 		Provider: part.provider, Kind: part.heldSlot().kind, Budget: part.budget, Currency: part.currency(), Paid: e.paid, Held: e.held,
 	}
 	if part.stated != nil && e.purpose == part.purpose() {
@@ -177,7 +186,6 @@ func (t presenter) entryAt(at offset) *v1.Entry {
 	if e.purpose == purposeRefund {
 		shown.Refunded = -e.paid
 	}
-	return shown
 }
 
 // openingAt is the entry that a fact from before entries stands for. It has no purpose, unless it is a fee.

@@ -38,6 +38,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	x.task.folder().noteWatch(f)
 	x.task.folder().tellAccounts(f)
 	if f.kind == factMoved {
+		x.tellFeed(c, &was, f)
 		x.noteChange(c, &was, f)
 		x.noteUnfounded(c, &was, f.cause)
 		x.followTotals(c, &was, f)

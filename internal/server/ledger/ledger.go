@@ -84,6 +84,8 @@ type Env struct {
 	// NothingToUndo, which may be nil, is the same for that setting.
 	NothingToUndo func(namespace, provider string) bool
 	Accounts      AccountEnv
+	// Batch, which may be nil, returns the encoded events to which a namespace's next one is added, or nil if it has no feed.
+	Batch func(namespace string) *[]byte
 
 	visits int // Counts the steps and claims that loops have looked at, so that a test can see one that scans.
 

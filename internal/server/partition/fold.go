@@ -51,6 +51,9 @@ func (p *Partition) Fold(term uint64, data []byte, mayRepeat bool) error {
 			}
 			p.tasks.WarmChanges(p.decoded.Changes, func(int) {})
 		}
+		if err := p.feeds.Fold(p.decoded.Feeds); err != nil {
+			return err
+		}
 		if err := p.foldHold(p.decoded.Record); err != nil {
 			return err
 		}

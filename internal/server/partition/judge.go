@@ -120,7 +120,7 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	j.scratch.Free()
 	j.scratch, p.lead.judging = nil, nil
 	j.entry.Accounts = p.desk.EndEntry(j.entry.Accounts)
-	j.entry.Stamp = p.stamp()
+	j.entry.Stamp, j.entry.Feeds = p.stamp(), p.feeds.Seal(j.entry.Feeds)
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
 	}
@@ -153,6 +153,9 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		return
 	case command.GetAccountMail() != nil:
 		v.reply = p.desk.Judge(command.GetAccountMail())
+		return
+	case command.GetTendFeed() != nil:
+		j.entry.Feeds = p.feeds.Judge(j.entry.Feeds, command.GetTendFeed())
 		return
 	case command.GetInspect() != nil: // It only made an entry for holdIfOwed.
 		return

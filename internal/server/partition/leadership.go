@@ -39,6 +39,7 @@ type leadership struct {
 
 	stuck    stuck
 	searches tokenSearches
+	feedWork feedWork
 	sweep    sweep
 	lastPage keptPage
 }

@@ -11,6 +11,7 @@ import (
 	"intentledger/internal/server/accounts"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/facts"
+	"intentledger/internal/server/feed"
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
@@ -53,6 +54,8 @@ type Host interface {
 	// LineOverrun is as in leases.LineNews.
 	LineOverrun() time.Duration
 	Logger() *slog.Logger
+	// Feeds are the settings in the node's copy of the directory.
+	Feeds() []*v1.StoredFeed
 	// Level is the cluster's.
 	Level() uint32
 	// MadeForRestore reports whether the cluster began as the target of a restore.
@@ -67,6 +70,7 @@ type Partition struct {
 	replica *replica.Replica
 	tasks   *tasks.Cache
 	voids   voids
+	feeds   feed.Feeds
 	holds
 	loggedProviders
 	accounts     accounts.Kept
@@ -95,6 +99,7 @@ func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.
 		CannotCancel:  p.cannotCancel,
 		NeedsToken:    p.needsToken,
 		NothingToUndo: p.nothingToUndo,
+		Batch:         p.feeds.Batch,
 		WatchBegan:    func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
 	}, cacheOwner{p})
 	return p
@@ -148,6 +153,7 @@ func (p *Partition) Tick() {
 	}
 	p.lead.expireLeases(now)
 	p.waiters.tick(now)
+	p.lead.tendFeeds(now)
 	p.lead.tickChores(now)
 	p.lead.sweepClosed(now)
 	p.lead.sweepIdle(now)

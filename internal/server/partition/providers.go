@@ -3,10 +3,12 @@ package partition
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/accounts"
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/feed"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -55,6 +57,8 @@ func (p *Partition) loadProviders() {
 	p.tasks.Env.Store.Scan([]byte{providerPrefix}, []byte{providerPrefix + 1}, func(key, record []byte) bool {
 		if string(key) == accounts.StateKey {
 			p.accounts.Load(record)
+		} else if strings.HasPrefix(string(key), feed.HeadPrefix) {
+			p.feeds.Load(record)
 		} else if err := p.takeProvider(record); err != nil {
 			panic(fmt.Errorf("a provider's settings: %w: %w", storage.ErrDamaged, err))
 		}

@@ -167,6 +167,8 @@ func (p *Partition) Read(q *call.Request) {
 	switch op := q.Command.GetOp(); {
 	case q.Command.GetReview().ReadsWaitingClaims() && p.replay != nil:
 		p.replica.Read(q) // The list is not whole yet.
+	case q.Command.GetReview().GetFeed() != nil:
+		p.lead.readFeed(q)
 	case q.Command.GetReview().GetNames() != nil:
 		p.searchNames(q)
 	case q.Command.GetReview() != nil:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/facts"
+	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/storage"
@@ -23,6 +24,7 @@ func (p *Partition) reload(dropTasks func()) {
 	p.loadHold()
 	p.accounts.Forget(p.tasks.Env.Store)
 	p.loggedProviders = loggedProviders{}
+	p.feeds = feed.Feeds{}
 	p.closeLoader()
 	dropTasks()
 	p.loader = p.tasks.NewLiveLoader(loadHost{p.replica}, p.host.Logger())
@@ -53,6 +55,7 @@ func (p *Partition) Save(b *storage.Batch) { p.SavePart(b, 0) }
 // SavePart implements replica.PartialSaver. The hold and the providers may be ahead of the mark, since a fold
 // that passes through their earlier values ends at the same ones.
 func (p *Partition) SavePart(b *storage.Batch, n int) (left int) {
+	p.feeds.Save(b)
 	p.saveHold(b)
 	p.saveProviders(b)
 	p.accounts.Save(b)
@@ -62,6 +65,7 @@ func (p *Partition) SavePart(b *storage.Batch, n int) (left int) {
 
 // Saved implements replica.Machine.
 func (p *Partition) Saved() {
+	p.feeds.Saved()
 	p.tasks.Saved()
 	p.accounts.Saved()
 	p.evict()

@@ -95,7 +95,7 @@ func TestEveryMethodHasARule(t *testing.T) {
 		if denied := Check(&v1.Key{Role: operator}, request); denied != nil {
 			t.Errorf("%s: %s; add a case to rules.go", method.FullName(), denied.Message)
 		}
-		reads := slices.ContainsFunc([]string{"Get", "List", "Describe", "Find", "Count", "Status"}, func(verb string) bool {
+		reads := slices.ContainsFunc([]string{"Get", "List", "Describe", "Find", "Count", "Status", "ReadFeed"}, func(verb string) bool {
 			return strings.HasPrefix(string(method.Name()), verb)
 		})
 		if !reads && Check(&v1.Key{Role: reader}, request) == nil {

@@ -75,6 +75,8 @@ func (s *Shard) route(c *Call) {
 		s.backup(c)
 	case command.GetReview().GetWaiting() != nil:
 		s.listWaiting(c, command.GetReview().GetWaiting())
+	case command.GetReview().GetFeed() != nil:
+		s.readFeed(c, command.GetReview().GetFeed())
 	case command.GetReview().GetNames() != nil:
 		s.listNames(c, command.GetReview().GetNames())
 	case command.GetReview().GetAccounts() != nil:

@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_Review
 	//	*Command_Backup
 	//	*Command_Restore
+	//	*Command_TendFeed
 	//	*Command_ReleasePartition
 	//	*Command_LogProvider
 	//	*Command_AccountMail
@@ -57,6 +58,7 @@ type Command struct {
 	//	*Command_Relist
 	//	*Command_FirstKey
 	//	*Command_ConfirmKey
+	//	*Command_SetFeed
 	//	*Command_NarrowKey
 	//	*Command_PutAudit
 	//	*Command_SetRetention
@@ -178,6 +180,15 @@ func (x *Command) GetRestore() *Restore {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Restore); ok {
 			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTendFeed() *FeedHead {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_TendFeed); ok {
+			return x.TendFeed
 		}
 	}
 	return nil
@@ -363,6 +374,15 @@ func (x *Command) GetConfirmKey() string {
 	return ""
 }
 
+func (x *Command) GetSetFeed() *v1.StoredFeed {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetFeed); ok {
+			return x.SetFeed
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNarrowKey() *v1.NarrowKeyRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_NarrowKey); ok {
@@ -514,6 +534,10 @@ type Command_Restore struct {
 	Restore *Restore `protobuf:"bytes,32,opt,name=restore,proto3,oneof"`
 }
 
+type Command_TendFeed struct {
+	TendFeed *FeedHead `protobuf:"bytes,130,opt,name=tend_feed,json=tendFeed,proto3,oneof"` // From the leader itself: a new setting, or batches to drop.
+}
+
 type Command_ReleasePartition struct {
 	ReleasePartition *ReleaseHold `protobuf:"bytes,33,opt,name=release_partition,json=releasePartition,proto3,oneof"`
 }
@@ -595,6 +619,10 @@ type Command_ConfirmKey struct {
 	ConfirmKey string `protobuf:"bytes,80,opt,name=confirm_key,json=confirmKey,proto3,oneof"`
 }
 
+type Command_SetFeed struct {
+	SetFeed *v1.StoredFeed `protobuf:"bytes,129,opt,name=set_feed,json=setFeed,proto3,oneof"`
+}
+
 type Command_NarrowKey struct {
 	NarrowKey *v1.NarrowKeyRequest `protobuf:"bytes,127,opt,name=narrow_key,json=narrowKey,proto3,oneof"`
 }
@@ -650,6 +678,8 @@ func (*Command_Backup) isCommand_Kind() {}
 
 func (*Command_Restore) isCommand_Kind() {}
 
+func (*Command_TendFeed) isCommand_Kind() {}
+
 func (*Command_ReleasePartition) isCommand_Kind() {}
 
 func (*Command_LogProvider) isCommand_Kind() {}
@@ -689,6 +719,8 @@ func (*Command_Relist) isCommand_Kind() {}
 func (*Command_FirstKey) isCommand_Kind() {}
 
 func (*Command_ConfirmKey) isCommand_Kind() {}
+
+func (*Command_SetFeed) isCommand_Kind() {}
 
 func (*Command_NarrowKey) isCommand_Kind() {}
 
@@ -1629,7 +1661,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xd1\x12\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xc9\x13\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1640,7 +1672,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\fannouncement\x18\x05 \x01(\v2\x1f.intentledger.wire.AnnouncementH\x00R\fannouncement\x123\n" +
 	"\x06review\x18\x1e \x01(\v2\x19.intentledger.wire.ReviewH\x00R\x06review\x123\n" +
 	"\x06backup\x18\x1f \x01(\v2\x19.intentledger.wire.BackupH\x00R\x06backup\x126\n" +
-	"\arestore\x18  \x01(\v2\x1a.intentledger.wire.RestoreH\x00R\arestore\x12M\n" +
+	"\arestore\x18  \x01(\v2\x1a.intentledger.wire.RestoreH\x00R\arestore\x12;\n" +
+	"\ttend_feed\x18\x82\x01 \x01(\v2\x1b.intentledger.wire.FeedHeadH\x00R\btendFeed\x12M\n" +
 	"\x11release_partition\x18! \x01(\v2\x1e.intentledger.wire.ReleaseHoldH\x00R\x10releasePartition\x12@\n" +
 	"\flog_provider\x18( \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\vlogProvider\x12C\n" +
 	"\faccount_mail\x18n \x01(\v2\x1e.intentledger.wire.AccountMailH\x00R\vaccountMail\x127\n" +
@@ -1664,7 +1697,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06relist\x182 \x01(\v2\x19.intentledger.wire.RelistH\x00R\x06relist\x12:\n" +
 	"\tfirst_key\x183 \x01(\v2\x1b.intentledger.wire.FirstKeyH\x00R\bfirstKey\x12!\n" +
 	"\vconfirm_key\x18P \x01(\tH\x00R\n" +
-	"confirmKey\x12B\n" +
+	"confirmKey\x129\n" +
+	"\bset_feed\x18\x81\x01 \x01(\v2\x1b.intentledger.v1.StoredFeedH\x00R\asetFeed\x12B\n" +
 	"\n" +
 	"narrow_key\x18\x7f \x01(\v2!.intentledger.v1.NarrowKeyRequestH\x00R\tnarrowKey\x12B\n" +
 	"\tput_audit\x18\x80\x01 \x01(\v2\".intentledger.v1.ListAuditResponseH\x00R\bputAudit\x12H\n" +
@@ -1794,38 +1828,40 @@ var file_wire_command_proto_goTypes = []any{
 	(*Review)(nil),                    // 16: intentledger.wire.Review
 	(*Backup)(nil),                    // 17: intentledger.wire.Backup
 	(*Restore)(nil),                   // 18: intentledger.wire.Restore
-	(*ReleaseHold)(nil),               // 19: intentledger.wire.ReleaseHold
-	(*Provider)(nil),                  // 20: intentledger.wire.Provider
-	(*AccountMail)(nil),               // 21: intentledger.wire.AccountMail
-	(*StoredKey)(nil),                 // 22: intentledger.wire.StoredKey
-	(*v1.Member)(nil),                 // 23: intentledger.v1.Member
-	(*v1.DrainRequest)(nil),           // 24: intentledger.v1.DrainRequest
-	(*v1.RemoveRequest)(nil),          // 25: intentledger.v1.RemoveRequest
-	(*v1.SetLeadingSitesRequest)(nil), // 26: intentledger.v1.SetLeadingSitesRequest
-	(*v1.NarrowKeyRequest)(nil),       // 27: intentledger.v1.NarrowKeyRequest
-	(*v1.ListAuditResponse)(nil),      // 28: intentledger.v1.ListAuditResponse
-	(*v1.StoredRetention)(nil),        // 29: intentledger.v1.StoredRetention
-	(*v1.InitRequest)(nil),            // 30: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),          // 31: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),           // 32: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),       // 33: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),     // 34: intentledger.v1.ReleaseHoldRequest
-	(*v1.Scope)(nil),                  // 35: intentledger.v1.Scope
-	(*v1.Result)(nil),                 // 36: intentledger.v1.Result
-	(*AnnouncementAck)(nil),           // 37: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),                 // 38: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),           // 39: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),         // 40: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),          // 41: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),      // 42: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil),    // 43: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),               // 44: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),               // 45: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),                  // 46: intentledger.wire.NodeLoad
-	(*AccountMailReply)(nil),          // 47: intentledger.wire.AccountMailReply
-	(*v1.Attempt)(nil),                // 48: intentledger.v1.Attempt
-	(*v1.Finding)(nil),                // 49: intentledger.v1.Finding
-	(*Placement)(nil),                 // 50: intentledger.wire.Placement
+	(*FeedHead)(nil),                  // 19: intentledger.wire.FeedHead
+	(*ReleaseHold)(nil),               // 20: intentledger.wire.ReleaseHold
+	(*Provider)(nil),                  // 21: intentledger.wire.Provider
+	(*AccountMail)(nil),               // 22: intentledger.wire.AccountMail
+	(*StoredKey)(nil),                 // 23: intentledger.wire.StoredKey
+	(*v1.Member)(nil),                 // 24: intentledger.v1.Member
+	(*v1.DrainRequest)(nil),           // 25: intentledger.v1.DrainRequest
+	(*v1.RemoveRequest)(nil),          // 26: intentledger.v1.RemoveRequest
+	(*v1.SetLeadingSitesRequest)(nil), // 27: intentledger.v1.SetLeadingSitesRequest
+	(*v1.StoredFeed)(nil),             // 28: intentledger.v1.StoredFeed
+	(*v1.NarrowKeyRequest)(nil),       // 29: intentledger.v1.NarrowKeyRequest
+	(*v1.ListAuditResponse)(nil),      // 30: intentledger.v1.ListAuditResponse
+	(*v1.StoredRetention)(nil),        // 31: intentledger.v1.StoredRetention
+	(*v1.InitRequest)(nil),            // 32: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),          // 33: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),           // 34: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),       // 35: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),     // 36: intentledger.v1.ReleaseHoldRequest
+	(*v1.Scope)(nil),                  // 37: intentledger.v1.Scope
+	(*v1.Result)(nil),                 // 38: intentledger.v1.Result
+	(*AnnouncementAck)(nil),           // 39: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),                 // 40: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),           // 41: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),         // 42: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),          // 43: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),      // 44: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil),    // 45: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),               // 46: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),               // 47: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),                  // 48: intentledger.wire.NodeLoad
+	(*AccountMailReply)(nil),          // 49: intentledger.wire.AccountMailReply
+	(*v1.Attempt)(nil),                // 50: intentledger.v1.Attempt
+	(*v1.Finding)(nil),                // 51: intentledger.v1.Finding
+	(*Placement)(nil),                 // 52: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1835,57 +1871,59 @@ var file_wire_command_proto_depIdxs = []int32{
 	16, // 4: intentledger.wire.Command.review:type_name -> intentledger.wire.Review
 	17, // 5: intentledger.wire.Command.backup:type_name -> intentledger.wire.Backup
 	18, // 6: intentledger.wire.Command.restore:type_name -> intentledger.wire.Restore
-	19, // 7: intentledger.wire.Command.release_partition:type_name -> intentledger.wire.ReleaseHold
-	20, // 8: intentledger.wire.Command.log_provider:type_name -> intentledger.wire.Provider
-	21, // 9: intentledger.wire.Command.account_mail:type_name -> intentledger.wire.AccountMail
-	22, // 10: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
-	5,  // 11: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
-	23, // 12: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
-	24, // 13: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
-	25, // 14: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
-	26, // 15: intentledger.wire.Command.set_leading_sites:type_name -> intentledger.v1.SetLeadingSitesRequest
-	23, // 16: intentledger.wire.Command.locate:type_name -> intentledger.v1.Member
-	7,  // 17: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
-	9,  // 18: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
-	11, // 19: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
-	8,  // 20: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
-	20, // 21: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
-	20, // 22: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
-	12, // 23: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
-	13, // 24: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
-	27, // 25: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
-	28, // 26: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
-	29, // 27: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
-	30, // 28: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	31, // 29: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	32, // 30: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	33, // 31: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 32: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	34, // 33: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	35, // 34: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
-	36, // 35: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	37, // 36: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	38, // 37: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	39, // 38: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	40, // 39: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	41, // 40: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	42, // 41: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	43, // 42: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	44, // 43: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	45, // 44: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	46, // 45: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	20, // 46: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	47, // 47: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
-	0,  // 48: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	48, // 49: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	49, // 50: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 51: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	50, // 52: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	19, // 7: intentledger.wire.Command.tend_feed:type_name -> intentledger.wire.FeedHead
+	20, // 8: intentledger.wire.Command.release_partition:type_name -> intentledger.wire.ReleaseHold
+	21, // 9: intentledger.wire.Command.log_provider:type_name -> intentledger.wire.Provider
+	22, // 10: intentledger.wire.Command.account_mail:type_name -> intentledger.wire.AccountMail
+	23, // 11: intentledger.wire.Command.put_key:type_name -> intentledger.wire.StoredKey
+	5,  // 12: intentledger.wire.Command.read_directory:type_name -> intentledger.wire.ReadDirectory
+	24, // 13: intentledger.wire.Command.join:type_name -> intentledger.v1.Member
+	25, // 14: intentledger.wire.Command.drain:type_name -> intentledger.v1.DrainRequest
+	26, // 15: intentledger.wire.Command.remove:type_name -> intentledger.v1.RemoveRequest
+	27, // 16: intentledger.wire.Command.set_leading_sites:type_name -> intentledger.v1.SetLeadingSitesRequest
+	24, // 17: intentledger.wire.Command.locate:type_name -> intentledger.v1.Member
+	7,  // 18: intentledger.wire.Command.sighting:type_name -> intentledger.wire.Sighting
+	9,  // 19: intentledger.wire.Command.replan:type_name -> intentledger.wire.Replan
+	11, // 20: intentledger.wire.Command.settled:type_name -> intentledger.wire.Settled
+	8,  // 21: intentledger.wire.Command.known_level:type_name -> intentledger.wire.KnownLevel
+	21, // 22: intentledger.wire.Command.worker_seen:type_name -> intentledger.wire.Provider
+	21, // 23: intentledger.wire.Command.provider_spread:type_name -> intentledger.wire.Provider
+	12, // 24: intentledger.wire.Command.relist:type_name -> intentledger.wire.Relist
+	13, // 25: intentledger.wire.Command.first_key:type_name -> intentledger.wire.FirstKey
+	28, // 26: intentledger.wire.Command.set_feed:type_name -> intentledger.v1.StoredFeed
+	29, // 27: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
+	30, // 28: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
+	31, // 29: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
+	32, // 30: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	33, // 31: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	34, // 32: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	35, // 33: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 34: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	36, // 35: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	37, // 36: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
+	38, // 37: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	39, // 38: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	40, // 39: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	41, // 40: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	42, // 41: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	43, // 42: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	44, // 43: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	45, // 44: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	46, // 45: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	47, // 46: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	48, // 47: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	21, // 48: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	49, // 49: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
+	0,  // 50: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	50, // 51: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	51, // 52: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 53: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	52, // 54: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1897,6 +1935,7 @@ func file_wire_command_proto_init() {
 	file_wire_backup_proto_init()
 	file_wire_chores_proto_init()
 	file_wire_directory_proto_init()
+	file_wire_feed_proto_init()
 	file_wire_hold_proto_init()
 	file_wire_review_proto_init()
 	file_wire_command_proto_msgTypes[0].OneofWrappers = []any{
@@ -1907,6 +1946,7 @@ func file_wire_command_proto_init() {
 		(*Command_Review)(nil),
 		(*Command_Backup)(nil),
 		(*Command_Restore)(nil),
+		(*Command_TendFeed)(nil),
 		(*Command_ReleasePartition)(nil),
 		(*Command_LogProvider)(nil),
 		(*Command_AccountMail)(nil),
@@ -1927,6 +1967,7 @@ func file_wire_command_proto_init() {
 		(*Command_Relist)(nil),
 		(*Command_FirstKey)(nil),
 		(*Command_ConfirmKey)(nil),
+		(*Command_SetFeed)(nil),
 		(*Command_NarrowKey)(nil),
 		(*Command_PutAudit)(nil),
 		(*Command_SetRetention)(nil),

@@ -97,6 +97,7 @@ type Directory struct {
 	Merged        []*Versions       `protobuf:"bytes,13,rep,name=merged,proto3" json:"merged,omitempty"`                        // Those outside this generation whose changes it has.
 	Causes        []uint64          `protobuf:"fixed64,14,rep,packed,name=causes,proto3" json:"causes,omitempty"`               // Of every recovery so far; see Standing.owed_holds.
 	FirstKeys     []*FirstKeyUse    `protobuf:"bytes,15,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"` // From level 2, and only in a secured cluster.
+	Feeds         []*v1.StoredFeed  `protobuf:"bytes,126,rep,name=feeds,proto3" json:"feeds,omitempty"`                         // From level 5.
 	Audit         []*v1.AuditRecord `protobuf:"bytes,125,rep,name=audit,proto3" json:"audit,omitempty"`                         // From level 5. A new record may take an old one's place.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -240,6 +241,13 @@ func (x *Directory) GetCauses() []uint64 {
 func (x *Directory) GetFirstKeys() []*FirstKeyUse {
 	if x != nil {
 		return x.FirstKeys
+	}
+	return nil
+}
+
+func (x *Directory) GetFeeds() []*v1.StoredFeed {
+	if x != nil {
+		return x.Feeds
 	}
 	return nil
 }
@@ -671,7 +679,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xe4\x05\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\x97\x06\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -696,7 +704,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06merged\x18\r \x03(\v2\x1b.intentledger.wire.VersionsR\x06merged\x12\x16\n" +
 	"\x06causes\x18\x0e \x03(\x06R\x06causes\x12=\n" +
 	"\n" +
-	"first_keys\x18\x0f \x03(\v2\x1e.intentledger.wire.FirstKeyUseR\tfirstKeys\x122\n" +
+	"first_keys\x18\x0f \x03(\v2\x1e.intentledger.wire.FirstKeyUseR\tfirstKeys\x121\n" +
+	"\x05feeds\x18~ \x03(\v2\x1b.intentledger.v1.StoredFeedR\x05feeds\x122\n" +
 	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\"4\n" +
 	"\bVersions\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
@@ -764,9 +773,10 @@ var file_wire_directory_proto_goTypes = []any{
 	(*StoredKey)(nil),             // 7: intentledger.wire.StoredKey
 	(*v1.Member)(nil),             // 8: intentledger.v1.Member
 	(*v1.StoredRetention)(nil),    // 9: intentledger.v1.StoredRetention
-	(*v1.AuditRecord)(nil),        // 10: intentledger.v1.AuditRecord
-	(*v1.SetProviderRequest)(nil), // 11: intentledger.v1.SetProviderRequest
-	(*v1.Key)(nil),                // 12: intentledger.v1.Key
+	(*v1.StoredFeed)(nil),         // 10: intentledger.v1.StoredFeed
+	(*v1.AuditRecord)(nil),        // 11: intentledger.v1.AuditRecord
+	(*v1.SetProviderRequest)(nil), // 12: intentledger.v1.SetProviderRequest
+	(*v1.Key)(nil),                // 13: intentledger.v1.Key
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
@@ -776,16 +786,17 @@ var file_wire_directory_proto_depIdxs = []int32{
 	9,  // 4: intentledger.wire.Directory.retentions:type_name -> intentledger.v1.StoredRetention
 	2,  // 5: intentledger.wire.Directory.merged:type_name -> intentledger.wire.Versions
 	3,  // 6: intentledger.wire.Directory.first_keys:type_name -> intentledger.wire.FirstKeyUse
-	10, // 7: intentledger.wire.Directory.audit:type_name -> intentledger.v1.AuditRecord
-	1,  // 8: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
-	11, // 9: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
-	0,  // 10: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
-	12, // 11: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 7: intentledger.wire.Directory.feeds:type_name -> intentledger.v1.StoredFeed
+	11, // 8: intentledger.wire.Directory.audit:type_name -> intentledger.v1.AuditRecord
+	1,  // 9: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
+	12, // 10: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
+	0,  // 11: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
+	13, // 12: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

@@ -105,6 +105,17 @@ func (m *Directory) CloneVT() *Directory {
 		}
 		r.FirstKeys = tmpContainer
 	}
+	if rhs := m.Feeds; rhs != nil {
+		tmpContainer := make([]*v1.StoredFeed, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.StoredFeed }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.StoredFeed)
+			}
+		}
+		r.Feeds = tmpContainer
+	}
 	if rhs := m.Audit; rhs != nil {
 		tmpContainer := make([]*v1.AuditRecord, len(rhs))
 		for k, v := range rhs {
@@ -468,6 +479,27 @@ func (this *Directory) EqualVT(that *Directory) bool {
 			}
 		}
 	}
+	if len(this.Feeds) != len(that.Feeds) {
+		return false
+	}
+	for i, vx := range this.Feeds {
+		vy := that.Feeds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.StoredFeed{}
+			}
+			if q == nil {
+				q = &v1.StoredFeed{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.StoredFeed) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
 	if len(this.Retentions) != len(that.Retentions) {
 		return false
 	}
@@ -801,6 +833,32 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8
 			i--
 			dAtA[i] = 0xe2
+		}
+	}
+	if len(m.Feeds) > 0 {
+		for iNdEx := len(m.Feeds) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Feeds[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Feeds[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xf2
 		}
 	}
 	if len(m.Audit) > 0 {
@@ -1545,6 +1603,18 @@ func (m *Directory) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Feeds) > 0 {
+		for _, e := range m.Feeds {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Retentions) > 0 {
 		for _, e := range m.Retentions {
 			if size, ok := interface{}(e).(interface {
@@ -2272,6 +2342,48 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Audit[len(m.Audit)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Feeds = append(m.Feeds, &v1.StoredFeed{})
+			if unmarshal, ok := interface{}(m.Feeds[len(m.Feeds)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Feeds[len(m.Feeds)-1]); err != nil {
 					return err
 				}
 			}
@@ -4223,6 +4335,48 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Audit[len(m.Audit)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Feeds = append(m.Feeds, &v1.StoredFeed{})
+			if unmarshal, ok := interface{}(m.Feeds[len(m.Feeds)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Feeds[len(m.Feeds)-1]); err != nil {
 					return err
 				}
 			}

@@ -20,7 +20,7 @@ func (x *Command) Level() uint32 {
 		return UnknownLevel
 	case x.GetSetRetention() != nil, x.GetBackup().GetPreview() != nil:
 		return MoneyLevel
-	case newInRecovery(x), limitsRights(x):
+	case newInRecovery(x), limitsRights(x), changesFeed(x):
 		return MoneyLevel
 	case len(x.GetOp().GetFinish().GetDecisions()) > 0:
 		return MoneyLevel

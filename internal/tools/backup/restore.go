@@ -209,6 +209,9 @@ func (r *restorer) loadCatalog(ctx context.Context, catalog *v1.Catalog) error {
 	for keys := range slices.Chunk(catalog.Keys, catalogPart) {
 		parts = append(parts, &v1.Catalog{Keys: keys})
 	}
+	for feeds := range slices.Chunk(catalog.Feeds, catalogPart) {
+		parts = append(parts, &v1.Catalog{Feeds: feeds})
+	}
 	for records := range slices.Chunk(catalog.Audit, catalogPart) {
 		parts = append(parts, &v1.Catalog{Audit: records})
 	}

@@ -15,6 +15,7 @@ export type { Basis, EffectRef, Need } from "./needs.js";
 export type { LedgerOptions } from "./options.js";
 export { Confirmed, Pending } from "./pending.js";
 export type { CancelFinding, CheckFinding, Finding, Provider, ProviderKind } from "./provider.js";
+export type { ClaimEvent, FeedEvent, FeedPage } from "./feed.js";
 export type { Entry, Standing } from "./reads.js";
 export type { RecordOptions, ReportOptions, ReportOutcome } from "./report.js";
 export type { Correction } from "./settle.js";

@@ -8,6 +8,7 @@ import type { Claim, Intent } from "./claim.js";
 import { json } from "./codec.js";
 import type { Effect } from "./effect.js";
 import { invalid, isCode, must } from "./errors.js";
+import { type FeedPage, readFeed } from "./feed.js";
 import { integer } from "./inputs.js";
 import { Life } from "./life.js";
 import { type FollowUp, type MoneyEntry, readEntries } from "./money.js";
@@ -239,6 +240,14 @@ export class Ledger {
   /** Up to 1,000 tasks whose exclusive slots overlap an intent. */
   async holders(intent: Intent, options?: CallOptions): Promise<Holder[]> {
     return readHolders(this.#bridge, intent, options?.signal);
+  }
+
+  /**
+   * The next page of the namespace's entries, effects and loose ends. It waits up to a second for an event.
+   * With no cursor it begins with a replay of all that is on record, and with "now" it skips that.
+   */
+  async feed(cursor = "", options?: CallOptions): Promise<FeedPage> {
+    return readFeed(this.#bridge, cursor, options?.signal);
   }
 
   /** A task's log of commits and of their ends after the given seq, in order. The read is linearizable. */

@@ -115,7 +115,7 @@ export async function readEntries(bridge: Channel, task: string, after: bigint, 
   }
 }
 
-function entryOf({ id, atMs, token, sale, purpose, key, source, provider, kind, budget, currency, paid, held, refunded }: v1.Entry): MoneyEntry {
+export function entryOf({ id, atMs, token, sale, purpose, key, source, provider, kind, budget, currency, paid, held, refunded }: Omit<v1.Entry, "$typeName">): MoneyEntry {
   return {
     ...{ id: Number(id), atMs: Number(atMs), token, sale, key, provider, kind, budget, currency },
     purpose: v1.Purpose[purpose].toLowerCase() as MoneyEntry["purpose"],

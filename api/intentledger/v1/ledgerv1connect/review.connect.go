@@ -40,6 +40,10 @@ const (
 	ReviewFindClaimProcedure = "/intentledger.v1.Review/FindClaim"
 	// ReviewListTasksProcedure is the procedure name of the Review's ListTasks RPC.
 	ReviewListTasksProcedure = "/intentledger.v1.Review/ListTasks"
+	// ReviewReadFeedProcedure is the procedure name of the Review's ReadFeed RPC.
+	ReviewReadFeedProcedure = "/intentledger.v1.Review/ReadFeed"
+	// ReviewSetFeedProcedure is the procedure name of the Review's SetFeed RPC.
+	ReviewSetFeedProcedure = "/intentledger.v1.Review/SetFeed"
 	// ReviewListProvidersProcedure is the procedure name of the Review's ListProviders RPC.
 	ReviewListProvidersProcedure = "/intentledger.v1.Review/ListProviders"
 	// ReviewCloseTaskProcedure is the procedure name of the Review's CloseTask RPC.
@@ -105,6 +109,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListTasks"),
 			Procedure:  ReviewListTasksProcedure,
+		}
+	})
+	reviewReadFeedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ReadFeed"),
+			Procedure:  ReviewReadFeedProcedure,
+		}
+	})
+	reviewSetFeedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("SetFeed"),
+			Procedure:  ReviewSetFeedProcedure,
 		}
 	})
 	reviewListProvidersSpec = sync.OnceValue(func() connect.Spec {
@@ -200,6 +218,10 @@ type ReviewClient interface {
 	FindClaim(context.Context, *v1.FindClaimRequest) (*v1.FindClaimResponse, error)
 	// Searches tasks' names. There is no index of them: each page goes through a bounded share of all tasks.
 	ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error)
+	// A page of the namespace's entries, effects and loose ends. These two need cluster level 5.
+	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
+	// Needs an operator.
+	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
@@ -238,6 +260,10 @@ type ReviewHandler interface {
 	FindClaim(context.Context, *v1.FindClaimRequest) (*v1.FindClaimResponse, error)
 	// Searches tasks' names. There is no index of them: each page goes through a bounded share of all tasks.
 	ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error)
+	// A page of the namespace's entries, effects and loose ends. These two need cluster level 5.
+	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
+	// Needs an operator.
+	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
@@ -266,6 +292,8 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewCountWaitingSpec(), Handler: adapter.countWaiting},
 		connect.Method{Spec: reviewFindClaimSpec(), Handler: adapter.findClaim},
 		connect.Method{Spec: reviewListTasksSpec(), Handler: adapter.listTasks},
+		connect.Method{Spec: reviewReadFeedSpec(), Handler: adapter.readFeed},
+		connect.Method{Spec: reviewSetFeedSpec(), Handler: adapter.setFeed},
 		connect.Method{Spec: reviewListProvidersSpec(), Handler: adapter.listProviders},
 		connect.Method{Spec: reviewCloseTaskSpec(), Handler: adapter.closeTask},
 		connect.Method{Spec: reviewImportSpec(), Handler: adapter._import},
@@ -305,6 +333,14 @@ func (UnimplementedReviewHandler) FindClaim(context.Context, *v1.FindClaimReques
 
 func (UnimplementedReviewHandler) ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListTasks is not implemented")
+}
+
+func (UnimplementedReviewHandler) ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ReadFeed is not implemented")
+}
+
+func (UnimplementedReviewHandler) SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.SetFeed is not implemented")
 }
 
 func (UnimplementedReviewHandler) ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error) {
@@ -398,6 +434,22 @@ func (c *reviewClient) FindClaim(ctx context.Context, req *v1.FindClaimRequest) 
 func (c *reviewClient) ListTasks(ctx context.Context, req *v1.ListTasksRequest) (*v1.ListTasksResponse, error) {
 	var res v1.ListTasksResponse
 	if err := c.client.CallUnary(ctx, reviewListTasksSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) ReadFeed(ctx context.Context, req *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error) {
+	var res v1.ReadFeedResponse
+	if err := c.client.CallUnary(ctx, reviewReadFeedSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) SetFeed(ctx context.Context, req *v1.SetFeedRequest) (*v1.SetFeedResponse, error) {
+	var res v1.SetFeedResponse
+	if err := c.client.CallUnary(ctx, reviewSetFeedSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -559,6 +611,30 @@ func (h reviewHandler) listTasks(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.ListTasks(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) readFeed(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReadFeedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReadFeed(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) setFeed(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetFeedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetFeed(ctx, &req)
 	if err != nil {
 		return err
 	}

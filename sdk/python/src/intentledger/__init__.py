@@ -12,6 +12,8 @@ from ._base import StepOptions as StepOptions
 from ._blocking import Attempt as Attempt
 from ._blocking import Ledger as Ledger
 from ._blocking import Worker as Worker
+from ._feed import FeedEvent as FeedEvent
+from ._feed import FeedPage as FeedPage
 from ._generators import isolated as isolated
 from ._grant import Grant as Grant
 from ._model import Amended as Amended

@@ -15,6 +15,7 @@ from ._core.cluster import Cluster
 from ._core.effect import Effect
 from ._core.worker import Server
 from ._engine import Engine, interrupted_by
+from ._feed import FeedPage
 from ._grant import Grant
 from ._input import payload
 from ._model import Claim, Deadline, Event, Intent, Performed, Standing, Task
@@ -182,6 +183,10 @@ class AsyncLedger(BaseLedger):
     async def history(self, task: str) -> list[Event]:
         """As `Ledger.history`."""
         return await self._engine.arun(cluster_job(review.history, task))
+
+    async def feed(self, cursor: str = "") -> FeedPage:
+        """As `Ledger.feed`."""
+        return await self._engine.arun(cluster_job(review.feed, cursor))
 
     async def close_task(self, task: str, *, cancel: bool = False, note: str = "", retention: float = 0) -> None:
         """As `Ledger.close_task`."""

@@ -16,6 +16,7 @@ from ._core.effect import Effect
 from ._core.scope import Scope
 from ._core.worker import Server
 from ._engine import Engine, Job
+from ._feed import FeedPage
 from ._grant import Grant
 from ._input import payload
 from ._model import Claim, Deadline, Event, Intent, Performed, Standing, Task
@@ -237,6 +238,13 @@ class Ledger(BaseLedger):
     def history(self, task: str) -> list[Event]:
         """All that has happened in a task, oldest first. One that has shrunk to a tombstone raises TaskClosed."""
         return self._engine.run(cluster_job(review.history, task))
+
+    def feed(self, cursor: str = "") -> FeedPage:
+        """The next page of the namespace's entries, effects and loose ends. It waits up to a second for an event.
+
+        With no cursor it begins with a replay of all that is on record, and with "now" it skips that.
+        """
+        return self._engine.run(cluster_job(review.feed, cursor))
 
     def close_task(self, task: str, *, cancel: bool = False, note: str = "", retention: float = 0) -> None:
         """Ends a task for good, and fences its attempts. The first close stands: another that differs is a Conflict.

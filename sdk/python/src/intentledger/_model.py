@@ -317,3 +317,5 @@ class Event:
     """As it was afterwards, without its request and receipt."""
     payload: Any
     """The decision's value, the grant's request, the receipt that came, or the step's result."""
+    actor: str = ""
+    """The name of the key that caused it, if one did."""

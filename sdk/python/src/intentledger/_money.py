@@ -9,7 +9,7 @@ Purpose = Literal["book", "charge", "hold", "capture", "release", "add", "refund
 FollowUp = Literal["capture", "release", "add", "refund"]
 
 
-def _word(value: Any) -> Any:
+def word(value: Any) -> Any:
     """An enum's value in lower case, or "" if it is unset."""
     return value.name.lower() if value else ""
 
@@ -37,7 +37,7 @@ class Part:
 
 def part_from(message: money_pb.Part | None, token: str, total: int) -> Part:
     m = message or money_pb.Part(paid=total)
-    purpose, amount = (_word(m.purpose), m.amount) if m.stated else ("", total)
+    purpose, amount = (word(m.purpose), m.amount) if m.stated else ("", total)
     same = {name: getattr(m, name) for name in ("currency", "key", "paid", "held", "releases_rest", "failed")}
     return Part(cast(Any, purpose), amount, sale=m.sale or token, failed_cancels=m.failed_cancels, **same)
 
@@ -98,4 +98,4 @@ class Entry:
 def entry_from(m: money_pb.Entry) -> Entry:
     names = "id", "token", "sale", "key", "provider", "kind", "budget", "currency", "paid", "held", "refunded"
     same = {name: getattr(m, name) for name in names}
-    return Entry(at=m.at_ms / 1000, purpose=_word(m.purpose), source=_word(m.source), **same)
+    return Entry(at=m.at_ms / 1000, purpose=word(m.purpose), source=word(m.source), **same)

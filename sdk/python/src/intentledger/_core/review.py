@@ -1,7 +1,9 @@
-"""Closing a task and reading its history. These are calls of their own, outside the shared stream."""
+"""Closing a task and reading its history or the feed. These are calls of their own, outside the shared stream."""
 
 import math
 
+from .._feed import FeedPage, page_from
+from .._gen.intentledger.v1 import feed_pb
 from .._gen.intentledger.v1 import review_pb as pb
 from .._model import Claim, Event
 from .._values import decode
@@ -9,6 +11,7 @@ from ..errors import Invalid
 from .cluster import Cluster
 
 _PAGE = 1000
+_FEED_WAIT_MS = 1000
 
 
 async def close_task(cluster: Cluster, task: str, cancel: bool, note: str, retention: float) -> None:
@@ -28,6 +31,11 @@ async def history(cluster: Cluster, task: str) -> list[Event]:
         cursor = page.next_cursor
         if not cursor:
             return events
+
+
+async def feed(cluster: Cluster, cursor: str) -> FeedPage:
+    request = feed_pb.ReadFeedRequest(cursor=cursor, wait_ms=_FEED_WAIT_MS)
+    return page_from(await cluster.do(request, feed_pb.ReadFeedResponse))
 
 
 async def fee_of(cluster: Cluster, task: str, token: str) -> int:
@@ -52,4 +60,5 @@ def _event(message: pb.Event) -> Event:
         epoch=message.epoch,
         claim=None if message.claim is None else Claim(message.claim),
         payload=decode(message.payload),
+        actor=message.actor,
     )

@@ -1,0 +1,164 @@
+// Package feed keeps and serves the change feeds of namespaces. docs/feed.md is the guide.
+//
+// A leader words each event as it judges, and logs the events of one entry and namespace as one numbered batch.
+// So every replica has the same batches, and a reader's place means the same after a failover or a move. A reader
+// whose place is of no use, as after a restore, has the stored tasks replayed, and then goes on with the batches.
+//
+//	'p' | 0xff | namespace                             ->  wire.FeedHead
+//	'f' | namespace | 0 | number: 8 bytes, big-endian  ->  wire.FeedBatch
+package feed
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// HeadPrefix lies among the providers' keys, so that one scan at a replica's start reads both.
+const HeadPrefix = "p\xff"
+
+const batchPrefix = 'f'
+
+func batchKey(namespace string, number uint64) []byte {
+	key := append(make([]byte, 0, len(namespace)+10), batchPrefix)
+	return binary.BigEndian.AppendUint64(append(append(key, namespace...), 0), number)
+}
+
+// Feeds are those of one replica.
+type Feeds struct {
+	all         []*Feed // In a fixed order, so that a simulation repeats.
+	byNamespace map[string]*Feed
+	gathering   []*Feed // Those that may have events for the entry that is being judged.
+}
+
+// A Feed is one namespace's, in one partition. On a leader it runs ahead of the commit.
+type Feed struct {
+	head *wire.FeedHead // Never changed in place.
+	// The heads of the save that began last, and of the store. Either is nil at first.
+	saving, saved *wire.FeedHead
+	recent        [][]byte    // The last batches, which the store may lack.
+	given         int         // How many of them are in the save that began last.
+	drops         [][2]uint64 // The first and last numbers of runs that the store has yet to delete.
+	events        []byte      // Of the entry that is being judged.
+}
+
+// Load takes a head from the store.
+func (fs *Feeds) Load(record []byte) {
+	head := &wire.FeedHead{}
+	if err := head.UnmarshalVT(record); err != nil {
+		panic(fmt.Errorf("a feed's head: %w: %w", storage.ErrDamaged, err))
+	}
+	f := fs.open(head.Namespace)
+	f.head, f.saving, f.saved = head, head, head
+}
+
+// All must not be changed.
+func (fs *Feeds) All() []*Feed { return fs.all }
+
+func (fs *Feeds) open(namespace string) *Feed {
+	if fs.byNamespace == nil {
+		fs.byNamespace = map[string]*Feed{}
+	}
+	f := fs.byNamespace[namespace]
+	if f == nil {
+		f = &Feed{head: &wire.FeedHead{Namespace: namespace}}
+		fs.all, fs.byNamespace[namespace] = append(fs.all, f), f
+	}
+	return f
+}
+
+// On is nil unless a namespace's feed is on.
+func (fs *Feeds) On(namespace string) *Feed {
+	if f := fs.byNamespace[namespace]; f != nil && f.head.KeepMs != 0 {
+		return f
+	}
+	return nil
+}
+
+// Batch is a ledger.Env's.
+func (fs *Feeds) Batch(namespace string) *[]byte {
+	f := fs.On(namespace)
+	if f == nil {
+		return nil
+	}
+	if len(f.events) == 0 {
+		fs.gathering = append(fs.gathering, f)
+	}
+	return &f.events
+}
+
+// Seal ends the batches of an entry, and adds them to its items.
+func (fs *Feeds) Seal(items [][]byte) [][]byte {
+	for _, f := range fs.gathering {
+		if len(f.events) > 0 {
+			head := f.head.CloneVT()
+			head.Last++
+			items, f.events = fs.log(items, &wire.FeedChange{Head: head, Batch: slices.Clone(f.events)}), f.events[:0]
+		}
+	}
+	fs.gathering = fs.gathering[:0]
+	return items
+}
+
+func (fs *Feeds) log(items [][]byte, change *wire.FeedChange) [][]byte {
+	fs.take(change)
+	return append(items, wire.Encode(change))
+}
+
+// Fold takes the items of another leader's entry. The store may show them already, and later ones too. The later
+// ones are then folded again as well, and so the same records result.
+func (fs *Feeds) Fold(items [][]byte) error {
+	for _, item := range items {
+		var change wire.FeedChange
+		if err := change.UnmarshalVT(item); err != nil {
+			return err
+		}
+		fs.take(&change)
+	}
+	return nil
+}
+
+func (fs *Feeds) take(change *wire.FeedChange) {
+	f := fs.open(change.Head.GetNamespace())
+	f.head = change.Head
+	if len(change.Batch) > 0 {
+		f.recent = append(f.recent, change.Batch)
+	}
+	if change.Drops > 0 {
+		f.drops = append(f.drops, [2]uint64{f.head.Dropped - change.Drops + 1, f.head.Dropped})
+	}
+}
+
+// beforeRecent is the number of the last batch that only the store has.
+func (f *Feed) beforeRecent() uint64 { return f.head.Last - uint64(len(f.recent)) }
+
+// Save adds what has changed to a checkpoint.
+func (fs *Feeds) Save(w ledger.Writer) {
+	for _, f := range fs.all {
+		if f.head == f.saving {
+			continue
+		}
+		namespace := f.head.Namespace
+		w.Put([]byte(HeadPrefix+namespace), wire.Encode(f.head))
+		for ; f.given < len(f.recent); f.given++ {
+			w.PutLasting(batchKey(namespace, f.beforeRecent()+uint64(f.given)+1), f.recent[f.given:f.given+1])
+		}
+		for _, run := range f.drops {
+			for number := run[0]; number <= run[1]; number++ {
+				w.Delete(batchKey(namespace, number))
+			}
+		}
+		f.saving, f.drops = f.head, nil
+	}
+}
+
+// Saved says that the store shows the last Save.
+func (fs *Feeds) Saved() {
+	for _, f := range fs.all {
+		f.saved, f.recent, f.given = f.saving, slices.Delete(f.recent, 0, f.given), 0
+	}
+}

@@ -1,0 +1,110 @@
+package partition
+
+import (
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/call"
+	"intentledger/internal/server/feed"
+	"intentledger/internal/server/pace"
+	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
+)
+
+// This file joins package feed to the log, the store and the clock.
+
+// feedWork is what a leader does for feeds beside judging.
+type feedWork struct {
+	tendAt, replayAt    time.Duration
+	trimming, replaying bool
+}
+
+const tendFeedsEvery = 500 * time.Millisecond
+
+// tendFeeds takes over the directory's settings, and drops old batches.
+func (l *leadership) tendFeeds(now time.Duration) {
+	if now < l.feedWork.tendAt || l.feedWork.trimming {
+		return
+	}
+	l.feedWork.tendAt = now + tendFeedsEvery
+	l.proposeToFeeds(l.feeds.NewSettings(l.host.Feeds()))
+	var stored, expired []*wire.FeedHead
+	for _, f := range l.feeds.All() {
+		if head := f.Stored(); head.Last > head.Dropped {
+			stored = append(stored, head)
+		}
+	}
+	if len(stored) == 0 {
+		return
+	}
+	store, unixMs := l.tasks.Env.Store, l.host.UnixMs()
+	l.feedWork.trimming = true
+	l.replica.Fetch(func() {
+		for _, head := range stored {
+			if command := feed.Expired(store, head, unixMs); command != nil {
+				expired = append(expired, command)
+			}
+		}
+	}, func() {
+		if l.feedWork.trimming = false; l.lead == l {
+			l.proposeToFeeds(expired)
+		}
+	})
+}
+
+func (l *leadership) proposeToFeeds(commands []*wire.FeedHead) {
+	for _, command := range commands {
+		l.propose(call.For(&wire.Command{Kind: &wire.Command_TendFeed{TendFeed: command}}))
+	}
+}
+
+func (l *leadership) readFeed(q *call.Request) {
+	query, f := q.Command.GetReview().GetFeed(), l.feeds.On(q.Command.Namespace)
+	page, size := &wire.FeedPage{Place: query.Place.CloneVT(), More: true}, int(query.Bytes)
+	if f != nil && page.Place.GetRun() == 0 {
+		page.Place, size = f.Begin(l.committedHold.Floor, l.replica.Applied().Index, query.SkipReplay), 0
+	}
+	if f == nil || page.Place == nil || l.holdChanging() {
+		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "partition %d has yet to start the feed, or to log a hold", l.replica.Group())})
+		return
+	}
+	reply := &wire.Reply{Result: &v1.Result{}, Review: &wire.ReviewReply{Feed: page}}
+	switch page.Lost = f.Lost(page.Place, l.committedHold.Floor); {
+	case page.Lost != v1.ReplayReason_REPLAY_REASON_UNSPECIFIED:
+	case page.Place.Replay != nil:
+		l.replica.SaveThrough(page.Place.Replay.Index)
+		if size > 0 && !l.feedWork.replaying && l.host.Now() >= l.feedWork.replayAt {
+			l.replayFeed(q, reply)
+			return
+		}
+	case !f.ReadRecent(page, size):
+		store, stored := l.tasks.Env.Store, f.Stored()
+		l.replica.Fetch(func() { feed.ReadStored(store, stored, page, size) }, func() {
+			if l.lead != l {
+				q.Bounce()
+				return
+			}
+			f.ReadRecent(page, size)
+			l.replica.AnswerOnceCommitted(q, reply)
+		})
+		return
+	}
+	l.replica.AnswerOnceCommitted(q, reply)
+}
+
+func (l *leadership) replayFeed(q *call.Request, reply *wire.Reply) {
+	page, namespace, tuning, began := reply.Review.Feed, strings.Clone(q.Command.Namespace), l.tasks.Env.Tuning, l.host.Now()
+	l.feedWork.replaying = true
+	l.replica.ReadStore(func(store *storage.GroupState) {
+		if len(store.Holes()) == 0 && store.Mark().Index >= max(page.Place.Replay.Index, 1) {
+			feed.Replay(store, tuning, namespace, page)
+		}
+	}, func() {
+		now := l.host.Now()
+		l.feedWork.replaying, l.feedWork.replayAt = false, now+l.replica.Pacer().Book(pace.Backup, now-began) // It reads the store as a backup does.
+		q.Answer(reply)
+	})
+}

@@ -1,0 +1,32 @@
+# The feed
+
+Finance had no way to follow the ledger. A model that tried 0.6.0 as a user wrote 56 lines to poll every task's history, and a sweep of 20,538 unchanged tasks took 35 s.
+Month-end, the books after a restore and the paging of on-call all rested on that copy. It asked for one cursor for the namespace, with fees, corrections, failed refunds and restores.
+
+## What is stored
+
+| Option | For | Against |
+| --- | --- | --- |
+| Read the Raft log | Nothing to store | It lasts about a minute at the peak, and mixes namespaces. |
+| An index of pointers into histories, estimated at 90 bytes an effect | Erasure covers it for free. | Each event costs a read and a fold of its task. A task that is erased while a reader is away takes its entries with it, so the reader's sums are wrong for good. |
+| **The events themselves, in the log entry** | A read copies bytes, and sums survive an erasure. | Tokens and amounts outlast an erasure by the feed's period. |
+
+The first design was the pointers. It was dropped on paper, and not built. To keep the exception small, an event has no request, receipt or subject, and only an operator can turn a feed on.
+
+A batch is numbered, and not named by its log index. A gap is then plain to see, and the oldest batches are found by a binary search.
+
+## Beginning, expiry and restores are one mechanism
+
+Each is a replay of the stored tasks, between a REPLAYING and a REPLAYED. The first design had the reader send each task's length and checksum, so that the server could name what was rewound.
+That needs a reader which keeps those. Marking rows as stale needs one column, and gives the same list.
+
+The price is that a restore replays everything, even if a second was lost. A backup does not hold the batches, so it cannot do better.
+
+A replay must join the batches with no gap, though the store lags the log and a leader's memory runs ahead of it. The reader's place is the last batch that the store has, and
+the replay waits until the store shows every entry that was committed then. So the two overlap, and events may repeat.
+
+An offset in a history can be used again after a restore. So an event's name includes its time.
+
+## Webhooks come from a command
+
+Nodes could post them, but would then need a cursor in the log, a secret, a retry queue and a way out to the network. `intentledger watch` needs a file.
