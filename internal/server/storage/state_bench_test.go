@@ -85,7 +85,7 @@ func BenchmarkState(b *testing.B) {
 	check(b, d.State.Flush())
 	b.StopTimer()
 	cpu, written, _ := usage()
-	m := d.State.files.pebbleKV.db.Metrics()
+	m := d.State.files.db.Metrics()
 	b.ReportMetric((cpu-cpuBefore).Seconds()/(float64(bytes)/1e9), "cpu-s/GB")
 	b.ReportMetric((written-writtenBefore)/float64(bytes), "written/B")
 	b.ReportMetric(float64(m.DiskSpaceUsage())/float64(bytes), "disk/B")

@@ -1,0 +1,130 @@
+#!/usr/bin/env bash
+# Fills a loopback cluster, and times its upkeep beside 6,000 effects/s.
+#
+#   WORK=/scratch bench/old-store/run.sh fill
+#   WORK=/scratch bench/old-store/run.sh calm backup retention erasure incremental rebuild reads
+#
+# Each call starts the nodes on the folders that the last one left, and stops them at its end. It needs Linux, Go, Python 3,
+# curl, eight cores, and 35 GB in WORK for 20 million tasks. The other steps are together, soak, peak and kill.
+set -uo pipefail
+cd "$(dirname "$0")/../.." || exit
+: "${WORK:?set WORK to a scratch folder}" "${TASKS:=20000000}" "${NODES:=3}" "${MEMORY:=1GiB}" "${PORT:=18300}"
+: "${NODE_CPUS:=0,1 2,3 4,5}" "${CLIENT_CPUS:=6,7}" "${LEDGER:=$WORK/intentledger}"
+: "${DUE:=1000000}" "${LIMIT_S:=600}" "${SOAK_S:=1800}" "${RATE:=6000}" # A step is given up after LIMIT_S.
+read -ra cpus <<<"$NODE_CPUS"
+export INTENTLEDGER_ADDR=127.0.0.1:$PORT
+mkdir -p "$WORK"
+[ -x "$WORK/driver" ] || go build -o "$WORK/" ./cmd/intentledger ./bench/old-store/driver || exit
+taskset -cp "$CLIENT_CPUS" $$ >/dev/null
+nodes=$(seq 0 $((NODES - 1))) last=$((NODES - 1)) pids=() steady=""
+
+now() { date +%s.%3N; }
+driver() { GOGC=400 "$WORK/driver" "$1" -port "$PORT" -nodes "$NODES" "${@:2}"; }
+addr() { echo "127.0.0.1:$((PORT + 2 * $1))"; }
+metric() { curl -s "$(addr "$1")/metrics" | awk -v name="intentledger_$2" '$1 == name { print $2 }'; }
+megabytes() { du -sB1000000 "$1" 2>/dev/null | cut -f1; }
+written_mb() { awk '$1 == "write_bytes:" { print int($2 / 1e6) }' "/proc/${pids[$1]}/io"; }
+memory_mb() { awk -v field="${2:-VmRSS}:" '$1 == field { print int($2 / 1024) }' "/proc/${pids[$1]}/status"; }
+
+start() { # start NODE [FLAG...]
+	taskset -c "${cpus[$1]}" "$LEDGER" node --data "$WORK/n$1" --listen "$(addr "$1")" --name "n$1" --rack "r$1" --memory "$MEMORY" \
+		--pprof "127.0.0.1:$((PORT + 50 + $1))" --join "$(for n in $nodes; do addr "$n"; done | paste -sd,)" "${@:2}" >>"$WORK/n$1.log" 2>&1 &
+	pids[$1]=$!
+}
+stop() { kill -"${2:-TERM}" "${pids[$1]}" && wait "${pids[$1]}" 2>/dev/null; }
+await() {
+	local end=$((SECONDS + LIMIT_S))
+	until "$@" >/dev/null 2>&1; do
+		((SECONDS < end)) || { echo "gave up on: $*" && return 1; }
+		sleep 0.25
+	done
+}
+whole() { curl -sf "$(addr "$1")/readyz?whole"; }
+restart_all() { for n in $nodes; do stop "$n"; start "$n" "$@"; await whole "$n"; done; }
+
+# timed NAME COMMAND... prints how long it took, and what the load's effects met meanwhile.
+timed() {
+	local began
+	began=$(now)
+	"${@:2}"
+	python3 bench/old-store/waits.py "$1" "$began" "$(now)" <"$WORK/load.jsonl"
+}
+load() { # load FLAG...: in place of the last one.
+	[ -z "$steady" ] || { kill "$steady" && wait "$steady"; }
+	GOGC=400 "$WORK/driver" load -port "$PORT" -nodes "$NODES" -from "$(date +%s%3N)000000" -d 24h "$@" >>"$WORK/load.jsonl" &
+	steady=$!
+	sleep 2
+}
+steady_load() { load -rate "$RATE" -steps 5 "$@"; }
+
+back_up() {
+	timeout "$LIMIT_S" "$LEDGER" backup --to "$WORK/backup" 2>&1 | grep Copied | tail -1 | cut -c1-70
+}
+close_oldest() { # They all fall due at the same moment, which is when it returns.
+	local wait_s=$((DUE / 15000 + 3)) began=$SECONDS
+	first_due=$(cat "$WORK/closed" 2>/dev/null || echo 0)
+	echo $((first_due + DUE)) >"$WORK/closed"
+	driver close -from "$first_due" -n "$DUE" -c 256 -rate 15000 -retention "${wait_s}s" -together -d 1h >/dev/null
+	sleep $((began + wait_s > SECONDS ? began + wait_s - SECONDS : 0))
+}
+all_shrunk() { [ "$(driver shrunk -from "$first_due" -n "$DUE")" = 100 ] || ! sleep 1; }
+erased() { for n in $nodes; do [ "$(metric "$n" erasure_owed_seconds)" = 0 ] || return; done; }
+wipe_last() { stop $last KILL; rm -r "$WORK/n$last"; start $last "$@"; }
+
+do_fill() {
+	load -c 4000 -from 0 -n "$TASKS"
+	timed fill wait "$steady"
+	steady=""
+	echo "a node's state has $(megabytes "$WORK/n0/state") MB, and it took $(memory_mb 0 VmHWM) MiB"
+}
+do_calm() { timed calm sleep 10; }
+do_backup() { rm -rf "$WORK/backup" && timed backup back_up; }
+do_incremental() { timed incremental back_up; } # After an erasure, the log is gone.
+do_retention() { close_oldest && timed retention await all_shrunk; }
+do_erasure() { # A round begins at once, and rests for as long as it may.
+	local before owed
+	owed=$(metric 0 erasure_owed_seconds)
+	restart_all --erase-within "$((2 * ${owed%.*} + 2))s"
+	before=$(written_mb $last)
+	timed erasure await erased
+	echo "the last node wrote $(($(written_mb $last) - before)) MB"
+}
+do_rebuild() {
+	wipe_last
+	timed rebuild await whole $last
+	echo "its state has $(megabytes "$WORK/n$last/state") MB"
+}
+all_at_once() {
+	back_up &
+	await all_shrunk && await whole $last && wait $! && await erased
+}
+do_together() { rm -rf "$WORK/backup" && restart_all --erase-within 1m && close_oldest && wipe_last --erase-within 1m && timed together all_at_once; }
+do_soak() { # Tasks fall due as fast as they come, and a backup follows.
+	local end=$((SECONDS + SOAK_S)) backup
+	"$LEDGER" retention set 60s --span lodging=no-time --yes | head -2
+	"$LEDGER" backup --to "$WORK/backup" --follow >"$WORK/backup.log" 2>&1 &
+	backup=$!
+	while ((SECONDS < end)); do
+		timed soak sleep $((SOAK_S / 10))
+		echo "  $(memory_mb 0) MiB; state $(megabytes "$WORK/n0/state") MB; $(metric 0 'job_backlog{unit="tasks",work="retention"}') due," \
+			"$(metric 0 'job_done_total{unit="tasks",work="retention"}') closed; erasure owed $(metric 0 erasure_owed_seconds) s; $(grep -c Warning "$WORK/backup.log") backup warnings"
+	done
+	kill $backup
+}
+do_peak() { load -c 4000 && timed peak sleep 10 && steady_load && echo "it took $(memory_mb 0 VmHWM) MiB"; }
+do_kill() { stop $last KILL; start $last; timed kill await whole $last; }
+do_reads() {
+	local closed
+	closed=$(cat "$WORK/closed" 2>/dev/null || echo 0)
+	driver read -from "$closed" -n $((TASKS - closed)) -c 32 -d 3s
+}
+
+trap 'kill $steady ${pids[*]} 2>/dev/null; wait' EXIT
+for n in $nodes; do start "$n"; done
+[ "$1" != fill ] || "$LEDGER" init --partitions 12 --replicas "$NODES" >/dev/null
+for n in $nodes; do await whole "$n"; done
+: >"$WORK/load.jsonl"
+for step in "$@"; do
+	[ -n "$steady" ] || steady_load
+	"do_$step"
+done
