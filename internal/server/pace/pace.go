@@ -18,7 +18,7 @@ const (
 	window     = 250 * time.Millisecond
 	pauseEvery = 8 // windows
 
-	// Writes may take this much longer than in a pause, at their 95th percentile.
+	// Writes may take this much longer than in a pause, at their 98th percentile.
 	allowedFactor = 1.3
 	allowedExtra  = 500 * time.Microsecond
 
@@ -31,15 +31,16 @@ const (
 
 // A Pacer may be used by any goroutine. The zero value is ready, and asks for no rests until it has seen writes.
 type Pacer struct {
-	mu      sync.Mutex
-	rests   float64 // For each unit of work.
-	calm    time.Duration
-	now     time.Duration // Of the last Tick.
-	endsAt  time.Duration // The present window.
-	busyFor int           // Windows in a row with background work.
-	pausing bool
-	shards  int
-	jobs    [jobCount]job
+	mu       sync.Mutex
+	rests    float64 // For each unit of work.
+	calm     time.Duration
+	now      time.Duration // Of the last Tick.
+	endsAt   time.Duration // The present window.
+	busyFor  int           // Windows in a row with background work.
+	workedAt time.Duration
+	pausing  bool
+	shards   int
+	jobs     [jobCount]job
 
 	// Of the present window.
 	waits              histogram
@@ -68,7 +69,7 @@ func (p *Pacer) Tick(now time.Duration) {
 	if p.now = now; now < p.endsAt {
 		return
 	}
-	slow, busy := p.waits.percentile(95), p.worked && !p.pausing
+	slow, busy := p.waits.percentile(98), p.worked && !p.pausing
 	switch {
 	case p.overloaded:
 		p.rests = mostRests
@@ -77,20 +78,33 @@ func (p *Pacer) Tick(now time.Duration) {
 	case p.calm == 0 || p.rests == 0:
 		p.calm, p.rests = slow, firstRests
 	case !busy:
-		p.calm += (min(slow, 2*p.calm) - p.calm) / 4 // One stall moves it little.
+		p.calm += (min(slow, p.mostCalm()) - p.calm) / 4
 	case slow > time.Duration(allowedFactor*float64(p.calm))+allowedExtra:
 		p.rests = min(p.rests*slower, mostRests)
 	default:
-		p.rests = max(p.rests*faster, leastRests)
+		p.rests, p.calm = max(p.rests*faster, leastRests), min(p.calm, 2*slow) // The first may have been a start's.
 	}
 	if p.busyFor++; !busy || slow == 0 {
 		p.busyFor = 0
+	}
+	if p.worked {
+		p.workedAt = now
 	}
 	p.endsAt, p.pausing = now+window, p.busyFor == pauseEvery-1
 	p.waits, p.worked, p.overloaded = histogram{}, false, false
 	for j := range p.jobs {
 		p.jobs[j].endWindow(now)
 	}
+}
+
+// mostCalm bounds what one window without jobs may say of the calm wait. A job's effects outlast a pause, as when followers
+// apply its entries later. So only jobs that are already at their slowest, or have stopped, leave a wait that can be trusted.
+func (p *Pacer) mostCalm() time.Duration {
+	const afterEffects = 2 * time.Second
+	if p.rests < mostRests/2 && p.now-p.workedAt < afterEffects {
+		return p.calm + p.calm/8
+	}
+	return 2 * p.calm
 }
 
 // RestAfter says how long a job must rest after a piece that took this long.
