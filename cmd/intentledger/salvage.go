@@ -63,7 +63,7 @@ func printLosses(salvaged backup.Salvaged) {
 			fmt.Printf("Partition %d may lack tasks of any age: no folder is sound for %.3g%% of its names.\n", doubt.Partition, 100*doubt.Share)
 		}
 		if doubt.Minority {
-			fmt.Printf("Partition %d may lack its last writes: most of its replicas' logs are missing.\n", doubt.Partition)
+			fmt.Printf("Partition %d may lack its last writes: most of its replicas' logs are missing or cut short.\n", doubt.Partition)
 		}
 	}
 	if len(salvaged.Doubts) > 0 {

@@ -225,3 +225,22 @@ func TestASalvageClosesATaskWhoseCopiesDisagree(t *testing.T) {
 	done.want(0, `Closed task "trip" in namespace "default": its copies disagree`, "closed 1 of them")
 	restore(t, dir, oneNode, "--replicas", "1").wantBookings([]booking{agreed})
 }
+
+func TestASalvageDoubtsLogsThatWereCutShort(t *testing.T) {
+	t.Parallel()
+	old := newSite(t, onePartition)
+	old.mustBook("stored", 10)
+	old.store("stored")
+	old.bookEach(names("trip", 30), "hotel", 5000)
+	old.onAll((*localcluster.Node).Kill)
+	for _, multiple := range []int{1, 4096} { // A full disk ends a copy at a block's bound.
+		copied := copyOf(t, old.Nodes[0].Data)
+		segments, err := filepath.Glob(filepath.Join(copied, "log", "*.log"))
+		must(t, err)
+		data, err := os.ReadFile(slices.Max(segments))
+		must(t, err)
+		must(t, os.Truncate(slices.Max(segments), int64(len(bytes.TrimRight(data, "\x00"))*2/3/multiple*multiple)))
+		_, done := salvage(t, copied)
+		done.want(0, "Partition 1 may lack its last writes")
+	}
+}

@@ -43,6 +43,7 @@ type Log struct {
 	// Damage took records that no summary made up for, so positions or hard states may be missing.
 	incomplete bool
 	droppedEnd bool // Open dropped a last frame that was not proved to be torn.
+	endsEarly  bool // The newest file ends within a block, or within the page that its last write filled.
 	groups     map[uint32]*GroupLog
 	segments   []*segment // Numbered consecutively. The staged frame goes into the last.
 	written    location   // Every entry before it can be read from its file.

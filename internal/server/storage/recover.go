@@ -184,7 +184,7 @@ func (r *recovery) readBlocks(s *segment) error {
 	var from, explained int64 // Blocks that are intact or rebuilt end at explained.
 	for b := findBlock(r.data, salt, 0); b != nil; b = findBlock(r.data, salt, from) {
 		isOutline, intact := b.salt() != salt, b.intact()
-		from = b.offset() + 1
+		from, r.endsEarly = b.offset()+1, b.size() > int64(len(b))
 		if intact {
 			from = b.offset() + b.size()
 		}
@@ -366,6 +366,7 @@ func (r *recovery) resume() error {
 	if err := errors.Join(s.file.Sync(), r.writer.dir.Sync()); err != nil {
 		return err
 	}
+	r.endsEarly = r.endsEarly || int64(len(r.data))%pageFor(r.options.SegmentSize) != 0
 	if s.ended {
 		r.note(s, "the next segment is missing")
 	}

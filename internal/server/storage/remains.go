@@ -77,6 +77,9 @@ func (r *Remains) ReadLog() (_ *Log, lastWrite time.Time, closeLog func() error,
 	return l, lastWrite, l.close, nil
 }
 
+// MayLackItsEnd reports that the log's last frames are bad or missing. With no witness, a torn write cannot be told from that.
+func (l *Log) MayLackItsEnd() bool { return l.LostRecords() || l.endsEarly }
+
 // unchangedDir drops the writes with which a recovery makes a log ready to go on.
 type unchangedDir struct{ folder }
 

@@ -31,7 +31,7 @@ func (s *salvager) doubtOf(p Partition, logs *partitionLogs, replicas []uint64) 
 			unknown = storage.Subtract(unknown, storage.Subtract([]storage.KeyRange{all}, format1.NewRanges(group.Unknown)))
 		}
 		// Two copies of one node's folder are one replica, and a folder that names no member may be such a copy.
-		if slices.Contains(replicas, from.member) && from.log != nil && from.log.Group(p.ID).Last().Index > 0 {
+		if slices.Contains(replicas, from.member) && from.log != nil && !from.log.MayLackItsEnd() && from.log.Group(p.ID).Last().Index > 0 {
 			withLog[from.member] = true
 		}
 	}
