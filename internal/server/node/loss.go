@@ -84,8 +84,8 @@ func (n *control) lacksCleanMajority(group uint32) bool {
 
 func (n *control) warnOfLoss() (warnings []string) {
 	for _, p := range n.Peers.All() {
-		if p.Neighbour && p.Shuns() && p.QuietFor(n.now) < time.Second { // One that has gone quite silent shows as down.
-			warnings = append(warnings, fmt.Sprintf("%q does without %q, since the link between them loses many packets", n.Name, n.dir.Name(p.ID)))
+		if p.Neighbour && p.Status().Shunned && p.QuietFor(n.now) < time.Second { // One that has gone quite silent shows as down.
+			warnings = append(warnings, fmt.Sprintf("the link between %q and %q loses many packets, and is not used", n.Name, n.dir.Name(p.ID)))
 		}
 	}
 	return warnings

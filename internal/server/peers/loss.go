@@ -10,9 +10,11 @@ import (
 // This file finds such links. A node that can do without the peer then shuns it: both treat the link as cut, and
 // send only pings until it is clean again. journal/lossy-links.md has the measurements.
 
+// Each lost packet is evidence, and each packet sent takes the bearable share off it. The first test finds
+// a loss of 15% within about 100 packets. The second finds one of 5% within about 3,000.
+var lossTests = [...]struct{ bearable, proof float64 }{{0.07, 8}, {0.04, 30}}
+
 const (
-	// Each lost packet is evidence, and each packet sent takes bearableLoss off it. At 15% about 100 packets prove the loss.
-	bearableLoss, proof = 0.07, 8
 	// One report adds at most this much, since a full queue drops dozens of packets at once and is then well again.
 	mostEvidence = 2.5
 	// A link is clean again once this many packets in a row have arrived.
@@ -25,7 +27,7 @@ const (
 
 // loss is what both ends know of a link's lost packets.
 type loss struct {
-	evidence       float64
+	evidence       [len(lossTests)]float64
 	arrived        int // since the last that was lost
 	lossy, shunned bool
 
@@ -36,15 +38,16 @@ type loss struct {
 // Sent takes the packets sent to the peer since the last call, and how many had to be sent again. That
 // may be less than 0, if earlier ones turn out to have arrived after all.
 func (p *Peer) Sent(packets, lost int) {
-	p.evidence = max(0, p.evidence+min(float64(lost)-bearableLoss*float64(packets), mostEvidence))
+	for i, test := range lossTests {
+		more := min(float64(lost)-test.bearable*float64(packets), mostEvidence)
+		p.evidence[i] = min(max(0, p.evidence[i]+more), test.proof)
+		p.lossy = p.lossy || p.evidence[i] == test.proof
+	}
 	if p.arrived += packets; lost > 0 {
 		p.arrived = 0
 	}
-	if p.evidence >= proof {
-		p.lossy, p.evidence = true, proof
-	}
 	if p.lossy && p.arrived >= cleanRun {
-		p.lossy, p.evidence = false, 0
+		p.lossy, p.evidence = false, [len(lossTests)]float64{}
 	}
 }
 
@@ -72,7 +75,7 @@ func (p *Peer) Lossy() bool {
 }
 
 // MayBeLossy is true some time before Lossy is.
-func (p *Peer) MayBeLossy() bool { return p.evidence > mostEvidence || p.Lossy() }
+func (p *Peer) MayBeLossy() bool { return p.evidence[0] > mostEvidence || p.Lossy() }
 
 // Dependable reports whether the peer answers, over a clean link.
 func (p *Peer) Dependable() bool { return !p.MayBeLossy() && !p.Status().Silent }

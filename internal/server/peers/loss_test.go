@@ -35,4 +35,7 @@ func TestOnlyLastingHeavyLossMakesALinkLossy(t *testing.T) {
 	if n := packetsUntil(p, false, 0.001); n > 300 {
 		t.Errorf("it took %d packets to be clean again", n)
 	}
+	if n := packetsUntil(p, true, 0.05); n > 10_000 {
+		t.Errorf("a loss of 5%% took %d packets to show", n)
+	}
 }
