@@ -24,3 +24,5 @@ its garbage. A collection with little live takes 7 to 20 ms. An idle node also k
 The two changes were not timed apart. The second row stands for the first change alone, and shows that it is not enough: the 128 MiB of large calls that a node admits are live.
 
 Holding a shard's large writes until the last one had committed was given up on paper. One partition without a majority would hold up those of all the others.
+
+I first touched 16 MiB at a time. That held a core for 115 ms, and a fleet's p99 was about 125 ms for as long as the heap grew. With 2 MiB at a time it was 27.

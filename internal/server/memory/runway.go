@@ -6,35 +6,33 @@ import (
 )
 
 const (
-	pieceBytes = 16 * mib
-	// Touching takes up to a third of a core.
-	restsPerTouch = 2
+	// A piece is one huge page. Its core does nothing else while it is touched.
+	pieceBytes = 2 * mib
+	// No piece is begun after this much of a look.
+	touchFor = 5 * time.Millisecond
+	// A heap that is this much smaller than it was has given memory back.
+	shrunkBy = 16 * mib
 )
 
 // A runway touches memory before the heap grows into it. The kernel clears each page on its first use, and a
 // virtual machine's host may have to find it first: 2 MiB took 14 ms. A shard that met those waits would stall,
 // just when load rises. The runtime takes the lowest free addresses first, so the heap's size says where it will grow.
 type runway struct {
-	starts    []uintptr // of the pieces, which all lie within the heap's budget
-	touch     func(start uintptr)
-	held      int64 // the heap's size at the last look
-	touched   int   // pieces
-	restUntil time.Time
+	starts  []uintptr // of the pieces, which all lie within the heap's budget
+	touch   func(start uintptr)
+	held    int64 // the heap's size at the last look
+	touched int   // pieces
 }
 
 // extend takes the heap's size, and the one that it should be free to reach.
 func (r *runway) extend(held, wanted int64) {
-	if reached := int(held / pieceBytes); held < r.held-pieceBytes || r.touched < reached {
+	if reached := int(held / pieceBytes); held < r.held-shrunkBy || r.touched < reached {
 		r.touched, r.held = reached, held // What the runtime gives back must be touched again.
 	}
 	r.held = max(r.held, held)
-	began := time.Now()
-	if r.end() >= wanted || began.Before(r.restUntil) {
-		return
+	for began := time.Now(); r.end() < wanted && time.Since(began) < touchFor; r.touched++ {
+		r.touch(r.starts[r.touched])
 	}
-	r.touch(r.starts[r.touched])
-	r.touched++
-	r.restUntil = time.Now().Add(restsPerTouch * time.Since(began))
 }
 
 // end is the size to which the heap can grow without touching anything. Past the last piece there is nothing to wait for.
