@@ -23,7 +23,7 @@ func (m *record) noteRefunds(c *claim, p *plea) {
 	if b = m.predecessor(p); b == nil {
 		return
 	}
-	c.refunded = b.refunded
+	c.refunded, c.loose[refundUnclear] = b.refunded, b.loose[refundUnclear]
 	lessOwn := b.refunded
 	for part := b; part.how == amend; part = part.base {
 		if p.by.mayRepeat(part) {

@@ -6,7 +6,7 @@ var ruleBugs = []bug{
 		{"ledger/attempt.go", "c.flags.has(flagUnread) &&", "false &&"},
 	}},
 	{"a late unread that undoes a read", []edit{
-		{"ledger/mark.go", "case !c.flags.has(flagRead):", "default:"},
+		{"ledger/mark.go", "case !c.flags.has(flagRead | flagConfirmed):", "default:"},
 	}},
 	{"a grant that hides its provider's need of the token", []edit{
 		{"partition/judge.go", "ClaimedAt()}).GetNeedsToken()", "ClaimedAt()}) == nil"},

@@ -90,7 +90,7 @@ func (t rulebook) misfitOf(c *claim) ends {
 		return endBaseLost
 	case slices.ContainsFunc(n.needs, repriced), t.isOutgrown(c), c.ends.has(endOutgrown) && t.hasUnknownWants(c):
 		return endOutgrown
-	case slices.ContainsFunc(b.presumed, changed):
+	case slices.ContainsFunc(b.presumed, changed), slices.ContainsFunc(t.inPlaceOfLostBases(c), t.leftUnpaidBy(c)):
 		return endPresumed
 	}
 	return 0
@@ -134,6 +134,37 @@ func (x *call) inheritBasis(c, base *claim) ends {
 		return 0
 	}
 	return misfit
+}
+
+// watchDroppedNeeds follows the grant of a charge. If it leaves out a flight that the one before it paid for, it is listed
+// for as long as that stands with no charge of its own.
+func (x *call) watchDroppedNeeds(c *claim) ends {
+	earlier := x.graph.at(c.at).predecessor()
+	if earlier == 0 || c.books() || !x.hasNeeds(c) || x.env.Level < wire.MoneyLevel {
+		return 0
+	}
+	b := basis{since: c.at}
+	paidFor, _ := x.unpaidBy(x.claimAt(earlier))
+	for _, booking := range paidFor {
+		if len(b.lineages) < MaxRefusalClaims && x.leftUnpaidBy(c)(booking) {
+			b.lineages = withOffset(b.lineages, x.graph.lineageOf(booking.at))
+		}
+	}
+	if len(b.lineages) == 0 {
+		return 0
+	}
+	x.noteBasis(c, b)
+	return endPresumed
+}
+
+// leftUnpaidBy tells the bookings with a price that neither a charge needs, nor any claim outside its lineage.
+func (t rulebook) leftUnpaidBy(charge *claim) func(*claim) bool {
+	isAnother := func(at offset) bool {
+		return t.graph.lineageOf(at) != t.graph.lineageOf(charge.at) && t.claimAt(at).state.holds()
+	}
+	return func(booking *claim) bool {
+		return booking.amount > 0 && !t.hasBase(charge.at, booking) && t.isBooking(booking) && !slices.ContainsFunc(t.dependentsOfChain(booking), isAnother)
+	}
 }
 
 // paysExactly reports whether a claim's total is the final price of all that its needs name now, less earlier refunds.

@@ -84,6 +84,9 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 	if r.Amount == 0 && !r.AmountIsZero && !v.unpriced && (r.Terms.Purpose == purposeCapture || r.Terms.Purpose == purposeRefund) {
 		return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{sale}, "a %s needs an amount", nameOf(r.Terms.Purpose))
 	}
+	if v.objection = t.followedUpUnseen(sale, r, v.step); v.objection != nil {
+		return claimObjected
+	}
 	if ruling := t.ruleOnNeedsOfHold(sale, r, v); ruling != claimGranted {
 		return ruling
 	}
@@ -92,6 +95,25 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 	v.request.Follows, v.request.Budget = v.follows, cmp.Or(r.Budget, sale.budget)
 	v.request.Amount, v.request.AmountIsZero = v.atGrant.amount, true
 	return t.ruleOnSlot(v.request, v)
+}
+
+// followedUpUnseen is nil unless a sale has had a follow-up of the same purpose since the view of a resumed run. Otherwise a yes
+// to "capture 300?" would take 300 more, after support had captured 150 by hand.
+func (t rulebook) followedUpUnseen(sale *claim, r *v1.ClaimRequest, s *step) *objection {
+	o := objection{kind: viewStale, view: t.viewOf(s, r.Seen)}
+	if o.view.position >= s.began {
+		return nil
+	}
+	for _, part := range t.partsOf(sale)[1:] {
+		if part.purpose() != r.Terms.Purpose || part.failed() || part.commitSeq == 0 || len(o.claims) == MaxRefusalClaims {
+			continue
+		}
+		known := slices.Contains(o.view.known, part.at) || o.view.knowsWorkOf(t.attemptOf(part.at), s, part.stepName == s.name)
+		if !known && t.effectsAfter(part.commitSeq-1, 1)[0] > o.view.position {
+			o.claims, o.shown = append(o.claims, part), append(o.shown, part.at)
+		}
+	}
+	return o.ifAny()
 }
 
 // saleOf returns the last part of the sale that a follow-up means, or else nil and a ruling.

@@ -62,6 +62,7 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inher
 		x.recountRefund(&guessed)
 	} else {
 		in.flags |= x.carryRefundsOn(c, base)
+		in.ends = x.watchDroppedNeeds(c)
 	}
 	if amends && len(needs) == 0 {
 		in.ends = x.inheritBasis(c, base)

@@ -14,7 +14,7 @@ const (
 	endUnpaid                    // The same, for a claim with needs, while some of those stand.
 	endBaseLost                  // An effect that it needs has gone. That binds the step that ended it. See basis.go.
 	endOutgrown                  // Its needs match more effects than they did, or one has another amount.
-	endPresumed                  // It is a charge that states no needs, and a booking has changed.
+	endPresumed                  // It is a charge that states no needs, and a booking has changed. Or see watchDroppedNeeds.
 
 	endsOfBasis = endBaseLost | endOutgrown | endPresumed
 )

@@ -50,7 +50,7 @@ func (x *call) mark(r *v1.MarkRequest) *v1.Result {
 		x.learn(&f, c, nil, r.Amount)
 	case r.Read:
 		f.status.flags = c.flags&^flagUnread | flagRead
-	case !c.flags.has(flagRead): // A late copy of "unread" must not undo "read".
+	case !c.flags.has(flagRead | flagConfirmed): // A late copy of "unread" must undo neither.
 		f.status.flags |= flagUnread
 	}
 	if f.status != c.status {

@@ -97,7 +97,7 @@ func (t rulebook) laterClaimTo(effect, part *claim, s *step, takesAway bool) *ob
 	own, finisher := s.entry(part.at) != nil, t.graph.at(part.at).finishedOnBy
 	o := &objection{kind: laterEffect, claims: []*claim{effect}}
 	switch maker := t.mustFindStep(part.stepName); {
-	case finisher > s.order() && (own && part.at < s.began || !own && takesAway):
+	case finisher > s.order() && finisher != maker.order() && (own && part.at < s.began || !own && takesAway):
 		o.laterStep = t.stepNameOf(finisher)
 	case own || maker.order() <= s.order():
 		return nil
