@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/internal/tools/localcluster"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
@@ -19,16 +24,21 @@ type bureau struct {
 	*client.Client
 	t        *testing.T
 	shell    *shell
+	cluster  *localcluster.Cluster
 	at       string
 	fee      atomic.Int64
 	onCancel atomic.Pointer[func()]
 }
 
 func newBureau(t *testing.T, nodes int) *bureau {
-	s := newShell(t)
-	addrs := clustertest.Start(t, nodes).Addrs()
+	return bureauAt(t, localcluster.Options{Nodes: nodes})
+}
+
+func bureauAt(t *testing.T, o localcluster.Options) *bureau {
+	s, cluster := newShell(t), clustertest.StartWith(t, o)
+	addrs := cluster.Addrs()
 	c, err := client.New(client.Options{Addrs: addrs})
-	g := &bureau{Client: c, t: t, shell: s, at: " --addr " + addrs[0]}
+	g := &bureau{Client: c, t: t, shell: s, cluster: cluster, at: " --addr " + addrs[0]}
 	g.is(err, nil)
 	t.Cleanup(c.Close)
 	hotel := client.Provider{Name: "hotel", CancelsAmendments: true, Cancel: func(context.Context, *client.Claim) (client.Finding, error) {
@@ -270,4 +280,144 @@ func (s *shell) eventually(code int, says, format string, args ...any) {
 		got, stdout, _ := s.try(format, args...)
 		return got == code && strings.Contains(stdout, says)
 	})
+}
+
+func TestAFollowUpCannotSlipPastAnAccountThatItNames(t *testing.T) {
+	g := newBureau(t, 1)
+	as := func(purpose client.Purpose, e client.Effect) client.Effect {
+		if e.Purpose = purpose; purpose == client.Add || purpose == client.Refund {
+			e.Key = "once"
+		}
+		return e
+	}
+	g.try("porto", with(as(client.Hold, room("bo", 1, 2, 5000)), func(e *client.Effect) { e.Accounts = nil }), nil)
+	g.try("porto", as(client.Capture, room("bo", 1, 2, 5000)), client.ErrConflict, "the hold does not count against account card")
+
+	sale := g.try("porto", room("ann", 1, 3, 200), nil)
+	g.try("paris", room("ann", 3, 5, 200), nil)
+	ofSale := func(e *client.Effect) { e.Of = sale }
+	g.try("porto", as(client.Add, room("ann", 1, 4, 100)), client.ErrConflict, "name the sale, with of")
+	g.try("porto", with(as(client.Add, room("ann", 1, 4, 100)), ofSale), client.ErrConflict, "paris")
+	g.try("porto", with(as(client.Add, room("ann", 0, 3, 100)), ofSale), nil)
+	g.try("rome", room("ann", 0, 1, 1), client.ErrConflict, "porto")
+
+	// A sale from before its tools named accounts can still be refunded.
+	g.try("oslo", with(room("ann", 3, 4, 5000), func(e *client.Effect) { e.Accounts, e.Exclusive = nil, false }), nil)
+	g.try("oslo", as(client.Refund, room("ann", 3, 4, 100)), nil)
+	g.awaitUsed(500)
+}
+
+func TestASumOfYenIsNotCountedInDollars(t *testing.T) {
+	g := newBureau(t, 1)
+	g.try("tokyo", with(room("ann", 1, 2, 600), func(e *client.Effect) { e.Accounts, e.Currency = nil, "jpy" }), nil)
+	g.try("tokyo", with(room("ann", 1, 2, 600), func(e *client.Effect) {
+		e.Needs = []*client.Need{client.NeedIntent(e.Intent)}
+		e.Intent, e.Purpose, e.Currency, e.Exclusive = &client.Intent{Kind: "payment"}, client.Charge, "", false
+	}), client.ErrConflict, "jpy")
+}
+
+func TestAnotherStepRebooksALostRoomFromItsReserve(t *testing.T) {
+	g := newBureau(t, 1)
+	old := g.try("porto", room("ann", 3, 6, 600), nil)
+	g.is(g.run("porto", func(ctx context.Context, a *client.Attempt) error {
+		_, err := a.Perform(ctx, with(room("ann", 3, 6, 900), func(e *client.Effect) {
+			e.Replaces, e.Call = old, func(context.Context, *client.Grant) ([]byte, error) { return nil, client.Declined(nil) }
+		}))
+		return err
+	}), client.ErrNotPerformed)
+	g.awaitUsed(900)
+	g.try("porto", room("bo", 3, 6, 101), client.ErrOverBudget)
+	g.try("porto", room("ann", 3, 6, 1001), client.ErrOverBudget)
+	g.try("porto", with(room("ann", 3, 6, 700), func(e *client.Effect) {
+		e.Call = func(context.Context, *client.Grant) ([]byte, error) {
+			g.awaitUsed(900)
+			return nil, nil
+		}
+	}), nil)
+	g.awaitUsed(700)
+}
+
+func TestAStepOfOneCallAsksItsAccounts(t *testing.T) {
+	g := newBureau(t, 1)
+	for task, want := range []error{nil, client.ErrOverBudget} {
+		_, err := g.Perform(t.Context(), client.Step{Task: fmt.Sprint(task), Name: "book"}, room(fmt.Sprint(task), 1, 2, 600))
+		g.is(err, want)
+	}
+	g.awaitUsed(600)
+}
+
+func TestARetentionPeriodLeavesAccountsAsTheyAre(t *testing.T) {
+	g := newBureau(t, 1)
+	g.try("porto", room("ann", 3, 6, 600), nil)
+	g.shell.want(0, "", "retention set 1s --span lodging=no-time --yes %s", g.at)
+	g.shell.eventually(0, "tombstone", "task show porto %s", g.at)
+	g.try("paris", room("ann", 5, 6, 1), client.ErrConflict)
+	g.try("paris", room("bo", 5, 6, 401), client.ErrOverBudget)
+	g.shell.want(0, "set the limit to 1000", "account show card %s", g.at)
+}
+
+func TestOnlyAnOperatorWithTheRightChangesALimit(t *testing.T) {
+	a := newAgency(t)
+	treasurer, support := a.key("treasurer --role operator --allow set-limit"), a.key("support --role operator --allow set-provider --allow close")
+	const set = `{"name":"card","limit":5,"currency":"usd"}`
+	rules := fmt.Sprintf(`{"name":%q,"account_rules":[{"provider":"bank","account":"card"}]}`, v1.AccountRulesName)
+	for _, k := range []caller{a.payer, support} {
+		k.call("Review/SetAccount", set).fails("permission_denied", "")
+		k.call("Ledger/SetProvider", "%s", rules).fails("permission_denied", "")
+		k.call("Review/CloseTask", `{"task":"t","release_accounts":true}`).fails("permission_denied", "")
+	}
+	treasurer.ok("Review/SetAccount", set)
+	treasurer.ok("Ledger/SetProvider", "%s", rules)
+	a.payer.ok("Review/GetAccount", `{"name":"card"}`).has("changes.0.actor", "treasurer")
+	a.payer.call("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"bank","intent":{"kind":"payment"},"amount":6}`, a.payer.begin("t", "pay", "a")).
+		fails("failed_precondition", "card")
+}
+
+func TestAnAccountWithNoMajorityDelaysOnlyTheClaimsThatNameIt(t *testing.T) {
+	g := bureauAt(t, localcluster.Options{Nodes: 5, Racks: 5, Partitions: 20})
+	c := g.cluster
+	var routes v1.GetRoutesResponse
+	g.is(protojson.Unmarshal([]byte(callerOf(t, c, 0).ok("Stream/GetRoutes", "{}").text), &routes), nil)
+	replicasOf := func(name string) []uint64 { return routes.Routes[v1.FindRoute(routes.Routes, name)].Replicas }
+	lost := replicasOf("card")[:2]
+	served := func(name string) string {
+		for slices.Contains(replicasOf(name), lost[0]) && slices.Contains(replicasOf(name), lost[1]) {
+			name += "x"
+		}
+		return name
+	}
+	team, porto := served("team"), served("porto")
+	on := func(guest string, amount int64, accounts ...string) client.Effect {
+		return with(room(guest, 1, 2, amount), func(e *client.Effect) { e.Accounts, e.Exclusive = accounts, false })
+	}
+	eachLost := func(do func(*localcluster.Node) error) {
+		for _, m := range routes.Members {
+			if slices.Contains(lost, m.Id) {
+				g.is(do(c.Nodes[slices.Index(c.Addrs(), m.Addr)]), nil)
+			}
+		}
+	}
+	_, err := g.SetAccount(t.Context(), team, client.AccountSettings{Limit: 100, Currency: "usd"})
+	g.is(err, nil)
+	g.try(porto, with(on("ann", 600, "card"), func(e *client.Effect) {
+		e.Call = func(context.Context, *client.Grant) ([]byte, error) {
+			eachLost((*localcluster.Node).Kill)
+			return nil, nil
+		}
+	}), nil)
+
+	delayed := make(chan error, 1)
+	go func() {
+		_, err := g.Perform(t.Context(), client.Step{Task: served("paris"), Name: "book"}, on("bo", 100, "card", team))
+		delayed <- err
+	}()
+	g.try(porto, with(on("ann", 50), func(e *client.Effect) { e.Purpose, e.Key = client.Refund, "towel" }), nil)
+	g.try(porto, on("cy", 5000), nil)
+	g.try(porto, on("di", 100, team), nil) // The delayed claim keeps none of this.
+	if len(delayed) > 0 {
+		t.Fatalf("a claim on the card was answered %v", <-delayed)
+	}
+	eachLost((*localcluster.Node).Start)
+	g.is(<-delayed, client.ErrOverBudget)
+	g.awaitUsed(550)
 }

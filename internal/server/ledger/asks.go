@@ -38,6 +38,7 @@ type accountVerdict struct {
 	stakes    stakes
 	asks      []Ask
 	askedAtMs int64
+	drawsOn   *claim // A lost effect whose reserve it uses, though it does not follow that.
 	// With claimStoppedByAccount. no is nil while the accounts have yet to answer.
 	refused Ask
 	no      *wire.AccountNo
@@ -113,6 +114,10 @@ func (x *call) stakingOf(r *v1.ClaimRequest, v *claimVerdict) staking {
 		} else if v.base.state.holds() {
 			s.continued = v.base
 		}
+	case v1.Succession_SUCCESSION_UNSPECIFIED:
+		if lost := x.reservedIn(v.slot); lost != nil && !v.grouped { // Members of a group would each count on all of it.
+			s.continued, s.unixMs = lost, x.positions.reservesFor(lost.at)[0].AskedAtMs
+		}
 	}
 	return s
 }
@@ -128,10 +133,20 @@ func (x *call) ruleOnStakes(r *v1.ClaimRequest, v *claimVerdict) {
 	if len(s.limits) == 0 && !s.exclusive && unmatched == "" {
 		return
 	}
-	amount, currency := x.amountHeld(r, v.base), (&terms{stated: v.stated}).currency()
+	amount, currency := x.amountHeld(r, v.base), v.currencyForAccounts(r)
 	lowers := s.amends && amount <= v.base.amount // A rule that is newer than a sale does not stop its refund.
-	s.exclusive = s.exclusive && (s.slot.subject != "" || !lowers)
-	switch {
+	purpose := r.Terms.GetPurpose()
+	if lowers && (s.slot.subject == "" || purpose == purposeRefund || purpose == purposeRelease) {
+		s.exclusive = s.slot.subject != "" && v.base.stakes().exclusive()
+	}
+	notOfBase := func(name string) bool { return !slices.Contains(v.base.stakes().limits(), name) }
+	switch named := r.Intent.GetSpan(); {
+	case purpose == purposeCapture && slices.ContainsFunc(r.Accounts, notOfBase):
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "the hold does not count against account %s, so its capture cannot; "+
+			"name the account in the hold", r.Accounts[slices.IndexFunc(r.Accounts, notOfBase)])
+	case purpose == purposeAdd && s.exclusive && named != nil && (named.From < s.slot.from || named.To > s.slot.to):
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "the span reaches beyond the sale's, and the rest would not be held; "+
+			"to change it, name the sale, with of")
 	case unmatched != "" && !lowers:
 		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "this call must name an account like %s", unmatched)
 	case s.exclusive && s.slot.subject == "":
@@ -145,7 +160,24 @@ func (x *call) ruleOnStakes(r *v1.ClaimRequest, v *claimVerdict) {
 	default:
 		v.accounts = &accountVerdict{stakes: s.stakes(), askedAtMs: s.unixMs}
 		v.accounts.asks = x.asksFor(&s, v.accounts.stakes, amount, currency)
+		if v.base == nil {
+			v.accounts.drawsOn = s.continued
+		}
 	}
+}
+
+// currencyForAccounts is the claim's own, or else that of the needs whose plain sum it asks for. It may be empty.
+func (v *claimVerdict) currencyForAccounts(r *v1.ClaimRequest) (currency string) {
+	asked := r.Amount
+	if v.stated != nil {
+		currency, asked = v.stated.currency, v.stated.asked
+	}
+	for _, need := range v.needs {
+		if currency == "" && need.amount != 0 && asked == totalOf(v.needs) {
+			currency = need.currency()
+		}
+	}
+	return currency
 }
 
 // asksFor leaves out what the task holds for the claim already.

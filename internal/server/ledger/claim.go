@@ -301,6 +301,7 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, from origin) *v1.
 	case r.Dry != nil:
 	case v.ruling == claimGranted:
 		x.grant(r, v, from)
+		x.drawOnReserve(v.accounts, v.claim)
 	case v.ruling == claimCancelsFirst:
 		x.cancelForReplacement(s, v.base)
 		x.reserve(x.claimAt(v.base.at), v.accounts, r.Amount)

@@ -30,7 +30,9 @@ func (x *call) claimAtBegin(r *v1.ClaimRequest, begun *v1.BeginResponse, isFirst
 	r.Attempt, r.Seen = begun.Attempt, begun.View
 	defer func() { r.Attempt, r.Seen = nil, "" }() // The answer's parts are reused.
 	v := x.judgeClaim(r)
-	x.asks = nil // Nor does a Begin wait for accounts.
+	if x.ruleOnStakes(v.asJudged(r), &v); v.accounts != nil {
+		return nil // Nor does a Begin wait for accounts.
+	}
 	if isFirst && v.ruling == claimGranted || v.ruling == claimRepeated && v.claim.state == claimed {
 		return x.actOnClaim(r, &v, grantedAlone).GetClaim()
 	}

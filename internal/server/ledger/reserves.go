@@ -82,6 +82,26 @@ func (x *call) reserve(base *claim, asked *accountVerdict, amount int64) {
 	}
 }
 
+// reservedIn returns a lost effect of a slot that has a reserve, or nil.
+func (t rulebook) reservedIn(s slot) *claim {
+	if t.positions == nil || len(t.positions.reserves) == 0 {
+		return nil
+	}
+	return firstThat(t.lostIn(new(s)), func(lost *claim) bool { return len(t.positions.reservesFor(lost.at)) > 0 })
+}
+
+// drawOnReserve follows the grant of another step's claim in a lost effect's place. What it takes does not come back if its call fails.
+func (x *call) drawOnReserve(asked *accountVerdict, granted *claim) {
+	if asked == nil || asked.drawsOn == nil {
+		return
+	}
+	for _, r := range x.positions.reservesFor(asked.drawsOn.at) {
+		if !placeOf(r).IsSlot() {
+			x.setReserve(r, x.claimAt(asked.drawsOn.at), r.Wanted-min(r.Extra, x.countAt(x.claimAt(granted.at), placeOf(r))))
+		}
+	}
+}
+
 // setReserve records a reserve if it has changed.
 func (x *call) setReserve(r *wire.Reserve, base *claim, wanted int64) {
 	extra := max(wanted-plus(x.countAt(base, placeOf(r)), x.countAt(x.successorOf(base), placeOf(r))), 0)
