@@ -43,11 +43,21 @@ func (t rulebook) partToCancel(c *claim) *claim {
 		return last
 	}
 	for part := last; part.at != c.at; part = t.baseOf(part) {
-		if !t.onlySettles(part) {
+		if !t.onlySettles(part) || t.isFailedRaise(part) {
 			return c
 		}
 	}
 	return last
+}
+
+// isFailedRaise reports whether a part was granted to raise its sale's total. Its failure has taken that out of its amount.
+func (t rulebook) isFailedRaise(part *claim) bool {
+	if !part.failed() || part.purpose() != unstated {
+		return false
+	}
+	var granted fact
+	t.readKind(part.at, factGranted, &granted)
+	return granted.status.amount > t.baseOf(part).amount
 }
 
 // foundAmendment returns an amendment of c that has happened, and that nobody has adopted, or nil. A cancel
