@@ -1,6 +1,7 @@
 package host
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,9 @@ const smallEnvelopeBytes = 4 << 10
 // second and take new ones, so no budget bounds them, and each takes many times its encoded size.
 // While memory is short, fewer may wait, and operations that add work are lost with them.
 const maxForwards, maxForwardsIfShort = 4096, 1024
+
+// cores is taken before the node adds a spare processor.
+var cores = runtime.GOMAXPROCS(0)
 
 // runner is the goroutine of one loop. It implements loop.Env.
 type runner struct {
@@ -139,14 +143,14 @@ func (r *runner) Run(which node.Lane, work func() error, done func()) {
 // passes runs the loop until the node's run ends.
 func (r *runner) passes() error {
 	defer r.sockets.leave()
+	r.sockets.mayNap = coresPerShard*r.run.config.Shards <= cores
 	hasWork := func() bool { return r.woken.Load() || r.sockets.owes() }
 	var spare []event
 	for more := true; !r.run.ended.Load(); r.sockets.write() {
 		if !more {
 			r.sleep(hasWork)
 		}
-		now := time.Now()
-		r.sockets.read(now, r.loop.NextRound(now.Sub(r.run.began)) == 0)
+		r.sockets.read(time.Now(), r.woken.Load)
 		taken := r.take(spare)
 		r.passBegan = time.Now()
 		r.looks.Store(0)

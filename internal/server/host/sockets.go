@@ -6,14 +6,23 @@ import (
 	"intentledger/internal/server/socket"
 )
 
+// journal/short-passes.md has the measurements behind these.
 const (
 	// A shard that was busy for more than leaveAbove of a window leaves its sockets to their own
 	// goroutines, and so to another core. It takes them back after a window below returnBelow.
-	busyWindow              = 20 * time.Millisecond
-	leaveAbove, returnBelow = 0.8, 0.35
+	busyWindow              = 50 * time.Millisecond
+	leaveAbove, returnBelow = 0.95, 0.6
+	// Above this share it naps between passes, if the node has a processor to spare for that.
+	napAbove = 0.15
+
 	// The goroutine that then reads clients lets their messages gather for this long.
 	clientsGatherFor = 500 * time.Microsecond
-	// A shard writes to this many clients after a pass. More are left to that goroutine.
+
+	// A commit needs about five passes, on two nodes, and each waits for the pass before it. So a pass reads
+	// only mostReads connections, which takes a quarter of a millisecond. One that has a peer's message or
+	// the end of a sync to deal with reads no client, unless they have waited for longestUnread.
+	mostReads, longestUnread = 12, time.Millisecond
+	// A shard writes to this many clients after a pass. More are left to their goroutine.
 	mostWrites = 16
 )
 
@@ -22,16 +31,23 @@ type sockets struct {
 	sleeper *socket.Sleeper
 	clients *socket.Set // Nil for the control loop.
 	peers   *socket.Set // Nil unless the loop is the node's only shard.
+	mayNap  bool
 
-	attends   bool
+	attends, naps bool
+	unread        bool // The last pass may have left clients' messages in their sockets.
+	readAt        time.Time
+
 	windowAt  time.Time
 	busySince time.Time
 	busy      time.Duration // In this window.
 	waitFor   []*socket.Set
 }
 
-// sleep returns after d, or when there is work. Clients' messages count only if they are wanted.
+// sleep returns after d, or when there is work. Clients' new messages count only if they are wanted.
 func (s *sockets) sleep(d time.Duration, wantsClients bool, hasWork func() bool) {
+	if s.unread {
+		return
+	}
 	s.waitFor = s.waitFor[:0]
 	if s.attends && wantsClients {
 		s.waitFor = append(s.waitFor, s.clients)
@@ -40,26 +56,30 @@ func (s *sockets) sleep(d time.Duration, wantsClients bool, hasWork func() bool)
 		s.waitFor = append(s.waitFor, s.peers)
 	}
 	s.busy += time.Since(s.busySince)
-	s.sleeper.Sleep(d, hasWork, s.waitFor...)
+	if s.naps {
+		s.sleeper.Nap(d, hasWork, s.waitFor...)
+	} else {
+		s.sleeper.Sleep(d, hasWork, s.waitFor...)
+	}
 	s.busySince = time.Now()
 }
 
 // read begins a pass. What it reads is in the inboxes when it returns.
-func (s *sockets) read(now time.Time, wantsClients bool) {
+func (s *sockets) read(now time.Time, hasEvents func() bool) {
 	if s.clients == nil {
 		return
 	}
 	s.weigh(now)
-	if !s.attends {
+	if s.unread = s.attends; !s.attends {
 		return
 	}
 	if s.peers != nil {
 		s.peers.Attend(s.sleeper)
-		s.peers.Read()
+		s.peers.Read(socket.MostReady)
 	}
 	s.clients.Attend(s.sleeper)
-	if wantsClients {
-		s.clients.Read()
+	if !hasEvents() || now.Sub(s.readAt) >= longestUnread {
+		s.unread, s.readAt = s.clients.Read(mostReads) == mostReads, now
 	}
 }
 
@@ -79,6 +99,7 @@ func (s *sockets) weigh(now time.Time) {
 	}
 	share := float64(s.busy+now.Sub(s.busySince)) / float64(window)
 	s.windowAt, s.busySince, s.busy = now, now, 0
+	s.naps = s.mayNap && share > napAbove
 	switch {
 	case share < returnBelow:
 		s.attends = true

@@ -71,9 +71,6 @@ type User struct {
 	env   loop.Env
 	clock *loop.Clock
 
-	// Held keeps this loop from starting a write, so that more can share the next.
-	Held bool
-
 	waiting []syncWaiter
 	waits   atomic.Bool // The loop must be woken by the end of a write.
 }
@@ -112,9 +109,9 @@ func (u *User) RunSynced() {
 	u.waits.Store(len(u.waiting) > 0)
 }
 
-// WriteLog starts a write of all that is staged, unless one is out or the loop is Held.
+// WriteLog starts a write of all that is staged, unless one is out.
 func (u *User) WriteLog() {
-	if u.Writing() || u.Held {
+	if u.Writing() {
 		return
 	}
 	u.sealing.Lock()

@@ -72,13 +72,10 @@ func (s *Shard) endPass() {
 	s.pace()
 }
 
-// pace sets inRound, which keeps the replicas from proposing. At the longest gap, what followers
-// are sent meanwhile waits too, and shares the next round's sync. With fewer callers that costs more
-// time than it saves.
+// pace sets inRound, which keeps the replicas from proposing.
 func (s *Shard) pace() {
 	was := s.inRound
 	s.inRound = s.NextRound(s.clock.Uptime) > 0
-	s.disk.Held = s.inRound && s.roundGap == longestGap
 	if was && !s.inRound {
 		for _, r := range s.replicas {
 			if r.Queued() {

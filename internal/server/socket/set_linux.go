@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxReady connections are read at a time.
-	maxReady = 64
+	// MostReady connections are read at a time.
+	MostReady = 128
 	// A set's own goroutine takes over from a loop that is awake, and has not attended to it for this long.
 	absentAfter = 2 * time.Millisecond
 )
@@ -30,7 +30,7 @@ type Set struct {
 
 	reading sync.Mutex
 	space   *readSpace
-	events  [maxReady]unix.EpollEvent
+	events  [MostReady]unix.EpollEvent
 
 	mu      sync.Mutex
 	conns   map[int32]*Conn
@@ -114,18 +114,18 @@ func (s *Set) forget(c *Conn) {
 	s.mu.Unlock()
 }
 
-// Read gives receivers what has arrived, and returns how many connections had something. It does
-// nothing if another goroutine is at it.
-func (s *Set) Read() (ready int) {
+// Read gives receivers what has arrived on some connections, up to MostReady, and returns how many had
+// something. It does nothing if another goroutine is at it.
+func (s *Set) Read(most int) (ready int) {
 	if !s.reading.TryLock() {
 		return 0
 	}
-	return s.readAndUnlock()
+	return s.readAndUnlock(most)
 }
 
-func (s *Set) readAndUnlock() (ready int) {
+func (s *Set) readAndUnlock(most int) (ready int) {
 	defer s.reading.Unlock()
-	events := s.events[:readyEvents(s.epoll, s.events[:])]
+	events := s.events[:readyEvents(s.epoll, s.events[:most])]
 	for _, e := range events {
 		s.mu.Lock()
 		c := s.conns[e.Fd]
@@ -253,8 +253,8 @@ func (s *Set) serve() {
 		}
 		if time.Until(readAt) <= 0 {
 			s.reading.Lock() // A loop may be held up in the middle of a Read.
-			ready := s.readAndUnlock()
-			if ready > 1 && ready < maxReady {
+			ready := s.readAndUnlock(MostReady)
+			if ready > 1 && ready < MostReady {
 				readAt = time.Now().Add(s.pace.Gather)
 			}
 		}

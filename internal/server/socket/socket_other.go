@@ -46,7 +46,7 @@ func (c *Conn) pump() {
 }
 
 func (s *Set) Later(sender Sender) { go sender.SendQueued() }
-func (s *Set) Read() int           { return 0 }
+func (s *Set) Read(int) int        { return 0 }
 func (s *Set) Owes() bool          { return false }
 func (s *Set) Flush(int)           {}
 func (s *Set) Attend(*Sleeper)     {}
@@ -66,6 +66,8 @@ func (s *Sleeper) Sleep(d time.Duration, hasWork func() bool, _ ...*Set) {
 	case <-time.After(d):
 	}
 }
+
+func (s *Sleeper) Nap(d time.Duration, hasWork func() bool, _ ...*Set) { s.Sleep(d, hasWork) }
 
 func (s *Sleeper) Wake() {
 	select {
