@@ -44,4 +44,4 @@ With cubic, at 1,500 steps a second or more. Cells give the longest step of the 
 
 With one sum, which bore 7%, a loss of 5% was worse than one of 15%. Lowering its share to 4% would raise false alarms at 3%, so the second sum needs more evidence. A loss of 3% on all links caused no election in either run.
 
-The lossy site's own workers pay. All their requests now cross its links, and in one of six phases at 15% they lost all their leases of 2 s, and in another 12 of 20. Before, they lost only those of 0.6 s.
+The lossy site's own workers pay. All their requests now cross its links, and in one of seven phases at 15% they lost all their leases of 2 s, and in another 12 of 20. Before, they lost only those of 0.6 s.

@@ -53,14 +53,16 @@ healthy attempt. The bound of 15 s leaves 10 s of the 30 in which orphans must b
 
 ## Results
 
-`crowd-reconnect.json` with TLS, on six nodes of two cores of a quiet 32-core machine. The first two runs have trips of two steps, so that the peak is reached sooner, and one event. All audits were clean.
+`crowd-reconnect.json` with TLS, on six nodes of two cores of a quiet 32-core machine. The first two runs have trips of two steps, so that the peak is reached sooner, and one event. The third has whole trips, with its events at 45 and 67 s. All audits were clean.
 
 | Run | Workers that died | Healthy attempts fenced | Worst second's p99, ms | Last second with a p99 over 120 ms | 99% of claims resolved, s |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 4,755 | 0 | 3,555 | The 6th | 15.0 |
 | 2 | 4,982 | 0 | 3,342 | The 6th | 14.9 |
+| 3, first reset | None | 0 | 5,407 | The 6th | |
+| 3, second reset | 4,676 | 0 | 4,063 | The 6th | 15.2 |
 
-A calm second's p99 was 26 to 59 ms. With 6,000 workers and three nodes that share one core, the line stood for 10 s. None was fenced, and the claims were resolved in 27.7 s, which is what the bound allows.
+A calm second's p99 was 26 to 61 ms. With 6,000 workers and three nodes that share one core, the line stood for 10 s. None was fenced, and the claims were resolved in 27.7 s, which is what the bound allows.
 
 ## The distance that is left
 

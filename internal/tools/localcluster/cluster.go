@@ -116,7 +116,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	return c, nil
 }
 
-// form creates the cluster, only ever once, and waits until every member sees it serve.
+// form creates the cluster, only ever once, and waits until every member sees it serve, or every seed of a new one.
 func (c *Cluster) form(ctx context.Context, o Options, l layout) error {
 	if o.Empty {
 		return nil
@@ -126,6 +126,9 @@ func (c *Cluster) form(ctx context.Context, o Options, l layout) error {
 			o.Replicas = 1
 		}
 		err := c.ask(c.Nodes[0], func(client *apiclient.Client) error {
+			if err := c.awaitJoiners(ctx, client); err != nil {
+				return err
+			}
 			_, err := client.Init(ctx, &v1.InitRequest{Partitions: uint32(o.Partitions), Replicas: uint32(o.Replicas)})
 			return err
 		})
@@ -133,7 +136,11 @@ func (c *Cluster) form(ctx context.Context, o Options, l layout) error {
 			return fmt.Errorf("create the cluster: %w", err)
 		}
 	}
-	for _, n := range c.Nodes {
+	awaited := c.Nodes
+	if !l.Created {
+		awaited = awaited[:min(l.Nodes, mostSeeds)]
+	}
+	for _, n := range awaited {
 		switch err := c.waitAt(ctx, n); {
 		case errors.Is(err, apiclient.ErrRemoved):
 			n.Removed = true
@@ -143,6 +150,16 @@ func (c *Cluster) form(ctx context.Context, o Options, l layout) error {
 	}
 	l.Created = true
 	return l.save(o.Dir)
+}
+
+// awaitJoiners waits for the nodes that are not seeds, which Init would not.
+func (c *Cluster) awaitJoiners(ctx context.Context, client *apiclient.Client) error {
+	for ; len(c.Nodes) > mostSeeds && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if status, _ := client.Admin.Status(ctx, &v1.StatusRequest{}); len(status.GetNodes()) == len(c.Nodes) {
+			break
+		}
+	}
+	return context.Cause(ctx)
 }
 
 func (c *Cluster) secure(dir string, args []string) ([]string, error) {

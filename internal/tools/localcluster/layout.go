@@ -16,7 +16,9 @@ import (
 
 const (
 	layoutFile = "layout.json"
-	maxNodes   = 100
+	maxNodes   = 300
+	// In a larger cluster, nodes join only so many, since all of them would otherwise connect to each other.
+	mostSeeds = 16
 )
 
 // A layout is what must stay the same when a cluster is resumed: the cluster has recorded
@@ -90,7 +92,7 @@ func (l layout) nodes(o Options) []*Node {
 		if o.PeerAddr != nil {
 			n.Argv = append(n.Argv, "--advertise-peer", peers[i], "--join-peer", strings.Join(peers, ","))
 		} else {
-			n.Argv = append(n.Argv, "--join", strings.Join(addrs, ","))
+			n.Argv = append(n.Argv, "--join", strings.Join(addrs[:min(l.Nodes, mostSeeds)], ","))
 		}
 		n.Argv = append(n.Argv, o.ExtraArgs...)
 		if o.CPUs != nil {
