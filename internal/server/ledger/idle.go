@@ -131,8 +131,11 @@ func (x *call) closeIdle(idle *wire.Idle) {
 	if idle == nil || idle.End != x.End() || x.env.Held {
 		return
 	}
-	x.record(&fact{kind: factClosed, cancel: x.closure != nil && x.closure.cancel, number: 1, actor: idleActor}, nil, nil)
-	x.shrink()
+	x.actor = idleActor
+	x.close(&v1.CloseTaskRequest{Cancel: x.closure != nil && x.closure.cancel, RetentionMs: 1, ShortenRetention: true})
+	if x.shrinksAtMs() != 0 {
+		x.shrink()
+	}
 }
 
 // BornAtMs reads the time of a history's first fact.

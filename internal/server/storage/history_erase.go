@@ -22,10 +22,11 @@ type rewrites struct {
 
 // eraseFiles leaves alone the files of the spared spaces. A record whose pointer was lost to damage may be the last copy.
 func (h *histories) eraseFiles(r erasureRound, spared []uint32) error {
+	hasFormat3 := h.enabled.Load() // If so, the debt below has what format 2 left.
 	h.changing.Lock()
 	keys := h.tables.begin()
 	h.changing.Unlock()
-	if !h.enabled.Load() {
+	if !hasFormat3 {
 		keys = allKeys
 	}
 	files := slices.DeleteFunc(h.allFiles(), func(f historyFile) bool { return f.dead == 0 || slices.Contains(spared, f.space) })
@@ -37,7 +38,7 @@ func (h *histories) eraseFiles(r erasureRound, spared []uint32) error {
 	if keys.Lo == nil {
 		return nil
 	}
-	if err := r.eraseTables(keys); err != nil || !h.enabled.Load() {
+	if err := r.eraseTables(keys); err != nil || !hasFormat3 {
 		return err
 	}
 	return h.change(func(c *historyChange) error { h.tables.finish(c.batch); return nil })

@@ -20,6 +20,9 @@ func (h *histories) open(originals folder) error {
 	defer h.pacer.hurry()()
 	r.found = nil
 	err := h.loadCatalog()
+	if err == nil && r.manifestTorn { // The lost part may have listed them.
+		err = h.eachUnlisted(func(name string) error { return h.dir.keepIn(originals, name) })
+	}
 	if err == nil {
 		err = h.repairFiles(r)
 	}
@@ -164,18 +167,20 @@ func (h *histories) doubtLost(ranges []KeyRange) error {
 
 // removeUnlisted removes the files that a crash left outside the catalog. It must wait until the state is known to belong
 // with the log: if all of Pebble's files were lost, these are what a salvage has left.
-func (h *histories) removeUnlisted() error {
+func (h *histories) removeUnlisted() error { return h.eachUnlisted(h.dir.removeIfThere) }
+
+func (h *histories) eachUnlisted(change func(name string) error) error {
 	h.rewriting.Lock()
 	defer h.rewriting.Unlock()
 	names, err := h.dir.List()
-	removed := false
+	changed := false
 	for _, name := range names {
 		id, ok := parseHistoryName(strings.TrimSuffix(name, paritySuffix))
 		if f, listed := h.file(id.space, id.number); ok && (!listed || f.historyID != id) && !slices.Contains(h.replaced, id) {
-			err, removed = errors.Join(err, h.dir.removeIfThere(name)), true
+			err, changed = errors.Join(err, change(name)), true
 		}
 	}
-	if err != nil || !removed {
+	if err != nil || !changed {
 		return err
 	}
 	return h.dir.Sync()

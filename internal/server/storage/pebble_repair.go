@@ -35,12 +35,13 @@ type repair struct {
 
 	names []string // In dir, at the start.
 	catalog
-	manifest sizedFile
-	losses   losses
-	found    []error
-	suspects map[string]bool
-	examined map[string]bool
-	broken   []string // Files that their parity could not mend.
+	manifest     sizedFile
+	manifestTorn bool // It does not read to its end.
+	losses       losses
+	found        []error
+	suspects     map[string]bool
+	examined     map[string]bool
+	broken       []string // Files that their parity could not mend.
 }
 
 func (r *repair) run() error {
@@ -48,7 +49,7 @@ func (r *repair) run() error {
 	if err != nil {
 		return err
 	}
-	if !manifestWhole {
+	if r.manifestTorn = !manifestWhole; r.manifestTorn {
 		if err := r.keepUnlisted(); err != nil {
 			return err
 		}
@@ -108,7 +109,7 @@ func (r *repair) keepUnlisted() error {
 	}
 	for _, name := range r.names {
 		_, listed := r.sizes[name]
-		if isManifest(name) || isHistory(name) || (isTable(name) || isBlob(name)) && !listed {
+		if isManifest(name) || (isTable(name) || isBlob(name)) && !listed {
 			if err := r.dir.keepIn(r.originals, name); err != nil {
 				return err
 			}
