@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -39,32 +38,35 @@ var lawBugs = []bug{
 	}},
 }
 
-const modelTest = "--- FAIL: TestTheLedgerAnswersAsTheModelPredicts"
+// A suite is a package's tests whose names begin with a prefix.
+type suite struct{ folder, prefix string }
 
-// catchByModel demands that the ledger agrees with test/model unplanted, and disagrees with each bug.
-func catchByModel(chosen []bug) error {
+var model, accountTests = suite{"test/model", "TestTheLedgerAnswersAsTheModelPredicts"}, suite{"internal/server/accounts", "Test"}
+
+// catch demands that the suite passes unplanted, and fails with each bug.
+func (s suite) catch(chosen []bug) error {
 	if len(chosen) == 0 {
 		return nil
 	}
-	switch disagrees, err := (bug{}).disagreesWithModel(); {
+	switch disagrees, err := s.failsWith(bug{}); {
 	case err != nil:
 		return err
 	case disagrees:
-		return errors.New("the unplanted build fails test/model too")
+		return fmt.Errorf("the unplanted build fails %s too", s.folder)
 	}
 	for _, b := range chosen {
-		switch disagrees, err := b.disagreesWithModel(); {
+		switch disagrees, err := s.failsWith(b); {
 		case err != nil:
 			return fmt.Errorf("%q could not be tried: %w", b.name, err)
 		case !disagrees:
 			return fmt.Errorf("%q was not caught", b.name)
 		}
-		fmt.Printf("caught  %-69s by the model\n", b.name)
+		fmt.Printf("caught  %-69s by %s\n", b.name, s.folder)
 	}
 	return nil
 }
 
-func (b bug) disagreesWithModel() (bool, error) {
+func (s suite) failsWith(b bug) (bool, error) {
 	scratch, err := os.MkdirTemp("", "planted")
 	if err != nil {
 		return false, err
@@ -74,9 +76,9 @@ func (b bug) disagreesWithModel() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	out, err := exec.Command("go", "test", "-overlay", edits, "-vet=off", "intentledger/test/model").CombinedOutput()
-	if err != nil && !bytes.Contains(out, []byte(modelTest)) {
-		return false, fmt.Errorf("the model did not get to a verdict: %w\n%s", err, out)
+	out, err := exec.Command("go", "test", "-overlay", edits, "-vet=off", "intentledger/"+s.folder).CombinedOutput()
+	if err != nil && !bytes.Contains(out, []byte("--- FAIL: "+s.prefix)) {
+		return false, fmt.Errorf("%s did not get to a verdict: %w\n%s", s.folder, err, out)
 	}
 	return err != nil, nil
 }

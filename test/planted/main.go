@@ -39,10 +39,11 @@ func main() {
 
 func run(seeds uint64, filter string) error {
 	forSimulator, forStays, forModel := named(bugs, filter), named(accountBugs, filter), named(lawBugs, filter)
-	if len(forSimulator)+len(forStays)+len(forModel) == 0 {
+	rare := named(rareAccountBugs, filter)
+	if len(forSimulator)+len(forStays)+len(forModel)+len(rare) == 0 {
 		return fmt.Errorf("no bug's name contains %q", filter)
 	}
-	return errors.Join(catchByModel(forModel), catchBySimulator(forSimulator, 1, seeds), catchBySimulator(forStays, firstSeedWithStays, seeds))
+	return errors.Join(model.catch(forModel), accountTests.catch(rare), catchBySimulator(forSimulator, 1, seeds), catchBySimulator(forStays, firstSeedWithStays, seeds))
 }
 
 func named(all []bug, part string) []bug {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryBugStillFitsTheCode(t *testing.T) {
-	for _, b := range slices.Concat(bugs, accountBugs, lawBugs) {
+	for _, b := range slices.Concat(bugs, accountBugs, rareAccountBugs, lawBugs) {
 		if _, err := overlay.Apply(b.overlay()); err != nil {
 			t.Errorf("%s: %v", b.name, err)
 		}

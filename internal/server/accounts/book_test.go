@@ -120,6 +120,33 @@ func TestAnAccountThatIsSetLateCountsWhatTasksHold(t *testing.T) {
 	}
 }
 
+func TestRoomThatWasGivenUpMustBeAskedForAnew(t *testing.T) {
+	p := newLone()
+	p.AccountSet("", &v1.SetAccountRequest{Name: "card", Limit: 1000})
+	first := p.ask(1, 600)
+	p.run(20 * time.Millisecond)
+	p.PositionMoved(task(2), ledger.Place{Account: "card"}, 0, 500) // A fee, which nobody can refuse.
+	p.run(100 * time.Millisecond)
+	first.End()
+	second := p.ask(1, 600) // One statement gives the first up, and asks for this.
+	if p.run(20 * time.Millisecond); first.No != nil || second.No.GetBecause() != wire.NoBecause_NO_BECAUSE_FULL {
+		t.Errorf("the asks are answered %v and %v", first.No, second.No)
+	}
+}
+
+func TestARecountTakesEveryYesBack(t *testing.T) {
+	p := newLone()
+	p.AccountSet("", &v1.SetAccountRequest{Name: "card", Limit: 1000})
+	petition := p.ask(1, 600)
+	hasYes := func() bool { return petition.ready && petition.No == nil && len(petition.Asks) == 1 }
+	if p.run(20 * time.Millisecond); !hasYes() {
+		t.Fatal(petition.No)
+	}
+	if p.Recount(1); hasYes() {
+		t.Error("the claim would be granted on a yes that its account has forgotten")
+	}
+}
+
 func TestAPetitionEndsIfItsAccountIsDown(t *testing.T) {
 	p := newLone()
 	p.down = true
