@@ -1,0 +1,50 @@
+# Accounts: limits and slots that tasks share
+
+## The problem
+
+A task was all that the ledger protected. In a trial service, 16 trips spent $4,800 against a monthly limit of $1,500, and 8 of 8 travellers got two rooms for one night.
+
+| Option | What is wrong with it |
+| --- | --- |
+| One task for the month | Trips cannot be closed or erased singly, and in the trial a Paris trip swapped away the Porto trip's room. |
+| A table of the user's own | It took 29 lines, and knew nothing of calls in doubt, swaps or refunds. |
+| Reservations that expire, as Cycles has | A call in doubt can land after its reservation is freed. |
+| A reservation for each token | The account must remember every token, or a late copy counts again: 518 million rows a day at the peak. An amendment moves money between two tokens, and another task can take the room in between. |
+| Logging at the task and the account in parallel | It saves a commit. But a new leader would find a claim that the account may have refused, and a check at an idempotent provider would make that call. |
+| **Statements of a task's whole position** | Chosen. It takes two commits in a row. |
+
+Tasks are the record, and an account is only their sum. It keeps a total for each period, the rows in flight, and one serial for each partition.
+A position changes at once, so it never conflicts with itself. Package `accounts` has the rules in its first comment.
+
+## The model
+
+The protocol was searched exhaustively before it was built: two tasks, a limit of 2 and two nights, with lost, repeated and reordered messages,
+elections, a deposed leader, tombstones, a split and restores. Ten runs of up to 2 million states passed, and caught 16 planted mistakes in 4 to 24 steps.
+
+Fourteen of those are in `test/planted/accounts.go`, with three that only the code can have. The other two need splits, or a deposed leader that still sends.
+The simulator caught 15 of the 17 within 200 seeds. It missed two in about 250 each, so unit tests catch those: an ask within an old row, and a yes that outlives a recount.
+
+## Where the code departs from the model
+
+| The model | The code | Why |
+| --- | --- | --- |
+| A claim's period comes from its account | A task holds positions by the quarter of an hour | An import or a fee asks nobody, so it cannot learn a calendar. Every zone's days begin on such a quarter. |
+| `told` is a fact of the task | It is a record of the partition | A tombstone can then be reminded with no new fact, and a recount scans an index and no histories. |
+| Only the latest reply counts | A line has one statement out at a time | Several claims of one task can ask at once. |
+| A statement follows each grant | It waits up to 50 ms for other mail | It only closes a row. |
+| Old spans drop behind a horizon | They stay, in pages of 128 | The ledger does not know what a span counts. |
+| The loser gets the holder's receipt | It gets the task, span and state | A receipt is another conversation's data. |
+| `release-hold` waits for the recount | Claims that name accounts wait | Other work resumes at once. |
+
+An account's settings are a hidden task, so backups, restores and mending needed no new code for them. Compulsory rules spread as a provider's settings do.
+
+## Wrong guesses
+
+- That a follow-up need only count its increase. A capture has none ([QA14](bugs/QA14-follow-up-slips-past-an-account.md)).
+- That code which does not run costs nothing. One `slices.Backward` over verdicts moved every claim's verdict to the heap. The test of a lone booking's allocations caught it.
+
+## Limits
+
+- A slot account grows with the effects that stand in it, by one span each. Each task also keeps one `told` record for each place at which it holds something.
+- One account lives in one partition, whose leader bounds its rate.
+- Nodes with different time zone data can disagree on where a period begins.
