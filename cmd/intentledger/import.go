@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/backup"
+	"intentledger/internal/tools/sheet"
 )
 
 const importHelp = `Usage: intentledger import --task TASK --kind KIND --provider NAME [flags]
@@ -117,14 +119,18 @@ func rowsToImport(f flags, file string) ([]backup.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	sheet, err := backup.ParseSheet(data, values)
+	parsed, err := backup.ParseSheet(data, values)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)
 	}
-	for _, title := range sheet.Titles {
-		fmt.Printf("Line %d is taken for a title: %s\n", title.Line, plain(strings.TrimSpace(strings.Join(title.Cells, " "))))
+	printTitles(os.Stdout, parsed.Titles)
+	return parsed.Rows, nil
+}
+
+func printTitles(to io.Writer, titles []sheet.Row) {
+	for _, title := range titles {
+		_, _ = fmt.Fprintf(to, "Line %d is taken for a title: %s\n", title.Line, plain(strings.TrimSpace(strings.Join(title.Cells, " "))))
 	}
-	return sheet.Rows, nil
 }
 
 func reportRows(rows []backup.Row) error {

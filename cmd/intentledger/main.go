@@ -40,6 +40,7 @@ var commands = []command{
 	{"restore", "create the cluster from a backup, in place of init", runRestore},
 	{"salvage", "merge what stopped nodes' folders still hold into a backup", runSalvage},
 	{"import", "record effects that were made outside the ledger", runImport},
+	{"reconcile", "compare a provider's statement with the ledger, and put that right", runReconcile},
 	{"mcp", "protect an agent's calls to an MCP server", runMCP},
 }
 

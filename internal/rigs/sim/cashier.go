@@ -170,4 +170,5 @@ func (a *actor) auditBills() {
 		}
 		a.count(sprintf("bill: audited, and listed: %v", listed))
 	}
+	a.auditStatement()
 }

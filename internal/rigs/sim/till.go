@@ -13,8 +13,9 @@ const tillName = "till"
 // fail later, and its staff make others by hand.
 type till struct {
 	*world
-	bills []*bill
-	calls map[string]*tillCall // by token
+	byHand []*payment
+	bills  []*bill
+	calls  map[string]*tillCall // by token
 }
 
 type tillCall struct {
@@ -71,6 +72,7 @@ func (t *till) followRefund(a *actor, b *bill, call *tillCall, c *v1.Claim) {
 		t.count("bill: a refund by hand")
 		b.paid -= 5
 		report.Token, report.Amount, report.Terms = c.Part.Sale, new(int64(5)), &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: a.unique("hand")}
+		t.byHand = append(t.byHand, &payment{v1.Purpose_PURPOSE_REFUND, report.Terms.Key, 5})
 	}
 	for range pick(a.dice, 1, 2) {
 		for result := a.ask(report); result.GetReport() == nil; result = a.ask(report) {

@@ -10,6 +10,9 @@ import (
 // A report with terms tells of a follow-up that was made outside the ledger, such as a refund in the provider's dashboard.
 // It becomes the one claim of a step of its own, which begins and finishes in this write.
 
+// reportedStep and the part's token name that step.
+const reportedStep = "reported-"
+
 // partMadeOutside returns the part that a report with terms is about, and records it if it is new. Otherwise it returns the answer.
 func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.Result) {
 	if at := x.graph.amendedBy(named.at); at != 0 && named.commitSeq == 0 {
@@ -96,7 +99,7 @@ func (x *call) recordOutside(sale *claim, asked *v1.Terms, r *v1.ReportRequest) 
 	call, first := x.followUpOf(sale, asked, r.GetAmount())
 	k := x.routed(x.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(asked.Purpose)+"/"+asked.Key))
 	text := k.text()
-	s := x.newStep("reported-" + string(text[:]))
+	s := x.newStep(reportedStep + string(text[:]))
 	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s)}, s, nil)
 	granted := terms{token: k, fence: x.nextFence(), slot: sale.heldSlot(), provider: sale.provider, budget: sale.budget, spelled: true, stated: call}
 	granted.stated = withStakes(call, x.stakesOfReported(sale), 0)

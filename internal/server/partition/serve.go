@@ -173,6 +173,8 @@ func (p *Partition) Read(q *call.Request) {
 		p.searchNames(q)
 	case q.Command.GetReview() != nil:
 		p.answerRead(q, p.readReview(q.Command))
+	case q.Command.GetBackup().GetCalls() != nil:
+		p.listCalls(q)
 	case q.Command.GetBackup() != nil:
 		p.readBackup(q)
 	case op == nil && p.holdChanging():

@@ -6,6 +6,8 @@
 package rights
 
 import (
+	"fmt"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -77,6 +79,10 @@ func (j *judge) request(request any) {
 		*v1.GetAccountRequest, *v1.ListAccountsRequest, *v1.GetSlotsRequest,
 		*v1.GetRoutesRequest, *v1.StatusRequest:
 		j.hasRole(reader)
+	case *v1.ListCallsRequest: // Its ids are from receipts.
+		if j.hasRole(reader); !Sees(j.scope, r.GetProvider()) {
+			j.denyRight(fmt.Sprintf("read at %.256q", r.GetProvider()))
+		}
 
 	// Their handlers also check which namespaces the operator has.
 	case *v1.ListKeysRequest, *v1.ListAuditRequest:

@@ -33,6 +33,7 @@ type Backup struct {
 	//	*Backup_Log
 	//	*Backup_Loss
 	//	*Backup_Preview
+	//	*Backup_Calls
 	Kind          isBackup_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,15 @@ func (x *Backup) GetPreview() *v1.PreviewRetentionRequest {
 	return nil
 }
 
+func (x *Backup) GetCalls() *CallsQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Backup_Calls); ok {
+			return x.Calls
+		}
+	}
+	return nil
+}
+
 type isBackup_Kind interface {
 	isBackup_Kind()
 }
@@ -138,6 +148,10 @@ type Backup_Preview struct {
 	Preview *v1.PreviewRetentionRequest `protobuf:"bytes,140,opt,name=preview,proto3,oneof"` // It too reads one partition's store, a page at a time.
 }
 
+type Backup_Calls struct {
+	Calls *CallsQuery `protobuf:"bytes,160,opt,name=calls,proto3,oneof"` // So does this.
+}
+
 func (*Backup_Tasks) isBackup_Kind() {}
 
 func (*Backup_Log) isBackup_Kind() {}
@@ -146,12 +160,127 @@ func (*Backup_Loss) isBackup_Kind() {}
 
 func (*Backup_Preview) isBackup_Kind() {}
 
+func (*Backup_Calls) isBackup_Kind() {}
+
+type CallsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *v1.ListCallsRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	From          *CallsCursor           `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallsQuery) Reset() {
+	*x = CallsQuery{}
+	mi := &file_wire_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallsQuery) ProtoMessage() {}
+
+func (x *CallsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallsQuery.ProtoReflect.Descriptor instead.
+func (*CallsQuery) Descriptor() ([]byte, []int) {
+	return file_wire_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CallsQuery) GetRequest() *v1.ListCallsRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *CallsQuery) GetFrom() *CallsCursor {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type CallsCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`   // The store must show the log up to this entry.
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`        // The prefix of the next task's keys.
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"` // In its history.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallsCursor) Reset() {
+	*x = CallsCursor{}
+	mi := &file_wire_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallsCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallsCursor) ProtoMessage() {}
+
+func (x *CallsCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallsCursor.ProtoReflect.Descriptor instead.
+func (*CallsCursor) Descriptor() ([]byte, []int) {
+	return file_wire_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CallsCursor) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CallsCursor) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *CallsCursor) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type BackupReply struct {
 	state         protoimpl.MessageState       `protogen:"open.v1"`
 	Tasks         *v1.ReadTasksResponse        `protobuf:"bytes,1,opt,name=tasks,proto3" json:"tasks,omitempty"`
 	Log           *v1.ReadLogResponse          `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
 	Stamp         uint64                       `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"` // The leader's. It also follows a Restore.
 	Preview       *v1.PreviewRetentionResponse `protobuf:"bytes,140,opt,name=preview,proto3" json:"preview,omitempty"`
+	Calls         *v1.ListCallsResponse        `protobuf:"bytes,160,opt,name=calls,proto3" json:"calls,omitempty"`
 	LossKnown     bool                         `protobuf:"varint,80,opt,name=loss_known,json=lossKnown,proto3" json:"loss_known,omitempty"` // After a report of a loss.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -159,7 +288,7 @@ type BackupReply struct {
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_wire_backup_proto_msgTypes[1]
+	mi := &file_wire_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +300,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_backup_proto_msgTypes[1]
+	mi := &file_wire_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +313,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_wire_backup_proto_rawDescGZIP(), []int{1}
+	return file_wire_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BackupReply) GetTasks() *v1.ReadTasksResponse {
@@ -215,6 +344,13 @@ func (x *BackupReply) GetPreview() *v1.PreviewRetentionResponse {
 	return nil
 }
 
+func (x *BackupReply) GetCalls() *v1.ListCallsResponse {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 func (x *BackupReply) GetLossKnown() bool {
 	if x != nil {
 		return x.LossKnown
@@ -233,7 +369,7 @@ type NodeLoad struct {
 
 func (x *NodeLoad) Reset() {
 	*x = NodeLoad{}
-	mi := &file_wire_backup_proto_msgTypes[2]
+	mi := &file_wire_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +381,7 @@ func (x *NodeLoad) String() string {
 func (*NodeLoad) ProtoMessage() {}
 
 func (x *NodeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_backup_proto_msgTypes[2]
+	mi := &file_wire_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +394,7 @@ func (x *NodeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeLoad.ProtoReflect.Descriptor instead.
 func (*NodeLoad) Descriptor() ([]byte, []int) {
-	return file_wire_backup_proto_rawDescGZIP(), []int{2}
+	return file_wire_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeLoad) GetWritesPerS() uint64 {
@@ -279,19 +415,29 @@ var File_wire_backup_proto protoreflect.FileDescriptor
 
 const file_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\x1a\x1fintentledger/v1/retention.proto\"\x9f\x02\n" +
+	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\x1a\x1bintentledger/v1/calls.proto\x1a\x1fintentledger/v1/retention.proto\"\xd7\x02\n" +
 	"\x06Backup\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x129\n" +
 	"\x05tasks\x18\x02 \x01(\v2!.intentledger.v1.ReadTasksRequestH\x00R\x05tasks\x123\n" +
 	"\x03log\x18\x03 \x01(\v2\x1f.intentledger.v1.ReadLogRequestH\x00R\x03log\x128\n" +
 	"\x04loss\x18P \x01(\v2\".intentledger.v1.ReportLossRequestH\x00R\x04loss\x12E\n" +
-	"\apreview\x18\x8c\x01 \x01(\v2(.intentledger.v1.PreviewRetentionRequestH\x00R\apreviewB\x06\n" +
-	"\x04kind\"\xf6\x01\n" +
+	"\apreview\x18\x8c\x01 \x01(\v2(.intentledger.v1.PreviewRetentionRequestH\x00R\apreview\x126\n" +
+	"\x05calls\x18\xa0\x01 \x01(\v2\x1d.intentledger.wire.CallsQueryH\x00R\x05callsB\x06\n" +
+	"\x04kind\"}\n" +
+	"\n" +
+	"CallsQuery\x12;\n" +
+	"\arequest\x18\x01 \x01(\v2!.intentledger.v1.ListCallsRequestR\arequest\x122\n" +
+	"\x04from\x18\x02 \x01(\v2\x1e.intentledger.wire.CallsCursorR\x04from\"M\n" +
+	"\vCallsCursor\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\xb1\x02\n" +
 	"\vBackupReply\x128\n" +
 	"\x05tasks\x18\x01 \x01(\v2\".intentledger.v1.ReadTasksResponseR\x05tasks\x122\n" +
 	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03log\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\x12D\n" +
-	"\apreview\x18\x8c\x01 \x01(\v2).intentledger.v1.PreviewRetentionResponseR\apreview\x12\x1d\n" +
+	"\apreview\x18\x8c\x01 \x01(\v2).intentledger.v1.PreviewRetentionResponseR\apreview\x129\n" +
+	"\x05calls\x18\xa0\x01 \x01(\v2\".intentledger.v1.ListCallsResponseR\x05calls\x12\x1d\n" +
 	"\n" +
 	"loss_known\x18P \x01(\bR\tlossKnown\"Q\n" +
 	"\bNodeLoad\x12 \n" +
@@ -311,32 +457,40 @@ func file_wire_backup_proto_rawDescGZIP() []byte {
 	return file_wire_backup_proto_rawDescData
 }
 
-var file_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wire_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_wire_backup_proto_goTypes = []any{
 	(*Backup)(nil),                      // 0: intentledger.wire.Backup
-	(*BackupReply)(nil),                 // 1: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),                    // 2: intentledger.wire.NodeLoad
-	(*v1.ReadTasksRequest)(nil),         // 3: intentledger.v1.ReadTasksRequest
-	(*v1.ReadLogRequest)(nil),           // 4: intentledger.v1.ReadLogRequest
-	(*v1.ReportLossRequest)(nil),        // 5: intentledger.v1.ReportLossRequest
-	(*v1.PreviewRetentionRequest)(nil),  // 6: intentledger.v1.PreviewRetentionRequest
-	(*v1.ReadTasksResponse)(nil),        // 7: intentledger.v1.ReadTasksResponse
-	(*v1.ReadLogResponse)(nil),          // 8: intentledger.v1.ReadLogResponse
-	(*v1.PreviewRetentionResponse)(nil), // 9: intentledger.v1.PreviewRetentionResponse
+	(*CallsQuery)(nil),                  // 1: intentledger.wire.CallsQuery
+	(*CallsCursor)(nil),                 // 2: intentledger.wire.CallsCursor
+	(*BackupReply)(nil),                 // 3: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),                    // 4: intentledger.wire.NodeLoad
+	(*v1.ReadTasksRequest)(nil),         // 5: intentledger.v1.ReadTasksRequest
+	(*v1.ReadLogRequest)(nil),           // 6: intentledger.v1.ReadLogRequest
+	(*v1.ReportLossRequest)(nil),        // 7: intentledger.v1.ReportLossRequest
+	(*v1.PreviewRetentionRequest)(nil),  // 8: intentledger.v1.PreviewRetentionRequest
+	(*v1.ListCallsRequest)(nil),         // 9: intentledger.v1.ListCallsRequest
+	(*v1.ReadTasksResponse)(nil),        // 10: intentledger.v1.ReadTasksResponse
+	(*v1.ReadLogResponse)(nil),          // 11: intentledger.v1.ReadLogResponse
+	(*v1.PreviewRetentionResponse)(nil), // 12: intentledger.v1.PreviewRetentionResponse
+	(*v1.ListCallsResponse)(nil),        // 13: intentledger.v1.ListCallsResponse
 }
 var file_wire_backup_proto_depIdxs = []int32{
-	3, // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
-	4, // 1: intentledger.wire.Backup.log:type_name -> intentledger.v1.ReadLogRequest
-	5, // 2: intentledger.wire.Backup.loss:type_name -> intentledger.v1.ReportLossRequest
-	6, // 3: intentledger.wire.Backup.preview:type_name -> intentledger.v1.PreviewRetentionRequest
-	7, // 4: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
-	8, // 5: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
-	9, // 6: intentledger.wire.BackupReply.preview:type_name -> intentledger.v1.PreviewRetentionResponse
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5,  // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
+	6,  // 1: intentledger.wire.Backup.log:type_name -> intentledger.v1.ReadLogRequest
+	7,  // 2: intentledger.wire.Backup.loss:type_name -> intentledger.v1.ReportLossRequest
+	8,  // 3: intentledger.wire.Backup.preview:type_name -> intentledger.v1.PreviewRetentionRequest
+	1,  // 4: intentledger.wire.Backup.calls:type_name -> intentledger.wire.CallsQuery
+	9,  // 5: intentledger.wire.CallsQuery.request:type_name -> intentledger.v1.ListCallsRequest
+	2,  // 6: intentledger.wire.CallsQuery.from:type_name -> intentledger.wire.CallsCursor
+	10, // 7: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
+	11, // 8: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
+	12, // 9: intentledger.wire.BackupReply.preview:type_name -> intentledger.v1.PreviewRetentionResponse
+	13, // 10: intentledger.wire.BackupReply.calls:type_name -> intentledger.v1.ListCallsResponse
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_wire_backup_proto_init() }
@@ -349,6 +503,7 @@ func file_wire_backup_proto_init() {
 		(*Backup_Log)(nil),
 		(*Backup_Loss)(nil),
 		(*Backup_Preview)(nil),
+		(*Backup_Calls)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -356,7 +511,7 @@ func file_wire_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_backup_proto_rawDesc), len(file_wire_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,7 +18,7 @@ func (x *Command) Level() uint32 {
 	switch {
 	case x.Kind == nil, x.GetOp() != nil && x.GetOp().Request == nil, x.GetReview() != nil && x.GetReview().Kind == nil:
 		return UnknownLevel
-	case x.GetSetRetention() != nil, x.GetBackup().GetPreview() != nil:
+	case x.GetSetRetention() != nil, x.GetBackup().GetPreview() != nil, x.GetBackup().GetCalls() != nil:
 		return MoneyLevel
 	case newInRecovery(x), limitsRights(x), changesFeed(x):
 		return MoneyLevel

@@ -81,10 +81,7 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 		Needs: needs, CancelOnLoss: values["on-loss"] == "cancel", Follows: follows,
 		Pending: pending, Terms: terms,
 	}
-	return effect, cmp.Or(
-		parseAccounts(effect, values),
-		checkIDs(effect, floated, "looks like an id that a spreadsheet has rounded; format the column as text, and fill it in again"),
-		checkIDs(effect, errorCell, "is a spreadsheet's error; fill the cell in"))
+	return effect, cmp.Or(parseAccounts(effect, values), checkIDs(effect, CheckID))
 }
 
 func parseYes(values map[string]string, field string) (bool, error) {
@@ -112,12 +109,31 @@ func parseAccounts(effect *v1.ImportRequest, values map[string]string) (err erro
 	return err
 }
 
-// checkIDs refuses an effect if one of the names by which it will be looked for matches a pattern.
-func checkIDs(effect *v1.ImportRequest, pattern *regexp.Regexp, problem string) error {
+// checkIDs refuses an effect if one of the names by which it will be looked for fails a check.
+func checkIDs(effect *v1.ImportRequest, check func(field, text string) error) error {
 	for field, text := range idsOf(effect) {
-		if pattern.MatchString(text) {
-			return fmt.Errorf("%s: %s %s", field, text, problem)
+		if err := check(field, text); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// CheckID refuses a name that a spreadsheet has spoilt.
+func CheckID(field, text string) error {
+	switch {
+	case floated.MatchString(text):
+		return fmt.Errorf("%s: %s looks like an id that a spreadsheet has rounded; format the column as text, and fill it in again", field, text)
+	case errorCell.MatchString(text):
+		return fmt.Errorf("%s: %s is a spreadsheet's error; fill the cell in", field, text)
+	}
+	return nil
+}
+
+// CheckUnrounded refuses a name that a spreadsheet may have spoilt.
+func CheckUnrounded(field, text string) error {
+	if zeroFilled.MatchString(text) {
+		return fmt.Errorf("%s: %s %s", field, text, mayBeRounded)
 	}
 	return nil
 }
@@ -146,7 +162,7 @@ func CheckDoubts(effect *v1.ImportRequest, asTyped bool) error {
 		return nil
 	}
 	return cmp.Or(
-		checkIDs(effect, zeroFilled, mayBeRounded),
+		checkIDs(effect, CheckUnrounded),
 		CheckReceipt(string(effect.Receipt), false))
 }
 

@@ -52,16 +52,20 @@ func importRow(ctx context.Context, o Options, row *Row) error {
 		}
 		return err
 	})
-	badKey := connect.CodeOf(err) == connect.CodeUnauthenticated || connect.CodeOf(err) == connect.CodePermissionDenied
 	switch {
 	case err == nil:
 		row.Result = result
-	case refused(err) && !badKey:
+	case IsRowsFault(err):
 		row.Err = err
 	default:
 		return err
 	}
 	return nil
+}
+
+// IsRowsFault reports whether the ledger has refused one row, and may take the others.
+func IsRowsFault(err error) bool {
+	return refused(err) && connect.CodeOf(err) != connect.CodeUnauthenticated && connect.CodeOf(err) != connect.CodePermissionDenied
 }
 
 // recordFollowUp reports a capture, a refund or the like, which the ledger records once for its key.

@@ -44,6 +44,8 @@ const (
 	ReviewReadFeedProcedure = "/intentledger.v1.Review/ReadFeed"
 	// ReviewSetFeedProcedure is the procedure name of the Review's SetFeed RPC.
 	ReviewSetFeedProcedure = "/intentledger.v1.Review/SetFeed"
+	// ReviewListCallsProcedure is the procedure name of the Review's ListCalls RPC.
+	ReviewListCallsProcedure = "/intentledger.v1.Review/ListCalls"
 	// ReviewListProvidersProcedure is the procedure name of the Review's ListProviders RPC.
 	ReviewListProvidersProcedure = "/intentledger.v1.Review/ListProviders"
 	// ReviewCloseTaskProcedure is the procedure name of the Review's CloseTask RPC.
@@ -123,6 +125,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("SetFeed"),
 			Procedure:  ReviewSetFeedProcedure,
+		}
+	})
+	reviewListCallsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListCalls"),
+			Procedure:  ReviewListCallsProcedure,
 		}
 	})
 	reviewListProvidersSpec = sync.OnceValue(func() connect.Spec {
@@ -222,6 +231,8 @@ type ReviewClient interface {
 	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
 	// Needs an operator.
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
+	// One provider's calls, for comparing with its statement. There is no index of them either.
+	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
@@ -264,6 +275,8 @@ type ReviewHandler interface {
 	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
 	// Needs an operator.
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
+	// One provider's calls, for comparing with its statement. There is no index of them either.
+	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
@@ -294,6 +307,7 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewListTasksSpec(), Handler: adapter.listTasks},
 		connect.Method{Spec: reviewReadFeedSpec(), Handler: adapter.readFeed},
 		connect.Method{Spec: reviewSetFeedSpec(), Handler: adapter.setFeed},
+		connect.Method{Spec: reviewListCallsSpec(), Handler: adapter.listCalls},
 		connect.Method{Spec: reviewListProvidersSpec(), Handler: adapter.listProviders},
 		connect.Method{Spec: reviewCloseTaskSpec(), Handler: adapter.closeTask},
 		connect.Method{Spec: reviewImportSpec(), Handler: adapter._import},
@@ -341,6 +355,10 @@ func (UnimplementedReviewHandler) ReadFeed(context.Context, *v1.ReadFeedRequest)
 
 func (UnimplementedReviewHandler) SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.SetFeed is not implemented")
+}
+
+func (UnimplementedReviewHandler) ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListCalls is not implemented")
 }
 
 func (UnimplementedReviewHandler) ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error) {
@@ -450,6 +468,14 @@ func (c *reviewClient) ReadFeed(ctx context.Context, req *v1.ReadFeedRequest) (*
 func (c *reviewClient) SetFeed(ctx context.Context, req *v1.SetFeedRequest) (*v1.SetFeedResponse, error) {
 	var res v1.SetFeedResponse
 	if err := c.client.CallUnary(ctx, reviewSetFeedSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) ListCalls(ctx context.Context, req *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
+	var res v1.ListCallsResponse
+	if err := c.client.CallUnary(ctx, reviewListCallsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -635,6 +661,18 @@ func (h reviewHandler) setFeed(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.SetFeed(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) listCalls(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListCallsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListCalls(ctx, &req)
 	if err != nil {
 		return err
 	}

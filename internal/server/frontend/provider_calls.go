@@ -1,0 +1,27 @@
+package frontend
+
+import (
+	"context"
+
+	"connectrpc.com/connect/v2"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+func (v reviewService) ListCalls(ctx context.Context, r *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
+	if refused := ledger.PrepareListCalls(r); refused != nil {
+		return nil, connectError(refused)
+	}
+	from, ok := wire.ParseCallsCursor(r.Cursor)
+	if !ok {
+		return nil, connect.NewError(connect.CodeInvalidArgument, "cursor: it is not from a page of ListCalls")
+	}
+	if err := checkPartition(v.s.host.Directory(), r.Partition); err != nil {
+		return nil, err
+	}
+	page := &wire.Backup{Partition: r.Partition, Kind: &wire.Backup_Calls{Calls: &wire.CallsQuery{Request: r, From: from}}}
+	reply, err := v.s.command(ctx, &wire.Command{Namespace: requestOf(ctx).who.ledgerNamespace(), Kind: &wire.Command_Backup{Backup: page}})
+	return reply.GetBackup().GetCalls(), err
+}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// PrepareListCalls checks a request, and fills in its default.
+func PrepareListCalls(r *v1.ListCallsRequest) *v1.Error {
+	var c checker
+	if r.IdField == "" {
+		r.IdField = "id"
+	}
+	c.name("provider", r.Provider)
+	c.name("id_field", r.IdField)
+	return c.err()
+}
+
+// ListCalls adds to a page the provider's calls that were granted in about so many bytes of the history. It returns
+// where to go on, which is End after the last. An offset at which no fact begins counts as 0.
+func (t *Task) ListCalls(page *v1.ListCallsResponse, r *v1.ListCallsRequest, from uint64, size int) (next uint64) {
+	t.enter()
+	defer t.leave()
+	at := offset(from)
+	if at != 0 && (at >= t.history.End() || !slices.Contains(t.factsAround(at), at)) {
+		at = 0
+	}
+	for end := min(at+offset(size), t.history.End()); at < end; {
+		var f fact
+		if at = t.read(at, &f); f.kind == factGranted && f.terms.provider == r.Provider {
+			page.Calls = append(page.Calls, t.rulebook().showCall(t.claimAt(f.at), r.IdField))
+		}
+	}
+	return uint64(at)
+}
+
+// showCall shares no memory with the history.
+func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
+	shown := &v1.ProviderCall{
+		Task: t.key.Name, Token: c.tokenText(), ClaimedAtMs: t.bornMs + c.claimedMs, State: v1.ClaimState(c.state),
+		Pending: c.flags.has(flagPending), Ended: c.flags.has(flagEnded), Purpose: c.purpose(), Currency: strings.Clone(c.currency()),
+	}
+	shown.Id, shown.ReceiptForm = providersID(t.payload(c.receipt), idField)
+	if c.stated != nil {
+		shown.Key = strings.Clone(c.stated.key)
+	}
+	if shown.Id == "" && c.stepName == reportedStep+shown.Token {
+		shown.Id = shown.Key // A webhook need not give a receipt.
+	}
+	switch {
+	case c.flags.has(flagAmountUnknown):
+	case c.purpose() == purposeRefund:
+		shown.Amount = new(-c.details().own)
+	case c.purpose() != unstated:
+		shown.Amount = new(c.details().own)
+	case t.graph.amendedBy(c.at) != 0:
+		shown.Amount, shown.Total = new(c.amount-t.baseOf(c).amount), new(c.amount)
+	default:
+		shown.Amount = new(c.amount)
+	}
+	first, last := t.firstPart(c), t.heir(c)
+	if first.at != c.at {
+		shown.Sale = first.tokenText()
+	}
+	if first.at != c.at && c.commitSeq == 0 {
+		last = t.heir(first)
+	}
+	if last.at != c.at {
+		shown.LastPart = last.tokenText()
+	}
+	shown.SalePaid = last.totals().paid
+	if last.state == compensated {
+		shown.Returned, shown.CancelledAtMs = new(shown.SalePaid), t.bornMs+last.movedMs
+		if !last.flags.has(flagFeeAwaited) {
+			*shown.Returned -= t.feeOf(last)
+		}
+	}
+	return shown
+}
+
+// providersID returns the id in a receipt, or nothing if it has none that a statement could show.
+func providersID(receipt []byte, field string) (string, v1.ReceiptForm) {
+	value, form := bytes.TrimSpace(receipt), v1.ReceiptForm_RECEIPT_FORM_BARE
+	if bytes.HasPrefix(value, []byte("{")) {
+		var members map[string]json.RawMessage
+		_ = json.Unmarshal(value, &members) // A malformed object has none.
+		value, form = members[field], v1.ReceiptForm_RECEIPT_FORM_OBJECT
+	}
+	id := string(value)
+	if strings.HasPrefix(id, `"`) && json.Unmarshal(value, &id) == nil {
+		form = max(form, v1.ReceiptForm_RECEIPT_FORM_STRING)
+	} else if id == "null" || strings.ContainsAny(id, `{["`) {
+		id = ""
+	}
+	if id == "" || len(id) > MaxNameBytes || !utf8.ValidString(id) {
+		return "", v1.ReceiptForm_RECEIPT_FORM_UNSPECIFIED
+	}
+	return id, form
+}

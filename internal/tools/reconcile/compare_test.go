@@ -1,0 +1,42 @@
+package reconcile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// Each case has the ledger's calls, a line of "=", and a statement. Calls from the millisecond 1,000 on are after the statement's end.
+func TestVerdicts(t *testing.T) {
+	enums := strings.NewReplacer("state:", "state:CLAIM_STATE_", "purpose:", "purpose:PURPOSE_")
+	datadriven.RunTest(t, "testdata/verdicts.txt", func(t *testing.T, d *datadriven.TestData) string {
+		calls, file, _ := strings.Cut(d.Input, "=\n")
+		s, err := Read([]byte(file), Format{Skip: []string{"payout"}})
+		if err != nil {
+			return err.Error()
+		}
+		c := newComparison(s, Options{Until: time.UnixMilli(1000)})
+		for text := range strings.Lines(calls) {
+			one := &v1.ProviderCall{}
+			if err := prototext.Unmarshal([]byte(enums.Replace(text)), one); err != nil {
+				t.Fatal(err)
+			}
+			c.take(one)
+		}
+		c.judge()
+		said := fmt.Sprintln(c.Matched, "match")
+		for _, f := range c.Findings {
+			if f.Line != nil {
+				said += fmt.Sprint(f.Line.Number, " ")
+			}
+			said += strings.TrimSuffix(fmt.Sprintf("%s: %s [%s]", strings.TrimSpace(string(f.Verdict)+" "+f.Call.GetToken()), f.Why, f.Fix), " []") + "\n"
+		}
+		return said
+	})
+}

@@ -1,0 +1,185 @@
+package reconcile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/tools/backup"
+)
+
+// These judge one line. A line earns a Fix only if it is final, and nothing else on either side could be meant.
+
+var match = Finding{Verdict: Matches}
+
+func (c *call) finding(verdict Verdict, fix Fix, format string, args ...any) Finding {
+	f := Finding{Verdict: verdict, Fix: fix, Why: fmt.Sprintf(format, args...)}
+	if c != nil {
+		f.Call = c.ProviderCall
+	}
+	return f
+}
+
+// otherThan returns another of some lines that took effect, or nil.
+func otherThan(l *Line, lines []*Line) *Line {
+	if i := slices.IndexFunc(lines, func(other *Line) bool { return other != l && other.tookEffect() }); i >= 0 {
+		return lines[i]
+	}
+	return nil
+}
+
+// contrary returns a line that has the same id as failed, if l has it as made, or the reverse. Either may be the later.
+func contrary(l *Line, lines []*Line) *Line {
+	for _, other := range lines {
+		if l.ID != "" && other.ID == l.ID && min(l.status, other.status) == made && max(l.status, other.status) == failed {
+			return other
+		}
+	}
+	return nil
+}
+
+// judgePair is for a line and the one call that it fits.
+func (c *Comparison) judgePair(l *Line, one *call) Finding {
+	other, otherID := otherThan(l, one.lines), l.ID != "" && one.Id != "" && l.ID != one.Id
+	switch reversal := contrary(l, one.lines); {
+	case reversal != nil && !one.Ended:
+		return one.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
+	case one.Ended && (reversal != nil || c.cancellations[one.sale()] != nil): // The statement shows its end too.
+		return match
+	case other != nil && !l.tookEffect(), otherID && l.status == failed: // It is an earlier stage, or an earlier try.
+		return match
+	case other != nil && other.ID == l.ID && l.status == made && other.status == cancelled:
+		return match
+	case otherID:
+		return one.finding(Differs, NoFix, "the ledger has the id %s for this token, so the call may have been made twice", one.Id)
+	case other != nil && (other.ID == l.ID && other.status == l.status || other.ID != l.ID && l.ID != one.Id):
+		return one.finding(Ambiguous, NoFix, "line %d has this call too, so it may have been made twice", other.Number)
+	case l.currency != "" && one.Currency != "" && l.currency != one.Currency:
+		return one.finding(Differs, NoFix, "the statement has it in %s, and the ledger in %s", l.currency, one.Currency)
+	case l.status == made:
+		return judgeMade(l, one)
+	case l.status == pending && (one.State == void || one.Ended):
+		return one.finding(Differs, NoFix, "the statement has it as pending, and the ledger as never made or ended")
+	case l.status == pending, one.State == void, one.Ended, one.saleIsCancelled() && (l.status == cancelled || !l.givesBack()):
+		return match
+	case l.status == cancelled && one.Sale == "":
+		return one.finding(Differs, Cancel, "the statement has it as cancelled, and the ledger has not")
+	case one.Id != "" && one.Id == l.ID: // By its token alone, it may be a try that another has made good.
+		return one.finding(Differs, End, "the statement has it as %v, and the ledger has not", l.status)
+	}
+	return one.finding(Differs, NoFix, "the statement has a call with its token as %v, and the ledger has not", l.status)
+}
+
+func judgeMade(l *Line, one *call) Finding {
+	fix := Confirm
+	if one.Total != nil && !one.hasAmount(l) || one.Amount == nil && one.Sale != "" { // The line's may be the change, or the total.
+		fix = NoFix
+	}
+	switch {
+	case one.Ended:
+		return one.finding(Differs, NoFix, "the ledger has been told that it ended")
+	case one.isOpen():
+		return one.finding(Differs, fix, "the ledger has yet to hear that it was made")
+	case one.State == void:
+		return one.finding(Differs, fix, "the ledger took it for never made, and cancels it once it is confirmed")
+	case one.Pending:
+		return one.finding(Differs, fix, "the ledger has it as pending")
+	case one.Amount == nil:
+		return one.finding(Differs, NoFix, "the ledger does not know its amount")
+	case !one.hasAmount(l) && one.Purpose != purposeRelease:
+		return one.finding(Differs, NoFix, "the statement has %d, and the ledger %d", *l.Amount, *one.Amount)
+	}
+	return match
+}
+
+// twinOf returns a call that a follow-up's line may be, though they have no token or id in common, or nil.
+func (c *Comparison) twinOf(l *Line, sale *call) *call {
+	if sale == nil {
+		return nil
+	}
+	key := cmp.Or(c.statement.cell(l, "key"), l.ID)
+	for _, one := range c.followUps[sale.sale()] {
+		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen())
+		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key {
+			return one
+		}
+	}
+	return nil
+}
+
+// judgeUnknown is for a line that fits no call.
+func (c *Comparison) judgeUnknown(l *Line) Finding {
+	sale := c.saleOf(l)
+	if sale != nil && l.status == made && l.cancels(sale) {
+		return c.judgeCancellation(l, sale)
+	}
+	other := otherThan(l, c.by(l.Token).lines)
+	if other == nil {
+		other = otherThan(l, c.by(l.ID).lines)
+	}
+	switch reversal := contrary(l, c.by(l.ID).lines); {
+	case reversal != nil:
+		return sale.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
+	case l.status == failed, l.status == cancelled, other != nil && (l.status == pending || other.status == cancelled && other.ID == l.ID):
+		return match // Nothing stands on either side, or the other line speaks for both.
+	case l.status == pending:
+		return sale.finding(ProviderOnly, NoFix, "it is not final yet")
+	case other != nil:
+		return sale.finding(Ambiguous, NoFix, "line %d has its token or id too", other.Number)
+	case backup.IsFollowUp(&v1.Terms{Purpose: l.purpose}):
+		return c.judgeFollowUp(l, sale)
+	}
+	return c.judgeSale(l, sale)
+}
+
+func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
+	withMoney := where(c.cancellations[sale.sale()], func(other *Line) bool { return other.status == made && other.Amount != nil })
+	var returned int64
+	for _, other := range withMoney {
+		returned -= *other.Amount
+	}
+	switch other := otherThan(l, withMoney); {
+	case sale.saleIsCancelled() && (l.Amount == nil || returned == *sale.Returned):
+		return match
+	case sale.saleIsCancelled():
+		return sale.finding(Differs, NoFix, "the statement gives back %d of this sale beside its refunds, and its cancellation gave back %d", returned, *sale.Returned)
+	case other != nil:
+		return sale.finding(Ambiguous, NoFix, "line %d cancels this sale too", other.Number)
+	case returned > sale.SalePaid:
+		return sale.finding(Differs, NoFix, "it gives back %d, and the ledger has %d as paid", returned, sale.SalePaid)
+	}
+	return sale.finding(Differs, Cancel, "the statement has this sale as cancelled, and the ledger has not")
+}
+
+// judgeFollowUp is for a refund or the like. sale is nil if the ledger has none.
+func (c *Comparison) judgeFollowUp(l *Line, sale *call) Finding {
+	switch key, twin := c.statement.cell(l, "key"), c.twinOf(l, sale); {
+	case sale == nil && len(c.by(c.statement.cell(l, "of")).lines) == 0:
+		return sale.finding(ProviderOnly, NoFix, `the column "of" does not name one sale`)
+	case twin != nil:
+		return sale.finding(Ambiguous, NoFix, "it may be the call %s, which has its sale, and its key or amount", twin.Token)
+	case key == "" && (l.ID == "" || l.Token != "" && len(c.by(l.Token).calls) == 0):
+		return sale.finding(ProviderOnly, NoFix, `a step has made it, and would make it again unless the column "key" has that step's key`)
+	}
+	return sale.finding(ProviderOnly, Record, "it was made outside the ledger")
+}
+
+// judgeSale is for a line that opens a sale, or amends one. sale is the one that it names, if any.
+func (c *Comparison) judgeSale(l *Line, sale *call) Finding {
+	undoesIt := func(other *Line) bool {
+		return other.purpose == purposeCancel || other.purpose == purposeRelease || other.Amount != nil && *other.Amount == -*l.Amount
+	}
+	amends := c.statement.cell(l, "amends") != ""
+	switch {
+	case l.purpose == purposeCancel && len(c.by(c.statement.cell(l, "of")).lines) == 0:
+		return sale.finding(ProviderOnly, NoFix, `the column "of" does not name one sale`)
+	case l.purpose == purposeCancel, slices.ContainsFunc(slices.Concat(c.by(l.Token).followUps, c.by(l.ID).followUps), undoesIt):
+		return sale.finding(ProviderOnly, NoFix, "the ledger has no such sale, and the statement shows it undone")
+	case l.givesBack(), !amends && (sale != nil || c.statement.cell(l, "of") != ""):
+		return sale.finding(ProviderOnly, NoFix, `it follows up a sale, and the column "purpose" does not say how`)
+	case c.statement.cell(l, "task") == "" || c.statement.cell(l, "kind") == "":
+		return sale.finding(ProviderOnly, NoFix, "the ledger has no such call")
+	}
+	return sale.finding(ProviderOnly, Import, "the ledger has no such call")
+}
