@@ -202,7 +202,7 @@ func (m *record) partToCancel(c *claim) *claim {
 		return last
 	}
 	for part := last; part != c; part = part.base {
-		if !part.settlesOnly() {
+		if failedRaise := part.ended && part.asked.Amount > part.base.amount; !part.settlesOnly() || failedRaise {
 			return c
 		}
 	}

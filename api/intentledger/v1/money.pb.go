@@ -163,7 +163,7 @@ type Terms struct {
 	Of           string `protobuf:"bytes,4,opt,name=of,proto3" json:"of,omitempty"`                                          // For a follow-up: the token of any part of its sale. Empty: the sale that stands in the intent's slot.
 	ReleasesRest bool   `protobuf:"varint,5,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"` // With CAPTURE: the provider gives up the rest of the hold.
 	// The amount already leaves out earlier refunds. Otherwise the ledger takes them off a CHARGE
-	// that has needs, and off the first CAPTURE of a hold that has.
+	// that has needs, and off a hold's captures.
 	Net           bool `protobuf:"varint,6,opt,name=net,proto3" json:"net,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -59,6 +59,10 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 		return t.ruleOnHanding(v)
 	}
 	if part := t.partWithKey(sale, r.Terms); part != nil && !part.failed() && sale.state == committed {
+		if !sameCurrency(part.currency(), r.Terms.Currency) {
+			return v.misstated(v1.Reason_REASON_DIFFERS, []*claim{part}, "the %s with the key %q was in %s, and not in %s",
+				nameOf(r.Terms.Purpose), r.Terms.Key, part.currency(), r.Terms.Currency)
+		}
 		if !v.unpriced && !part.wasAskedFor(r) {
 			return v.misstated(v1.Reason_REASON_DIFFERS, []*claim{part}, "the %s with the key %q was for %d, and not %d; give a new call a new key",
 				nameOf(r.Terms.Purpose), r.Terms.Key, part.stated.asked, r.Amount)

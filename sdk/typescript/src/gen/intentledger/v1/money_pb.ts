@@ -59,7 +59,7 @@ export type Terms = Message<"intentledger.v1.Terms"> & {
 
   /**
    * The amount already leaves out earlier refunds. Otherwise the ledger takes them off a CHARGE
-   * that has needs, and off the first CAPTURE of a hold that has.
+   * that has needs, and off a hold's captures.
    *
    * @generated from field: bool net = 6;
    */

@@ -63,7 +63,7 @@ class Terms(Message[_TermsFields]):
             ```
         net:
             The amount already leaves out earlier refunds. Otherwise the ledger takes them off a CHARGE
-            that has needs, and off the first CAPTURE of a hold that has.
+            that has needs, and off a hold's captures.
 
             ```proto
             bool net = 6;
