@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/apiclient"
@@ -62,10 +63,11 @@ func describeClaim(w io.Writer, c *v1.Claim, namespace string) {
 	fmt.Fprintf(w, "%s  %s\n", c.Token, stateWords(c))
 	row("namespace", namespace)
 	row("task", fmt.Sprintf("%s, attempt %s/%d", plain(c.Task), plain(c.Step), c.Epoch))
-	row("effect", intentWords(c.Intent)+" at "+plain(c.Provider))
+	row("effect", intentWords(c.Intent)+" at "+plain(c.Provider)+either(c.Exclusive, ", exclusive across tasks", ""))
 	row("claimed", clock(c.ClaimedAtMs))
 	row("amount", amountWords(c))
 	row("budget", plain(c.Budget))
+	row("accounts", plain(strings.Join(c.Accounts, ", ")))
 	row("request", payload(c.Request))
 	row("receipt", payload(c.Receipt))
 	row("follows", c.Follows.GetToken())

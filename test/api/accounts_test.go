@@ -135,6 +135,9 @@ func TestTripsAtOnceShareALimitAndTheirTravellersNights(t *testing.T) {
 
 func TestAnAccountFollowsItsSales(t *testing.T) {
 	g := newBureau(t, 1)
+	g.shell.want(0, "", "feed --keep 1h %s", g.at)
+	page, err := g.Feed(t.Context(), "now")
+	g.is(err, nil)
 	first := g.try("porto", room("ann", 3, 6, 600), nil)
 	g.try("paris", room("Ann", 5, 7, 100), client.ErrConflict, "<data>porto</data>, has already arranged the same from 3 to 6")
 	g.try("paris", room("ann", 6, 7, 401), client.ErrOverBudget, "600 of 1000 usd", "What is left is 400")
@@ -154,7 +157,7 @@ func TestAnAccountFollowsItsSales(t *testing.T) {
 	}
 	g.try("porto", followUp(client.Add, 401), client.ErrOverBudget)
 	g.try("porto", followUp(client.Refund, 80), nil)
-	_, err := g.Record(t.Context(), client.Outside{Of: first, Purpose: client.Refund, Key: "re_1", Amount: 20})
+	_, err = g.Record(t.Context(), client.Outside{Of: first, Purpose: client.Refund, Key: "re_1", Amount: 20})
 	g.is(err, nil)
 	g.awaitUsed(500)
 	g.try("paris", room("ann", 5, 7, 100), client.ErrConflict)
@@ -172,6 +175,18 @@ func TestAnAccountFollowsItsSales(t *testing.T) {
 	_, err = g.CloseTask(t.Context(), "rome", client.Closing{Cancel: true, Note: "ill"})
 	g.is(err, nil)
 	g.awaitUsed(630)
+	// The feed has the same entries, so finance can add a card up.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for onCard := int64(0); onCard != 630; {
+		page, err = g.Feed(ctx, page.Cursor)
+		g.is(err, nil)
+		for _, e := range page.Events {
+			if slices.Contains(e.Accounts, "card") {
+				onCard += e.Paid + e.Held
+			}
+		}
+	}
 	_, err = g.CloseTask(t.Context(), "porto", client.Closing{ReleaseAccounts: true})
 	g.is(err, nil)
 	g.awaitUsed(130)

@@ -179,6 +179,7 @@ func (t presenter) showEntry(shown *v1.Entry, f *fact, e entry, part *claim) {
 	*shown = v1.Entry{
 		Id: uint64(f.at), AtMs: t.bornMs + f.ms, Token: part.tokenText(), Sale: t.firstPart(part).tokenText(), Purpose: e.purpose, Source: e.source,
 		Provider: part.provider, Kind: part.heldSlot().kind, Budget: part.budget, Currency: part.currency(), Paid: e.paid, Held: e.held,
+		Accounts: part.stakes().limits(),
 	}
 	if part.stated != nil && e.purpose == part.purpose() {
 		shown.Key = part.stated.key

@@ -65,6 +65,7 @@ export interface MoneyEntry {
   provider: string;
   kind: string;
   budget: string;
+  accounts: readonly string[];
   currency: string;
   /** Signed changes. A refund of 80 has paid -80 and refunded 80. A capture of 300 has paid 300 and held -300. */
   paid: number;
@@ -115,9 +116,9 @@ export async function readEntries(bridge: Channel, task: string, after: bigint, 
   }
 }
 
-export function entryOf({ id, atMs, token, sale, purpose, key, source, provider, kind, budget, currency, paid, held, refunded }: Omit<v1.Entry, "$typeName">): MoneyEntry {
+export function entryOf({ id, atMs, token, sale, purpose, key, source, provider, kind, budget, accounts, currency, paid, held, refunded }: Omit<v1.Entry, "$typeName">): MoneyEntry {
   return {
-    ...{ id: Number(id), atMs: Number(atMs), token, sale, key, provider, kind, budget, currency },
+    ...{ id: Number(id), atMs: Number(atMs), token, sale, key, provider, kind, budget, accounts, currency },
     purpose: v1.Purpose[purpose].toLowerCase() as MoneyEntry["purpose"],
     source: v1.Source[source].toLowerCase() as MoneyEntry["source"],
     ...{ paid: Number(paid), held: Number(held), refunded: Number(refunded) },

@@ -65,4 +65,6 @@ def _entry(m: feed_pb.FeedEvent) -> Entry:
     names = "id", "sale", "key", "provider", "budget", "currency", "paid", "held", "refunded"
     same = {name: getattr(m, name) for name in names}
     at, purpose, source = m.at_ms / 1000, word(m.purpose), word(m.source)
-    return Entry(at=at, token=m.part, kind=m.intent_kind, purpose=purpose, source=source, **same)
+    return Entry(
+        at=at, token=m.part, kind=m.intent_kind, purpose=purpose, source=source, accounts=tuple(m.accounts), **same
+    )

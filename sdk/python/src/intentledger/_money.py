@@ -88,6 +88,7 @@ class Entry:
     provider: str
     kind: str
     budget: str
+    accounts: tuple[str, ...]
     currency: str
     paid: int
     """This and the next two are signed changes. A refund of 80 is paid -80 and refunded 80."""
@@ -98,4 +99,4 @@ class Entry:
 def entry_from(m: money_pb.Entry) -> Entry:
     names = "id", "token", "sale", "key", "provider", "kind", "budget", "currency", "paid", "held", "refunded"
     same = {name: getattr(m, name) for name in names}
-    return Entry(at=m.at_ms / 1000, purpose=word(m.purpose), source=word(m.source), **same)
+    return Entry(at=m.at_ms / 1000, purpose=word(m.purpose), source=word(m.source), accounts=tuple(m.accounts), **same)
