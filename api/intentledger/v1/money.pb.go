@@ -380,6 +380,7 @@ type Entry struct {
 	Provider string                 `protobuf:"bytes,8,opt,name=provider,proto3" json:"provider,omitempty"`
 	Kind     string                 `protobuf:"bytes,9,opt,name=kind,proto3" json:"kind,omitempty"` // Of the intent.
 	Budget   string                 `protobuf:"bytes,10,opt,name=budget,proto3" json:"budget,omitempty"`
+	Accounts []string               `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"` // The limits that its sale counts against.
 	Currency string                 `protobuf:"bytes,11,opt,name=currency,proto3" json:"currency,omitempty"`
 	// The signed changes. A refund of 80 is paid -80 and refunded 80. A capture of 300 is paid 300 and held -300.
 	Paid          int64 `protobuf:"varint,12,opt,name=paid,proto3" json:"paid,omitempty"`
@@ -487,6 +488,13 @@ func (x *Entry) GetBudget() string {
 		return x.Budget
 	}
 	return ""
+}
+
+func (x *Entry) GetAccounts() []string {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
 }
 
 func (x *Entry) GetCurrency() string {
@@ -654,7 +662,7 @@ const file_intentledger_v1_money_proto_rawDesc = "" +
 	"\rreleases_rest\x18\t \x01(\bR\freleasesRest\x12\x16\n" +
 	"\x06failed\x18\n" +
 	" \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_cancels\x18\v \x01(\rR\rfailedCancels\"\xf5\x02\n" +
+	"\x0efailed_cancels\x18\v \x01(\rR\rfailedCancels\"\x91\x03\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x14\n" +
@@ -667,6 +675,7 @@ const file_intentledger_v1_money_proto_rawDesc = "" +
 	"\x04kind\x18\t \x01(\tR\x04kind\x12\x16\n" +
 	"\x06budget\x18\n" +
 	" \x01(\tR\x06budget\x12\x1a\n" +
+	"\baccounts\x18n \x03(\tR\baccounts\x12\x1a\n" +
 	"\bcurrency\x18\v \x01(\tR\bcurrency\x12\x12\n" +
 	"\x04paid\x18\f \x01(\x03R\x04paid\x12\x12\n" +
 	"\x04held\x18\r \x01(\x03R\x04held\x12\x1a\n" +
