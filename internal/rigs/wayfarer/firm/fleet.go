@@ -171,9 +171,7 @@ func (fl *fleet) kill(claims int, how workload.Death, r *recovery) {
 		}
 		r.event.Workers++
 		time.AfterFunc(replaceAfter, func() {
-			if w, err := fl.startWorker(); err == nil {
-				fl.employ(place, w)
-			} else if !errors.Is(err, client.ErrClosed) {
+			if err := fl.fill(context.Background(), place); err != nil && !errors.Is(err, client.ErrClosed) {
 				fl.fail(err)
 			}
 		})
