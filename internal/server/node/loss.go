@@ -28,7 +28,7 @@ func (n *Node) Sent(addr string, packets, lost int) {
 	c := n.control
 	for _, p := range c.Peers.All() {
 		if c.dir.Member(p.ID).GetPeerAddr() == addr {
-			p.Sent(packets, lost)
+			p.Sent(c.now, packets, lost)
 		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 	cleanRun = 100
 	// Until then it is pinged this often, so that there are packets to judge it by.
 	pingLossyEvery = 50 * time.Millisecond
-	// The peer's own verdict counts for this long.
+	// A verdict counts for this long after the last report, or the peer's last word.
 	verdictHoldsFor = 5 * time.Second
 )
 
@@ -30,6 +30,7 @@ type loss struct {
 	evidence       [len(lossTests)]float64
 	arrived        int // since the last that was lost
 	lossy, shunned bool
+	ownUntil       time.Duration
 
 	theirs      wire.Link
 	theirsUntil time.Duration
@@ -37,7 +38,8 @@ type loss struct {
 
 // Sent takes the packets sent to the peer since the last call, and how many had to be sent again. That
 // may be less than 0, if earlier ones turn out to have arrived after all.
-func (p *Peer) Sent(packets, lost int) {
+func (p *Peer) Sent(now time.Duration, packets, lost int) {
+	p.ownUntil = now + verdictHoldsFor
 	for i, test := range lossTests {
 		more := min(float64(lost)-test.bearable*float64(packets), mostEvidence)
 		p.evidence[i] = min(max(0, p.evidence[i]+more), test.proof)
@@ -47,9 +49,11 @@ func (p *Peer) Sent(packets, lost int) {
 		p.arrived = 0
 	}
 	if p.lossy && p.arrived >= cleanRun {
-		p.lossy, p.evidence = false, [len(lossTests)]float64{}
+		p.acquit()
 	}
 }
+
+func (p *Peer) acquit() { p.lossy, p.evidence = false, [len(lossTests)]float64{} }
 
 // HeardVerdict takes the peer's Verdict, from a ping or its answer.
 func (p *Peer) HeardVerdict(now time.Duration, verdict wire.Link) {
@@ -103,8 +107,9 @@ func (p *Peer) tickLoss(now time.Duration) (ping bool) {
 	if now >= p.theirsUntil {
 		p.theirs = wire.Link_LINK_UNSPECIFIED
 	}
-	if p.lossy && !p.Neighbour && now-p.usedAt > verdictHoldsFor { // Nothing will show when it is clean.
-		p.loss = loss{}
+	// Reports end if the peer is no longer far. One that is out of use is not worth the pings.
+	if now >= p.ownUntil || p.lossy && !p.Neighbour && now-p.usedAt > verdictHoldsFor {
+		p.acquit()
 	}
 	return (p.Lossy() || p.eitherShuns()) && now-p.askedAt >= pingLossyEvery
 }

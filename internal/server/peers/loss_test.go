@@ -15,14 +15,14 @@ func packetsUntil(p *Peer, lossy bool, share float64) (packets int) {
 				lost++
 			}
 		}
-		p.Sent(20, lost)
+		p.Sent(0, 20, lost)
 	}
 	return packets
 }
 
 func TestOnlyLastingHeavyLossMakesALinkLossy(t *testing.T) {
 	p := new(Table).Of(2)
-	p.Sent(300, 200)
+	p.Sent(0, 300, 200)
 	if n := packetsUntil(p, true, 0.03); n < 1e6 {
 		t.Errorf("a burst and a loss of 3%% made it lossy after %d packets", n)
 	}
@@ -37,5 +37,14 @@ func TestOnlyLastingHeavyLossMakesALinkLossy(t *testing.T) {
 	}
 	if n := packetsUntil(p, true, 0.05); n > 10_000 {
 		t.Errorf("a loss of 5%% took %d packets to show", n)
+	}
+}
+
+func TestALinkThatIsNoLongerMeteredIsNotLossyForGood(t *testing.T) {
+	p := new(Table).Of(2)
+	p.Neighbour = true
+	packetsUntil(p, true, 0.15)
+	if p.Tick(verdictHoldsFor, &Observer{}); p.Lossy() {
+		t.Error("it is still lossy")
 	}
 }
