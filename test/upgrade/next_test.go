@@ -28,8 +28,8 @@ var nextRelease = []overlay.Edit{
 	},
 
 	// A new kind of fact, which this release cannot decode.
-	{File: "internal/server/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 99:\nc.Ref(&f.attempt, f.at)\nc.Ref(&f.claim, f.at)\ncase factClosed:\n"},
-	{File: "internal/server/ledger/events.go", Old: "\tcase factClosed:\n", New: "case 99:\ne.Text = `flagged ` + t.claimAt(f.claim).tokenText()\ncase factClosed:\n"},
+	{File: "internal/server/ledger/fact.go", Old: "\tcase factClosed:\n", New: "case 31:\nc.Ref(&f.attempt, f.at)\nc.Ref(&f.claim, f.at)\ncase factClosed:\n"},
+	{File: "internal/server/ledger/events.go", Old: "\tcase factClosed:\n", New: "case 31:\ne.Text = `flagged ` + t.claimAt(f.claim).tokenText()\ncase factClosed:\n"},
 
 	// The operation that writes it, and the level that it needs.
 	{
@@ -37,8 +37,8 @@ var nextRelease = []overlay.Edit{
 		New: "int32(r.GetResolution()), map[int32]string{1: `adopt`, 2: `cancel`, 99: `flag`})",
 	},
 	{
-		File: "internal/server/ledger/resolve.go", Old: "\tif seen := max(s.seq(named),",
-		New: "if r.Resolution == 99 {\nx.record(&fact{kind: 99, attempt: s.began, claim: c.at}, s, nil)\n}\nif seen := max(s.seq(named),",
+		File: "internal/server/ledger/resolve.go", Old: "\tif seen := s.seqToResolve(named,",
+		New: "if r.Resolution == 99 {\nx.record(&fact{kind: 31, attempt: s.began, claim: c.at}, s, nil)\n}\nif seen := s.seqToResolve(named,",
 	},
 	{
 		File: "internal/server/wire/level.go", Old: "\tswitch {\n",
