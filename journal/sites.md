@@ -38,6 +38,8 @@ With cubic, TLS and receipts of 1 KB, on five shared cores. Cells give the media
 | a leads, no lanes | 1,190 | 202 | 395 | 640 |
 | **Both** | 1,660 to 1,750 | 160, 160, 158 | 321, 326, 315 | 570, 521, 509 |
 
+A step of one call at a fencing provider took 82, 161 and 300 ms, at 1,590 a second. With two nodes in each site on the same five cores, four requests took 175 ms in a.
+
 The far site pays for it, so a firm whose workers are everywhere should name no site.
 
 ## The distance that is left
