@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 
+	"intentledger/internal/server/memory"
 	"intentledger/internal/server/socket"
 )
 
@@ -18,6 +19,7 @@ func (s *Server) announceSilence(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case addr := <-s.host.Replaced():
+			memory.ExpectRush()
 			notifyAll(s.supervisor.shuffled(), addr, &breather)
 		}
 	}

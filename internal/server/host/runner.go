@@ -45,6 +45,8 @@ type runner struct {
 	ended     bool
 	woken     atomic.Bool // The inbox has something that must not wait for a tick.
 
+	writeAskedAt atomic.Int64 // The uptime at which it gave the log's lane a write that has yet to begin, or 0.
+
 	looks atomic.Int64 // Of watchLoops, since the latest pass began.
 }
 
@@ -126,7 +128,13 @@ func (r *runner) Spent() time.Duration { return time.Since(r.passBegan) }
 
 // Run implements loop.Env.
 func (r *runner) Run(which node.Lane, work func() error, done func()) {
+	if which == node.LogLane {
+		r.writeAskedAt.Store(int64(time.Since(r.run.began)))
+	}
 	r.run.lanes[which].add(func() error {
+		if which == node.LogLane {
+			r.writeAskedAt.Store(0)
+		}
 		began := time.Now()
 		if err := catchFailure(work); err != nil {
 			r.run.end(err)
@@ -147,6 +155,7 @@ func (r *runner) passes() error {
 	hasWork := func() bool { return r.woken.Load() || r.sockets.owes() }
 	var spare []event
 	for more := true; !r.run.ended.Load(); r.sockets.write() {
+		r.makeWayForLog()
 		if !more {
 			r.sleep(hasWork)
 		}
@@ -162,6 +171,25 @@ func (r *runner) passes() error {
 		more = r.loop.Flush()
 	}
 	return nil
+}
+
+// A goroutine that a loop wakes waits on the loop's processor, until an idle one takes it. In a collection
+// or a rush of handshakes none is idle, so a loop that never parks would hold up its own sync for 10 ms.
+const laneStartsWithin, crowdedFor = time.Millisecond, 50 * time.Millisecond
+
+// makeWayForLog has the loop share its processor, once the log's lane has been seen to get no other.
+func (r *runner) makeWayForLog() {
+	askedAt := r.writeAskedAt.Load()
+	if askedAt == 0 {
+		return
+	}
+	now := time.Now()
+	if now.Sub(r.run.began)-time.Duration(askedAt) > laneStartsWithin {
+		r.sockets.crowdedUntil = now.Add(crowdedFor)
+	}
+	if r.sockets.crowded() {
+		runtime.Gosched()
+	}
 }
 
 // sleep lasts until the next tick or round at most. Between rounds, clients' messages wait in their

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"time"
 
 	"intentledger/internal/server/socket"
@@ -36,6 +37,7 @@ type sockets struct {
 	attends, naps bool
 	unread        bool // The last pass may have left clients' messages in their sockets.
 	readAt        time.Time
+	crowdedUntil  time.Time // See makeWayForLog.
 
 	windowAt  time.Time
 	busySince time.Time
@@ -56,7 +58,7 @@ func (s *sockets) sleep(d time.Duration, wantsClients bool, hasWork func() bool)
 		s.waitFor = append(s.waitFor, s.peers)
 	}
 	s.busy += time.Since(s.busySince)
-	if s.naps {
+	if s.naps && !s.crowded() {
 		s.sleeper.Nap(d, hasWork, s.waitFor...)
 	} else {
 		s.sleeper.Sleep(d, hasWork, s.waitFor...)
@@ -85,10 +87,15 @@ func (s *sockets) read(now time.Time, hasEvents func() bool) {
 
 // write ends a pass.
 func (s *sockets) write() {
-	if s.attends {
+	switch {
+	case s.attends && s.crowded():
+		s.clients.Flush(math.MaxInt) // Their goroutine would get no processor.
+	case s.attends:
 		s.clients.Flush(mostWrites)
 	}
 }
+
+func (s *sockets) crowded() bool { return time.Now().Before(s.crowdedUntil) }
 
 func (s *sockets) owes() bool { return s.attends && s.clients.Owes() }
 

@@ -120,6 +120,7 @@ type heap struct {
 	at                              time.Time
 	cycles, allocated, live, stacks uint64
 	held                            uint64 // in use or free, and not given back to the system
+	objects                         uint64 // live or garbage
 	goal                            uint64 // the size at which the next collection is to end
 }
 
@@ -137,5 +138,5 @@ func readHeap() heap {
 	metrics.Read(samples)
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
 	held := value(3) + value(4) + value(5) + value(6)
-	return heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3), held: held, goal: value(7)}
+	return heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3), held: held, objects: value(4), goal: value(7)}
 }

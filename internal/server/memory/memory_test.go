@@ -59,6 +59,14 @@ func TestGarbageIsAllowedForFewCollectionsButAtMostDoublesALargeHeap(t *testing.
 	}
 }
 
+func TestOnlyAHeapWithMuchGarbageIsCollectedBeforeARush(t *testing.T) {
+	for objects, want := range map[uint64]bool{300: false, 500: false, 700: true, 1200: true} {
+		if got := (heap{live: 300, objects: objects, goal: 1200}).mayFillInRush(); got != want {
+			t.Errorf("with %d of 1,200 in use: got %v", objects, got)
+		}
+	}
+}
+
 func TestAFullNodeLeavesRoomForItsCallsAndForWorkThatHasBegun(t *testing.T) {
 	for _, limit := range []int64{LeastLimit, 512 * mib, 4 << 30} {
 		g := &Governor{budget: Divide(limit, 2), log: slog.New(slog.DiscardHandler)}

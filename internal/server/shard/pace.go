@@ -14,9 +14,13 @@ import (
 const roundAtMost = 3 * time.Millisecond
 
 // Rounds that follow each other at once turn every saving into more and smaller rounds. So they are
-// gapPerCall apart for each call beyond the first that recent rounds had, up to longestGap. A lone
+// gapPerCall apart for each call beyond the first that recent rounds had, up to a bound. A lone
 // caller never waits, and the gap never holds a shard below 5,000 calls a second.
-const gapPerCall, longestGap = 200 * time.Microsecond, time.Millisecond
+const gapPerCall = 200 * time.Microsecond
+
+// That bound is usualGap up to 4,000 writes a second, and grows with them to longestGap. A busy shard's calls
+// wait no longer for that, and it has a tenth more time to spare for a collection or a rush.
+const usualGap, gapPerWritePerS, longestGap = time.Millisecond, 250 * time.Nanosecond, 2800 * time.Microsecond
 
 // Callers who do nothing but wait for their answers gain no companions in a gap, and only lose its time.
 // So the gap is at most this part of the usual time between two writes of one attempt.
@@ -58,8 +62,9 @@ func (s *Shard) tickRounds() {
 			attempts += p.LiveAttempts()
 		}
 	}
-	thought := time.Duration(attempts) * time.Second / time.Duration(max(s.scheduler.WritesPerS(), 1))
-	s.mostGap = min(thought/gapPerThought, longestGap)
+	writesPerS := max(s.scheduler.WritesPerS(), 1)
+	thought := time.Duration(attempts) * time.Second / time.Duration(writesPerS)
+	s.mostGap = min(thought/gapPerThought, max(usualGap, time.Duration(writesPerS)*gapPerWritePerS), longestGap)
 }
 
 // endPass notes a round, if the pass has begun one.
