@@ -2,10 +2,12 @@
 
 The README lists the open bugs. This is the work that is known to be unfinished or unchecked. All testers and checkers were models.
 
-## Not yet tested by anyone but their authors
+## Least tested
 
-Stated money, lineages and deadlines, stored turns, the rule on owed bookings, `salvage`, and both Stripe providers.
-The latest changes are the riskiest: taking back a cancellation's chore (OR12), and OR14 to OR19.
+An independent tester has tried stated money, turns, `salvage` and Stripe for TypeScript, and what it found is fixed (QA1 to QA14).
+One of those fixes brought a new bug, so the latest are the riskiest: RU10 to RU13.
+
+Each run of [the model](model.md) on 100,000 fresh trips has found a few more disagreements. It knows nothing of stated purposes.
 
 ## Outside checks that do not hold as written
 
@@ -13,32 +15,25 @@ The latest changes are the riskiest: taking back a cancellation's chore (OR12), 
 | --- | --- | --- |
 | Generated trips | A model with nothing to pay makes no call, and is UNMET (TU1). | 5,000 of 5,000 held, with `requires=[]` and refunds that state their key. |
 | A roll from 0.6.0, with a restore | Restored keys are suspended, and a page of a long list has no `totals`. | All three scenarios held. |
-| Python and TypeScript workers under node faults | Its steps catch failures, and then cannot finish (KU9). | 73 complaints were left in one run of 90 s: see below. |
-| A cancellation of 11 parts with receipts of 200 KB | It wants every receipt in the chore. The chore marks those that it leaves out, and the SDKs deal with that. | There is none. |
+| Python and TypeScript workers under node faults | Its steps catch failures, and then cannot finish (KU9). | Two runs of 90 s held, with a mended checker: see below. |
 | A hold captured by plain amendments; two shops with one task name | The ledger cannot know. | Copies that state the purpose, or the `input`, hold. |
 
-Of the 73 complaints, 65 were payments with no `needs` that were listed as UNFOUNDED. That is KU8's new listing, which the checker does not know,
-and each of those tasks had an earlier effect that changed afterwards. Three closed tasks waited for a person, and five effects were listed as STEP_DIED.
-The four of those five that were read followed a release after UNDONE, as N104 now demands. The checker must learn both rules.
+That checker did not know two rules: a payment with no `needs` is listed when an earlier booking goes (KU8), and a release after UNDONE lists its step (N104).
+It also called a Begin lost that was acknowledged after it had read the task. The copy that holds knows all three, and catches three more doctored records.
 
-Without the upgrade step, that checker also reports acknowledged Begins as lost, and effects that stand after a close that cancels. Three runs had 30 and 2 of them. None was a loss.
-All 30 Begins were acknowledged after the checker had begun to read their task, and a second read showed all 30. Both effects were in doubt at a provider whose check cannot search, and were listed for a person.
+## Needless refusals that are left
 
-## Checks that are looser than they could be
+None of these moves wrong money.
 
-- The promises' checker takes any amendment with no acknowledged Commit for one that a cancel may adopt. The simulator also asks that nobody had seen it committed.
-- The tours' audit excuses CANCEL_REFUSED after a keeping close for any replacement that was asked for, even a refused one.
-- CI runs no SDK from before 0.6.0.
-- CI's sweep of 20,000 seeds has no bills, deadlines or stored turns. Those begin at seed 20,000, and only the simulator's own tests run them.
-- `TestHoldsCapturesAndRefunds` failed once on a starved host, with a clean audit, because one kind of event was never drawn. The cause was not traced.
+- A retry is refused for ever if its first call was handed another step's capture or charge, and its step then replaced that or changed the room.
+- The same holds for a step that captures or adds and then cancels that sale, and for one that holds, releases and then charges in one slot.
+- A turn's dry run does not add up follow-ups. Of refunds of 80 and 250 from 300, the first is sent.
+- A late webhook for a capture by hand is CONFLICT once a step has cancelled the hold.
+
+A retry books again what its step has booked and then cancelled. So it must cancel by the token that it gets, and not by one that it stored in a decision.
 
 ## Design that is not as planned
 
-- Totals and budgets are kept by the fold, and tests hold them equal to the entries. They are not yet read from the entries.
+- Totals and budgets read the balances of which entries are the differences. They [do not add entries up](money-as-parts.md).
 - STEP_DIED and OVERDUE are raised and withdrawn by events, not computed.
 - The MCP proxy does not use stored turns, since MCP shows no turn's bounds.
-- An agent's key can have a task closed and cancelled through a deadline, though `CloseTask` wants an operator for that.
-
-## Not measured
-
-Nothing has been timed since 0.6.0, so what the new rules cost is unknown. The README's figures are those of 0.6.0.
