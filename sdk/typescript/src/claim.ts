@@ -1,6 +1,7 @@
 import { type Codec, decodeReceipt } from "./codec.js";
 import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
+import { getters } from "./getters.js";
 import { integer, MAX_NAME, text } from "./inputs.js";
 import { type Part, partOf } from "./money.js";
 
@@ -93,8 +94,7 @@ export interface Claim<Request = unknown, Receipt = unknown> extends Part {
 export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
   if (!claim?.intent) throw new Error("intentledger: an answer lacks its claim");
   const amount = claim.amountUnknown ? NaN : Number(claim.amount);
-  return {
-    ...partOf(claim.token, amount, claim.part),
+  const fields = {
     token: claim.token,
     task: claim.task,
     step: claim.step,
@@ -103,12 +103,6 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     fence: Number(claim.fence),
     state: v1.ClaimState[claim.state].toLowerCase() as ClaimState,
     provider: claim.provider,
-    get request() {
-      return codec.decode(claim.request);
-    },
-    get receipt() {
-      return decodeReceipt(codec, claim.receipt);
-    },
     payloadsLeftOut: claim.payloadsLeftOut,
     budget: claim.budget,
     accounts: claim.accounts,
@@ -132,7 +126,18 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     follows: claim.follows && { token: claim.follows.token, how: v1.Succession[claim.follows.how].toLowerCase() as "replace" | "swap" | "amend" },
     amended: claim.amended.map((part) => amendedOf(codec, part)),
   };
+  return withPayloads({ codec, claim }, Object.assign(fields, partOf(claim.token, amount, claim.part)));
 }
+
+interface Stored {
+  codec: Codec;
+  claim: v1.Claim;
+}
+
+const withPayloads = getters({
+  request: ({ codec, claim }: Stored) => codec.decode(claim.request),
+  receipt: ({ codec, claim }: Stored) => decodeReceipt(codec, claim.receipt),
+});
 
 function amendedOf(codec: Codec, part: v1.Amended): Amended {
   return {

@@ -3,9 +3,10 @@ import type { Granted } from "./claimer.js";
 import type { Grant, Order } from "./effect.js";
 import { Declined, invalid, isCode, isOfTheNetwork, LedgerError, must } from "./errors.js";
 import { StartUnread } from "./gen/intentledger/v1/ledger_pb.js";
+import { getters } from "./getters.js";
 import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
-import { basisOf } from "./needs.js";
+import { type Basis, basisOf } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
 import { abortable, GRACE_MS, ignore, onAbort, Stop } from "./signals.js";
 
@@ -18,10 +19,32 @@ export function startUnread(kind: ProviderKind | undefined): StartUnread {
   return kind === "idempotent" ? StartUnread.ALWAYS : StartUnread.UNSPECIFIED;
 }
 
-export function orderOf({ purpose, ownAmount, currency, key, sale, paid, held, releasesRest, amended, fence, refunded }: Claim, request?: unknown): Order {
-  const saleReceipt = amended[0]?.receiptLeftOut ? undefined : amended[0]?.receipt;
-  return { purpose, amount: ownAmount, currency, key, sale, paid, held, releasesRest, request, amended, saleReceipt, fence, refunded };
+export function orderOf(claim: Claim, request?: unknown): Order {
+  return { request, fence: claim.fence, ...termsOf(claim) };
 }
+
+function termsOf({ purpose, ownAmount, currency, key, sale, paid, held, releasesRest, amended, refunded }: Claim): Omit<Order, "request" | "fence"> {
+  const saleReceipt = amended[0]?.receiptLeftOut ? undefined : amended[0]?.receipt;
+  return { purpose, amount: ownAmount, currency, key, sale, paid, held, releasesRest, amended, saleReceipt, refunded };
+}
+
+/** What a grant works out or notes only when its call looks. */
+interface Reads {
+  request(): unknown;
+  fence(): number;
+  token(): string;
+  basis: Basis;
+  stop: Stop;
+}
+
+const withReads = getters({
+  request: (reads: Reads) => reads.request(),
+  fence: (reads: Reads) => reads.fence(),
+  token: (reads: Reads) => reads.token(),
+  needs: ({ basis }: Reads) => basis.needs,
+  total: ({ basis }: Reads) => basis.total,
+  signal: ({ stop }: Reads) => stop.native,
+});
 
 /** The SDK's side of the grants for one call. It knows whether the call has read a token. */
 export class GrantState {
@@ -51,36 +74,22 @@ export class GrantState {
   grantFor({ claim, needs, payloads }: Granted): Grant {
     const { token, fence, refunded } = claim;
     const { codec } = this.life.bridge;
-    const readFence = () => ((this.#fenceRead = true), fence);
-    const [kind, stop] = [this.#kind, this.#stop];
-    const take = () => this.#take(token);
-    const basis = basisOf(() => ({ needs, refunded }));
-    return {
-      ...orderOf(claim),
-      get request() {
-        return codec.decode(payloads.request);
-      },
-      get fence() {
-        return readFence();
-      },
-      readToken: () => toBeAwaited(() => this.#read(token)),
-      // eslint-disable-next-line @typescript-eslint/no-deprecated -- This is its definition.
-      get token() {
+    const reads = {
+      request: () => codec.decode(payloads.request),
+      fence: () => ((this.#fenceRead = true), fence),
+      token: () => {
         // `call(args, { token })` reads it before the tool's first line, so the check would make a call that the tool refused.
-        if (kind === "idempotent") throw invalid("at this provider, use `await grant.readToken()` just before sending, in place of grant.token");
-        return take();
+        if (this.#kind === "idempotent") throw invalid("at this provider, use `await grant.readToken()` just before sending, in place of grant.token");
+        return this.#take(token);
       },
-      get needs() {
-        return basis.needs;
-      },
-      get total() {
-        return basis.total;
-      },
-      get signal() {
-        return stop.native;
-      },
+      basis: basisOf(() => ({ needs, refunded })),
+      stop: this.#stop,
+    };
+    const methods: Pick<Grant, "readToken" | "charged"> = {
+      readToken: () => toBeAwaited(() => this.#read(token)),
       charged: (amount) => this.#charge(token, integer("the amount charged", amount, 0n)),
     };
+    return withReads(reads, Object.assign(termsOf(claim), methods));
   }
 
   chargedFor(token: string): bigint | undefined {

@@ -1,6 +1,7 @@
 // How an effect names others: those that it needs, and the one that it follows.
 import { type Claim, type Intent, wireIntent } from "./claim.js";
 import { invalid } from "./errors.js";
+import { getters } from "./getters.js";
 import { text } from "./inputs.js";
 
 /** An effect: its token, its claim, or what `perform` returned for it. */
@@ -41,28 +42,28 @@ export interface Shown {
 }
 
 export function basisOf(shown: () => Shown): Basis {
-  const read = () => {
-    const { needs } = shown();
-    if (needs.every(({ token }) => token)) return needs;
-    throw invalid("observe-only mode cannot show the needs: the ledger has no record of one, or did not answer");
-  };
-  return {
-    get needs() {
-      return read();
-    },
-    get refunded() {
-      return shown().refunded;
-    },
-    get total() {
-      const priced = read().filter(({ amount }) => amount !== 0);
-      const unknown = priced.find(({ amount }) => Number.isNaN(amount));
-      if (unknown) throw invalid(`the needs have no total, because the amount of ${unknown.token} is unknown`);
-      const units = { budgets: priced.map(({ budget }) => budget), currencies: priced.flatMap(({ currency }) => currency || []) };
-      for (const [unit, all] of Object.entries(units)) {
-        const names = [...new Set(all)];
-        if (names.length > 1) throw invalid(`the needs have no total, because they are of the ${unit} ${JSON.stringify(names)}: pay for each with a call of its own`);
-      }
-      return priced.reduce((sum, { amount }) => sum + amount, 0);
-    },
-  };
+  return withBasis(shown, {});
+}
+
+const withBasis = getters({
+  needs: (shown: () => Shown) => needsIn(shown()),
+  refunded: (shown: () => Shown) => shown().refunded,
+  total: (shown: () => Shown) => totalOf(needsIn(shown())),
+});
+
+function needsIn({ needs }: Shown): Shown["needs"] {
+  if (needs.every(({ token }) => token)) return needs;
+  throw invalid("observe-only mode cannot show the needs: the ledger has no record of one, or did not answer");
+}
+
+function totalOf(needs: Shown["needs"]): number {
+  const priced = needs.filter(({ amount }) => amount !== 0);
+  const unknown = priced.find(({ amount }) => Number.isNaN(amount));
+  if (unknown) throw invalid(`the needs have no total, because the amount of ${unknown.token} is unknown`);
+  const units = { budgets: priced.map(({ budget }) => budget), currencies: priced.flatMap(({ currency }) => currency || []) };
+  for (const [unit, all] of Object.entries(units)) {
+    const names = [...new Set(all)];
+    if (names.length > 1) throw invalid(`the needs have no total, because they are of the ${unit} ${JSON.stringify(names)}: pay for each with a call of its own`);
+  }
+  return priced.reduce((sum, { amount }) => sum + amount, 0);
 }
