@@ -25,11 +25,12 @@ export const json: Codec = {
 
 /** JSON.parse and JSON.stringify know no long integers, so these pass through them as strings that begin with this. */
 const LONG = randomUUID();
+const MARKED_LONGS = new RegExp(`"${LONG}([-+.\\de]+)"`, "g");
 const STRINGS_AND_NUMBERS = /"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g;
 
 function toBytes(value: unknown, replacer: typeof canonical): Uint8Array {
   if (value === undefined) return new Uint8Array();
-  return Buffer.from(JSON.stringify(value, replacer).replace(new RegExp(`"${LONG}([-+.\\de]+)"`, "g"), "$1"));
+  return Buffer.from(JSON.stringify(value, replacer).replace(MARKED_LONGS, "$1"));
 }
 
 /** A number may print as an integer that it does not hold, and the other way round. */

@@ -92,7 +92,7 @@ export class Ledger {
    */
   async perform<Receipt>(step: Step, effect: Omit<Effect<Receipt>, "finish">): Promise<Receipt> {
     const life = this.#lifeOf(step);
-    const last: Effect<Receipt> = { ...effect, finish: (receipt) => receipt };
+    const last: Effect<Receipt> = Object.assign({}, effect, { finish: (receipt: Receipt) => receipt });
     const attempt = await this.#begin(life, last);
     if (attempt.done) return attempt.result as Receipt;
     return this.#during(life, attempt, async () => attempt.finish((await attempt.perform(last)).receipt));

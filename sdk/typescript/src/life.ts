@@ -121,7 +121,7 @@ export class Life {
       const sentAt = new Moment();
       this.#fresh = { since: sentAt, ms: freshPartOf(leaseMs) };
       const lease = { id: this.#lease, until: this.#deadline };
-      const sent = { ...request, attemptId: this.#attemptId, waitMs: wait.next() };
+      const sent = { attemptId: this.#attemptId, waitMs: wait.next(), ...request };
       let answer, late;
       try {
         answer = await this.bridge.send("begin", sent, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
@@ -185,7 +185,7 @@ export class Life {
 
   /** Sends an operation of this attempt, as Bridge.send does. */
   async send<M extends Method>(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
-    const answer = await this.bridge.send(method, { ...request, attempt: this.ref } as never, { signal });
+    const answer = await this.bridge.send(method, Object.assign({}, request, { attempt: this.ref }) as never, { signal });
     // A withdrawal in the background may be fenced by the attempt's own finish.
     const byOwnFinish = (this.#finishing > 0 || this.result !== undefined) && method !== "finish" && method !== "commit";
     if (isCode(answer, "fenced") && !byOwnFinish) this.end(answer);

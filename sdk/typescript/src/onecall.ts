@@ -25,7 +25,7 @@ export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | unde
     const plan = planOf(life, effect);
     const { slot } = plan;
     const copy = { claimId: randomUUID(), seq: 1n, follows: slot.follows && { ...slot.follows, seq: 1n }, workerTimeMs: BigInt(Math.floor(Date.now())), traceId };
-    return plan.price ? undefined : { effect, plan, claim: { ...slot, ...copy, strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind) } };
+    return plan.price ? undefined : { effect, plan, claim: Object.assign({ strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind) }, slot, copy) };
   } catch {
     return undefined; // The attempt meets it again, unless the step is done.
   }

@@ -56,7 +56,7 @@ export function planOf({ bridge: { codec }, ref }: Life, effect: Asked): Plan {
   const followUp = isFollowUp(purpose) ? { intent: { kind: intent.kind, subject: intent.subject }, purpose, key } : undefined;
   const changes = followUp ? slot.terms?.of : slot.follows?.token;
   const plan = { intent, changes, followUp, neededIntents: (needs ?? []).filter(isIntent) };
-  const priced = (read: () => Shown) => ({ ...slot, ...priceOf(codec, effect, basisOf(read)) });
+  const priced = (read: () => Shown) => Object.assign(priceOf(codec, effect, basisOf(read)), slot);
   // Whether the price depends on the needs shows only when its function reads them. So that is first tried with none.
   const tried = { readNeeds: false };
   try {
@@ -64,7 +64,7 @@ export function planOf({ bridge: { codec }, ref }: Life, effect: Asked): Plan {
       tried.readNeeds = true;
       throw new Error("intentledger: the needs are not known yet, and this function will be called again");
     });
-    if (!tried.readNeeds) return { ...plan, slot: whole };
+    if (!tried.readNeeds) return { slot: whole, ...plan };
   } catch (error) {
     if (!tried.readNeeds) throw error;
   }

@@ -40,7 +40,7 @@ export class Renewer {
 
   add(order: LeaseOrder, ref: Attempt, ms: number, sentAt: Moment): void {
     if (ms < SHORT_LEASE_MS) this.cluster.hurry(); // There would be little time for a dial once the home has failed.
-    this.#leases.set(order.id, { ...order, ref, ms, confirmedAt: sentAt, tries: Number(sentAt.elapsedMs > ms / 2), dueAt: sentAt.monotonic + renewEvery(ms) });
+    this.#leases.set(order.id, { ref, ms, confirmedAt: sentAt, tries: Number(sentAt.elapsedMs > ms / 2), dueAt: sentAt.monotonic + renewEvery(ms), ...order });
     this.#wakeBy(sentAt.monotonic + renewEvery(ms));
   }
 
