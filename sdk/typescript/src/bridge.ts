@@ -7,6 +7,7 @@ import { ErrorSchema, OpSchema, type Result } from "./gen/intentledger/v1/stream
 import type { Probe } from "./probe.js";
 import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
+import { Table } from "./table.js";
 import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
 
 type OpInit = Extract<NonNullable<MessageInitShape<typeof OpSchema>["request"]>, { case: string }>;
@@ -38,8 +39,8 @@ export class Bridge {
   readonly #port: MessagePort;
   readonly #post: (request: Request) => void;
   readonly #closed = new Stop();
-  readonly #waiting = new Map<number, (reply: Reply) => void>();
-  readonly #fenceWatchers = new Map<number, () => void>();
+  readonly #waiting = new Table<number, (reply: Reply) => void>();
+  readonly #fenceWatchers = new Table<number, () => void>();
   #lastId = 0;
   #holds = 0;
 

@@ -23,6 +23,7 @@ import { record, type RecordOptions, report, type ReportOptions, type ReportOutc
 import { correctByHand, type Correction, settleByHand } from "./settle.js";
 import { abortable } from "./signals.js";
 import { settingsOfStep, type Step } from "./step.js";
+import { Table } from "./table.js";
 import { readTask, type Task, type TaskSettings, wireTask } from "./task.js";
 import { effectOf, foresight, type Tool, valueFor } from "./tool.js";
 import { traced } from "./tracing.js";
@@ -43,7 +44,7 @@ export class Ledger {
   readonly #warn: (message: string) => void;
   readonly #observer: Observer | undefined;
   readonly #current = new AsyncLocalStorage<Attempt | undefined>();
-  readonly #running = new Set<Attempt>();
+  readonly #running = new Table<symbol, Attempt>();
   /** By protected tool, what gives the effect of a call. */
   readonly #effects = new WeakMap<object, (args: never) => unknown>();
   readonly #twins = new Twins();
@@ -284,7 +285,7 @@ export class Ledger {
 
   /** An agent that outlives its attempt, and runs its tools there, may be working for a later one. That must not finish on its apology. */
   #missedByLiveAttempts(task: string): void {
-    for (const { parts: { life, outcomes } } of this.#running) {
+    for (const { parts: { life, outcomes } } of this.#running.values()) {
       if (life.ref.task === task && !life.isOver) outcomes.threwUnplanned(invalid("a protected tool ran in an attempt that had ended: make the agent anew inside each ledger.run"));
     }
   }
@@ -329,8 +330,9 @@ export class Ledger {
 
   /** Runs work as the current attempt, and then releases it. Work that hangs is left behind once the caller has given up. */
   async #during<T>(life: Life, attempt: Attempt, work: () => Promise<T>): Promise<T> {
+    const run = Symbol();
     try {
-      this.#running.add(attempt);
+      this.#running.set(run, attempt);
       life.signal.throwIfAborted();
       return await this.#bridge.holding(abortable(this.#current.run(attempt, work), life.givenUp));
     } catch (error) {
@@ -343,7 +345,7 @@ export class Ledger {
       await this.#bridge.holding(attempt.release());
       throw [...life.halfway.values()].reduce((told, { explain }) => explain(told), reason);
     } finally {
-      this.#running.delete(attempt);
+      this.#running.delete(run);
       await this.#bridge.holding(attempt.release());
     }
   }

@@ -24,7 +24,7 @@ export class Moment {
 export class Stop {
   aborted = false;
   reason: unknown;
-  readonly watchers = new Set<() => void>();
+  readonly watchers = new Set<{ react: () => void }>();
   #native: AbortController | undefined;
 
   get native(): AbortSignal {
@@ -37,7 +37,7 @@ export class Stop {
     if (this.aborted) return;
     this.aborted = true;
     this.reason = reason;
-    for (const react of this.watchers) react();
+    for (const { react } of this.watchers) react();
   }
 
   throwIfAborted(): void {
@@ -62,8 +62,12 @@ export function onAbort(signal: Signal | undefined, react: () => void): () => vo
   if (signal?.aborted) react();
   if (!signal || signal.aborted) return ignore;
   const { watchers } = signal instanceof Stop ? signal : mirrorOf(signal);
-  watchers.add(react);
-  return () => watchers.delete(react);
+  const watcher = { react };
+  watchers.add(watcher);
+  return () => {
+    watcher.react = ignore; // For the reason that Table gives.
+    watchers.delete(watcher);
+  };
 }
 
 /** Makes the controller abort with the signal, until the result is called. */

@@ -4,6 +4,7 @@ import type { LedgerError } from "../errors.js";
 import { Ledger } from "../gen/intentledger/v1/ledger_pb.js";
 import { ErrorSchema, ExchangeRequestSchema, ExchangeResponseSchema, type GetRoutesResponse, type Op, OpSchema, type Result, ResultSchema, Stream } from "../gen/intentledger/v1/stream_pb.js";
 import { now, onAbort, type Signal, Stop, within } from "../signals.js";
+import { Table } from "../table.js";
 import { classify, failureOf, type Http, locate } from "./http.js";
 import { CODES, type Settings } from "./messages.js";
 
@@ -39,7 +40,7 @@ interface Call {
  */
 export class Link {
   readonly #life = new AbortController();
-  readonly #owed = new Map<bigint, Call>();
+  readonly #owed = new Table<bigint, Call>();
   /** The ids in #owed that have not been written yet. Renewals go first. */
   readonly #unsent = { renewals: new Set<bigint>(), others: new Set<bigint>(), large: new Set<bigint>() };
   readonly #largeOut = new Map<bigint, { size: number; until: number }>();

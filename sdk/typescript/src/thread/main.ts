@@ -4,6 +4,7 @@ import { workerData } from "node:worker_threads";
 import { LedgerError } from "../errors.js";
 import type { Result } from "../gen/intentledger/v1/stream_pb.js";
 import { Moment, type Signal, Stop, within } from "../signals.js";
+import { Table } from "../table.js";
 import { Cluster } from "./cluster.js";
 import { batching, type Question, type Reply, type Request, type Start } from "./messages.js";
 import { persist } from "./persist.js";
@@ -17,7 +18,7 @@ const post = batching(port);
 const cluster = new Cluster(settings);
 const renewer = new Renewer(cluster, (lease) => post({ kind: "fenced", lease }));
 post({ kind: "started" });
-const running = new Map<number, Stop>();
+const running = new Table<number, Stop>();
 
 port.on("message", (requests: Request[]) => {
   for (const request of requests) {
