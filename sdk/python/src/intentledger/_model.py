@@ -4,11 +4,11 @@ import time
 from collections.abc import Iterable, Sequence
 from dataclasses import KW_ONLY, dataclass
 from datetime import date, datetime, timedelta
-from functools import cached_property
 from typing import Any, Literal, NamedTuple, cast
 
 from . import _clock
 from ._gen.intentledger.v1 import ledger_pb as pb
+from ._lazy import lazy
 from ._money import HasPart, part_from
 from ._values import decode
 
@@ -167,7 +167,7 @@ class Claim(HasPart):
             raise LookupError(f"the amount of {self.token} is unknown, until a person settles it with one")
         return self._amount
 
-    @cached_property
+    @lazy
     def request(self) -> Any:
         if self.request_unknown:
             raise LookupError(f"{self.token} was imported without its request")
@@ -183,7 +183,7 @@ class Claim(HasPart):
         """The receipt of the call that opened its sale, such as the hold that it captures."""
         return self._amended[0].receipt if self._amended else self.receipt
 
-    @cached_property
+    @lazy
     def receipt(self) -> Any:
         return decode(self.raw_receipt)
 

@@ -1,11 +1,11 @@
 """Getting a grant, and never leaving one behind unused."""
 
 import asyncio
-import secrets
 import time
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Stale, Unavailable, Unresolved
+from .ids import new_id
 from .attempt import UNANSWERED, AttemptState
 from .cluster import R
 from .level import refuse_old_node
@@ -74,7 +74,7 @@ async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.Clai
             # The id outlives refusals, so that a late copy of a refused request is a mere repeat.
             # It changes only if its grant may be among those disowned.
             if disowned != len(a.disowned):
-                member.claim_id = secrets.token_hex(16)
+                member.claim_id = new_id()
             member.worker_time_ms, member.seq = max(int(time.time() * 1000), 1), next(a.seq)
             if member.follows is not None:
                 member.follows.seq = member.seq

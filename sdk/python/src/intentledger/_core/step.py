@@ -3,7 +3,6 @@
 import asyncio
 import copy
 import os
-import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -31,6 +30,7 @@ from ..errors import (
     Unmet,
     Unresolved,
 )
+from .ids import new_id
 from .attempt import UNANSWERED, AttemptState, Step
 from .cluster import Cluster
 from .leases import RENEW_TIMEOUT, Lease
@@ -65,7 +65,7 @@ async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, 
 
 
 async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, step: Step) -> AttemptState:
-    attempt_id, wait = secrets.token_hex(16), Wait(scope, step.lease, step.patience, set())
+    attempt_id, wait = new_id(), Wait(scope, step.lease, step.patience, set())
     asked = payload("input", step.step_input, is_request=True)
     lost, takeover, looked = 0, step.takeover, step.may_fence is None
     claim = _stamped(step.first_claim)
@@ -102,7 +102,7 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
             if now() <= late_from or lost == _MAX_LOST_BEGINS or wait.over():
                 raise
             # That attempt has done nothing. Another may have followed it, which this one must not fence.
-            attempt_id, lost = secrets.token_hex(16), lost + 1
+            attempt_id, lost = new_id(), lost + 1
             continue
         except (Busy, Unresolved) as refusal:  # The second while an effect of the finished step is being cancelled.
             looked, claim = True, None  # Only a step's first attempt gets its claim.
@@ -129,7 +129,7 @@ async def _begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope,
 
 def _stamped(claim: pb.ClaimRequest | None) -> pb.ClaimRequest | None:
     if claim is not None:
-        claim.claim_id, claim.seq, claim.worker_time_ms = secrets.token_hex(16), 1, max(int(time.time() * 1000), 1)
+        claim.claim_id, claim.seq, claim.worker_time_ms = new_id(), 1, max(int(time.time() * 1000), 1)
     return claim
 
 

@@ -6,7 +6,6 @@ is then stored, and all its calls are sent at once. The ledger holds them to the
 """
 
 import asyncio
-import secrets
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
@@ -18,6 +17,7 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
 from ..errors import Drift, Invalid, LedgerError, NotFound, Refused, Undone, Withheld
 from .asks import Ask, same_terms, turn_call
+from .ids import new_id
 from .attempt import AttemptState
 from .briefed import keep_briefed
 from .call import Unsent
@@ -242,7 +242,7 @@ class Turn:
         calls = [(member, call) for member in stored for call in member.turn_calls()]
         for member, call in calls:
             call.end = member.end if member.failed else pb.TurnCallEnd.UNSPECIFIED
-        request = pb.OpenTurnRequest(attempt=a.ref, request_id=secrets.token_hex(16), seen=a.seen, within=within)
+        request = pb.OpenTurnRequest(attempt=a.ref, request_id=new_id(), seen=a.seen, within=within)
         request.calls, request.approval = [call for _, call in calls], self.approval
         wait = a.wait(scope)
         answer = await patiently(a, scope, request, pb.OpenTurnResponse)
