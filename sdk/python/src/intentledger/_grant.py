@@ -13,6 +13,8 @@ from ._model import Amended, Claim
 from ._money import FollowUp, HasPart, part_from
 from .errors import Ended, Invalid, OverBudget
 
+_NO_PART = part_from(None, "", 0)
+
 
 class Grant(HasPart):
     """The right to make one provider call, which must carry `token` as its key or reference.
@@ -35,7 +37,7 @@ class Grant(HasPart):
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._claim: Claim | None = None
-        self.part = part_from(None, "", 0)
+        self.part = _NO_PART
 
     @classmethod
     def _of(cls, answers: Sequence[pb.ClaimResponse], *, needs_token: bool) -> list["Grant"]:

@@ -24,15 +24,17 @@ _PACKAGES_WITH_A_CONTEXT = ("google.adk.", "mcp.", "fastmcp.", "workflows.", "ll
 
 def default_request(tool: Callable[..., Any], signature: inspect.Signature) -> Callable[[Mapping[str, Any]], Any]:
     @cache  # At first use, when the names in postponed annotations are defined.
-    def markers() -> dict[str, list[Any]]:
-        return {name: list(_markers(_resolved(tool, p.annotation))) for name, p in signature.parameters.items()}
+    def parameters() -> tuple[list[str], set[str], set[str]]:
+        every = {name: list(_markers(_resolved(tool, p.annotation))) for name, p in signature.parameters.items()}
+        wanted = {name: found for name, found in every.items() if not any(map(_of_one_run, found))}
+        injected = {name for name, found in wanted.items() if any("InjectedToolArg" in _names(m) for m in found)}
+        # An application may inject the user's id, which a check needs, or its database client.
+        return list(wanted), injected, {name for name, found in wanted.items() if any(map(_may_be_a_client, found))}
 
     def request(arguments: Mapping[str, Any]) -> dict[str, Any]:
-        wanted = {name: found for name, found in markers().items() if not any(map(_of_one_run, found))}
-        # An application may inject the user's id, which a check needs, or its database client.
-        injected = {name for name, found in wanted.items() if any(map(_may_be_a_client, found))}
-        values = {name: _as_stored(arguments[name], found) for name, found in wanted.items()}
-        return {name: value for name, value in values.items() if name not in injected or _storable(value)}
+        wanted, injected, clients = parameters()
+        values = {name: _as_stored(arguments[name]) if name in injected else arguments[name] for name in wanted}
+        return {name: value for name, value in values.items() if name not in clients or _storable(value)}
 
     return request
 
@@ -74,10 +76,9 @@ def _is_a_framework_context(kind: type) -> bool:
     return kind.__name__.endswith("Context") and kind.__module__.startswith(_PACKAGES_WITH_A_CONTEXT)
 
 
-def _as_stored(value: Any, markers: list[Any]) -> Any:
+def _as_stored(value: Any) -> Any:
     """An injected set is stored as a sorted list, since the tool's caller cannot pass one in its place."""
-    is_injected = any("InjectedToolArg" in _names(marker) for marker in markers)
-    return sorted(value, key=repr) if is_injected and isinstance(value, set | frozenset) else value
+    return sorted(value, key=repr) if isinstance(value, set | frozenset) else value
 
 
 def _may_be_a_client(marker: Any) -> bool:

@@ -36,10 +36,11 @@ class Part:
 
 
 def part_from(message: money_pb.Part | None, token: str, total: int) -> Part:
-    m = message or money_pb.Part(paid=total)
-    purpose, amount = (word(m.purpose), m.amount) if m.stated else ("", total)
-    same = {name: getattr(m, name) for name in ("currency", "key", "paid", "held", "releases_rest", "failed")}
-    return Part(cast(Any, purpose), amount, sale=m.sale or token, failed_cancels=m.failed_cancels, **same)
+    if (m := message) is None:
+        return Part("", total, "", "", token, total, 0)
+    purpose, amount = (cast(Any, word(m.purpose)), m.amount) if m.stated else (cast(Any, ""), total)
+    sale = m.sale or token
+    return Part(purpose, amount, m.currency, m.key, sale, m.paid, m.held, m.releases_rest, m.failed, m.failed_cancels)
 
 
 class HasPart:

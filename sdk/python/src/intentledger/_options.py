@@ -155,7 +155,12 @@ def _amount(claim: pb.ClaimRequest, amount: int) -> int:
     return -whole("amount", -amount) if falls else whole("amount", amount)
 
 
+_NO_TERMS = (("purpose", None), ("of", None), ("currency", ""), ("key", ""), ("releases_rest", False), ("net", False))
+
+
 def _terms(options: EffectOptions) -> money_pb.Terms | None:
+    if all(options.get(name, unset) is unset for name, unset in _NO_TERMS):
+        return None
     purpose, of = options.get("purpose"), options.get("of")
     if purpose is not None:
         _check_choice("purpose", purpose, get_args(Purpose))

@@ -19,6 +19,7 @@ from typing import Any
 
 from ._core.makers import Maker
 
+_CONTAINERS, _LEAVES = (dict, list, tuple, Mapping), {str, int, float, bool, type(None)}
 _PLAIN = str, bytes, int, float, enum.Enum, datetime.date, decimal.Decimal, uuid.UUID
 
 
@@ -50,9 +51,9 @@ def held_by(function: Callable[..., Any]) -> list[str]:
 
 def hidden_in(value: Any) -> list[str]:
     """The plain values in a request's models and dataclasses that are no fields, and so are not stored."""
-    if isinstance(value, Mapping | list | tuple):
-        parts = value.values() if isinstance(value, Mapping) else value
-        return [found for part in parts for found in hidden_in(part)]
+    if isinstance(value, _CONTAINERS):
+        parts = value if isinstance(value, (list, tuple)) else value.values()
+        return [found for part in parts if type(part) not in _LEAVES for found in hidden_in(part)]
     fields = getattr(type(value), "model_fields", None) or getattr(type(value), "__dataclass_fields__", None)
     if fields is None:
         return []

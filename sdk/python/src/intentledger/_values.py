@@ -106,7 +106,7 @@ def decode(data: bytes) -> Any:
     if not data:
         return None
     try:
-        text = data.decode("utf-8-sig")
+        text = data.decode().removeprefix("\ufeff")
     except UnicodeDecodeError:
         return data
     try:

@@ -30,8 +30,8 @@ async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, g
         await adopt_inherited(a, scope)
         async with a.drift.claiming(scope, guard, effect) as place:
             answer = await a.drift.asking(scope, place, lambda: _claim_priced(a, scope, effect))
-            follows = Claim(answer.claim).follows if answer.granted else None
-            if follows is not None and follows.how != "replace":
+            follows = answer.claim.follows if answer.granted and answer.claim is not None else None
+            if follows is not None and follows.how != pb.Succession.REPLACE:
                 call_ends.enter_context(a.drift.calling(place))
         performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
         if not performed.differs:
