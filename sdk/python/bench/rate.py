@@ -15,22 +15,25 @@ parser.add_argument("--api", nargs="+", default=["threads", "asyncio"], choices=
 parser.add_argument("--by", default="call", choices=["call", "run"], help="a step of one call, or ledger.run")
 parser.add_argument("--callers", type=int, default=64)
 parser.add_argument("--bytes", type=int, default=256, help="of each request and receipt")
+parser.add_argument("--records", action="store_true", help="a list of small objects, and not one string")
 parser.add_argument("--seconds", type=float, default=3)
 options = parser.parse_args()
 
 hotel = il.Provider("bench-fencing", check=il.checks.fencing(lambda claim: None))
 protected = il.protect(provider=hotel, intent=il.Intent("lodging"))
-PAYLOAD, RUN, numbers = secrets.token_urlsafe(options.bytes)[: options.bytes], secrets.token_hex(8), itertools.count()
+RUN, numbers = secrets.token_hex(8), itertools.count()
+RECORDS = [{"id": n, "guest": secrets.token_urlsafe(12), "rate": 99.5, "late": False} for n in range(options.bytes // 64)]
+PAYLOAD = RECORDS if options.records else secrets.token_urlsafe(options.bytes)[: options.bytes]
 
 
 @protected
-def book(grant: il.Grant, wish: str) -> str:
-    return grant.token + wish
+def book(grant: il.Grant, wish: object) -> list[object]:
+    return [grant.token, wish]
 
 
 @protected
-async def abook(grant: il.Grant, wish: str) -> str:
-    return grant.token + wish
+async def abook(grant: il.Grant, wish: object) -> list[object]:
+    return [grant.token, wish]
 
 
 def with_threads(until: float) -> list[float]:
@@ -43,7 +46,7 @@ def with_threads(until: float) -> list[float]:
                 receipt = ledger.step(task, "hotel").call(book, PAYLOAD)
             else:
                 receipt = ledger.run(task, "hotel", lambda _: book(PAYLOAD))
-            assert receipt.endswith(PAYLOAD)
+            assert receipt[1] == PAYLOAD
             waits.append(time.monotonic() - began)
 
     with il.Ledger() as ledger, ThreadPoolExecutor(options.callers) as pool:
@@ -61,7 +64,7 @@ def with_asyncio(until: float) -> list[float]:
                 receipt = await ledger.step(task, "hotel").call(abook, PAYLOAD)
             else:
                 receipt = await ledger.run(task, "hotel", lambda _: abook(PAYLOAD))
-            assert receipt.endswith(PAYLOAD)
+            assert receipt[1] == PAYLOAD
             waits.append(time.monotonic() - began)
 
     async def callers() -> None:
