@@ -2,7 +2,7 @@ import { ADVICE, data, listing } from "./advice.js";
 import { toolCallOf } from "./agent/call.js";
 import { type Claim, claimOf } from "./claim.js";
 import type { Granted } from "./claimer.js";
-import { decodeReceipt, encode } from "./codec.js";
+import { encode } from "./codec.js";
 import type { Grant } from "./effect.js";
 import { Declined, hasAdvice, invalid, isCode, isControlFlow, LedgerError, messageOf, must } from "./errors.js";
 import { ClaimState } from "./gen/intentledger/v1/ledger_pb.js";
@@ -15,7 +15,7 @@ import type { Resolver } from "./resolver.js";
 import { ignore } from "./signals.js";
 
 /** Gives the step's result, if the commit of this receipt may also finish the step. */
-type LastWord = (receipt: unknown) => Uint8Array | undefined;
+type LastWord = (receipt: Uint8Array) => Uint8Array | undefined;
 
 /** What is left to do for a claim once its call is on record. It gives the committed claim, or throws. */
 type Rest = () => Promise<Claim>;
@@ -123,7 +123,7 @@ export class Caller {
     const { receipt: value, pending } = unwrap(accepted);
     const receipt = encode(codec, "receipt", value);
     // A pending effect may fail before a resent Commit is answered, so its step finishes with a request of its own.
-    const result = pending ? undefined : lastWord?.(decodeReceipt(codec, receipt));
+    const result = pending ? undefined : lastWord?.(receipt);
     const finishing = result && { finish: true, result, seen: this.life.seen, requires: this.life.step.requires };
     const request = { token: granted.claim.token, receipt, amount, pending, ...finishing };
     const answer = this.life.report("commit", request, flight).then(must);

@@ -26,6 +26,7 @@ export const json: Codec = {
 /** JSON.parse and JSON.stringify know no long integers, so these pass through them as strings that begin with this. */
 const LONG = randomUUID();
 const MARKED_LONGS = new RegExp(`"${LONG}([-+.\\de]+)"`, "g");
+const MAY_BE_LONG = /[\d.]{16}/;
 const STRINGS_AND_NUMBERS = /"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g;
 
 function toBytes(value: unknown, replacer: typeof canonical): Uint8Array {
@@ -57,7 +58,7 @@ function parse(bytes: Uint8Array, long: (digits: string) => unknown): unknown {
   try {
     const text = utf8.decode(bytes);
     const value: unknown = JSON.parse(text);
-    if (!/[\d.]{16}/.test(text)) return value;
+    if (!MAY_BE_LONG.test(text)) return value;
     const marked = text.replace(STRINGS_AND_NUMBERS, (token) => (isLong(token) || isLongFraction(token) ? `"${LONG}${token}"` : token));
     return JSON.parse(marked, (_key, part: unknown) => (typeof part === "string" && part.startsWith(LONG) ? long(part.slice(LONG.length)) : part));
   } catch {
@@ -91,11 +92,19 @@ function canonical(_key: string, value: unknown): unknown {
   if (typeof value === "bigint" && !Number.isSafeInteger(Number(value))) return `${LONG}${value}`;
   if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}`);
   // Its digits would be read back as an integer that it does not hold.
-  if (typeof value === "number" && isLong(String(value))) return `${LONG}${value.toExponential()}`;
+  if (typeof value === "number" && Math.abs(value) >= 1e15 && isLong(String(value))) return `${LONG}${value.toExponential()}`;
   if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
-  const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
-  if (kind !== "Object") throw new TypeError(`JSON has no ${kind}`);
-  return Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)));
+  const kind = Object.prototype.toString.call(value);
+  if (kind !== "[object Object]") throw new TypeError(`JSON has no ${kind.slice("[object ".length, -1)}`);
+  // In an ordinary object, a key of that name would set the prototype.
+  const sorted = (Object.hasOwn(value, "__proto__") ? Object.create(null) : {}) as Record<string, unknown>;
+  for (const key of Object.keys(value).sort()) sorted[key] = Reflect.get(value, key);
+  return sorted;
+}
+
+/** Whether a receipt that the codec has just encoded would come out the same if it were read and encoded again. */
+export function readsBackAlike(codec: Codec, receipt: Uint8Array): boolean {
+  return codec === json && !MAY_BE_LONG.test(utf8.decode(receipt));
 }
 
 export function encode(codec: Codec, field: string, value: unknown): Uint8Array {
@@ -125,6 +134,7 @@ function refuseHidden(key: string, value: unknown): unknown {
 }
 
 function hidesData(value: object): boolean {
+  if (Reflect.getPrototypeOf(value) === Object.prototype && Object.values(value).some((field) => typeof field !== "function")) return false;
   const classes: object[] = [];
   for (let kind = Reflect.getPrototypeOf(value); kind && Reflect.getPrototypeOf(kind); kind = Reflect.getPrototypeOf(kind)) classes.push(kind);
   const fields = Object.entries(value).filter(([, field]) => typeof field !== "function");

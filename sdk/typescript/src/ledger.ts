@@ -14,7 +14,7 @@ import { Life } from "./life.js";
 import { type FollowUp, type MoneyEntry, readEntries } from "./money.js";
 import { Observer } from "./observe/observer.js";
 import { StandIn } from "./observe/standin.js";
-import { firstCallOf } from "./onecall.js";
+import { firstCallOf, itsReceipt } from "./onecall.js";
 import { type LedgerOptions, settingsOf } from "./options.js";
 import type { Asked } from "./plan.js";
 import { type AnyProvider, type Finding, kindOf, type Provider, type ProviderKind, wireSettings } from "./provider.js";
@@ -93,7 +93,7 @@ export class Ledger {
    */
   async perform<Receipt>(step: Step, effect: Omit<Effect<Receipt>, "finish">): Promise<Receipt> {
     const life = this.#lifeOf(step);
-    const last: Effect<Receipt> = Object.assign({}, effect, { finish: (receipt: Receipt) => receipt });
+    const last: Effect<Receipt> = Object.assign({}, effect, { finish: itsReceipt });
     const attempt = await this.#begin(life, last);
     if (attempt.done) return attempt.result as Receipt;
     return this.#during(life, attempt, async () => attempt.finish((await attempt.perform(last)).receipt));

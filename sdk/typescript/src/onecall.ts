@@ -18,6 +18,9 @@ export interface FirstCall {
   granted?: ClaimResponse;
 }
 
+/** The `finish` of such a call. */
+export const itsReceipt = (receipt: unknown): unknown => receipt;
+
 /** Undefined if something must come before the claim: a guard, a price, or an error in the effect. */
 export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | undefined, traceId: string): FirstCall | undefined {
   if (effect.before ?? life.observed) return undefined;

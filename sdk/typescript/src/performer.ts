@@ -2,13 +2,14 @@ import { toolCallOf } from "./agent/call.js";
 import { Caller, notPerformed } from "./caller.js";
 import type { Claim, Intent } from "./claim.js";
 import type { Answer, Claimer } from "./claimer.js";
-import { encode } from "./codec.js";
+import { decodeReceipt, encode, readsBackAlike } from "./codec.js";
 import type { Batch, Effect, Grant, Member, Performed } from "./effect.js";
 import { Declined, hasAdvice, invalid, isCode, isForTheModel, LedgerError, must } from "./errors.js";
 import { CallEnd, IfDiffers, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { list, oneOf } from "./inputs.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
+import { itsReceipt } from "./onecall.js";
 import type { Line, Place } from "./line.js";
 import type { Outcomes } from "./outcomes.js";
 import { type Asked, type FollowUpCall, type Plan, planOf, type Slot } from "./plan.js";
@@ -53,7 +54,7 @@ export class Performer {
       halfway = this.#madeRoom(flight);
       // A swap's caller must hear whether the old effect went, so its commit does not finish the step.
       const swaps = answer.claim.follows?.how === "swap" && answer.claim.step === this.life.ref.step;
-      const lastWord = effect.finish && !swaps ? (receipt: unknown) => this.#lastWord(effect, receipt as R) : undefined;
+      const lastWord = effect.finish && !swaps ? (receipt: Uint8Array) => this.#lastWord(effect, receipt) : undefined;
       const held = answer.granted ? await this.#caller.call(flight, answer, kind, (grant) => effect.call(grant), lastWord) : answer.claim;
       if (swaps) await this.#awaitSwap(flight, held.follows?.token ?? "", (halfway = afterSwapping(held)));
       return this.#performed(answer, held, plan.followUp);
@@ -205,10 +206,12 @@ export class Performer {
   }
 
   /** The step's result, if the commit may also finish the step. */
-  #lastWord<R>({ finish }: Effect<R>, receipt: R): Uint8Array | undefined {
+  #lastWord<R>({ finish }: Effect<R>, receipt: Uint8Array): Uint8Array | undefined {
     if (!finish || this.outcomes.anyFailed || !this.life.alone || this.journal.unsent.length > 0) return undefined;
+    const { codec } = this.life.bridge;
+    if (finish === itsReceipt && readsBackAlike(codec, receipt)) return receipt;
     try {
-      return encode(this.life.bridge.codec, "result", finish(receipt));
+      return encode(codec, "result", finish(decodeReceipt(codec, receipt) as R));
     } catch {
       return undefined; // A bad result must not cost the commit. The step finishes in the usual way.
     }

@@ -35,10 +35,14 @@ class OneCall(NamedTuple):
         return options if self.effect.price else cast(StepOptions, {**options, "first_claim": self.effect.request})
 
     def make(self, attempt: "Attempt") -> Any:
-        return self.answer(attempt._perform_planned(self.effect, self.send))
+        return self._result(attempt, attempt._perform_planned(self.effect, self.send))
 
     async def amake(self, attempt: "AsyncAttempt") -> Any:
-        return self.answer(await attempt._perform_planned(self.effect, self.send))
+        return self._result(attempt, await attempt._perform_planned(self.effect, self.send))
+
+    def _result(self, attempt: "Attempt | AsyncAttempt", performed: Performed) -> Any:
+        """What to finish the step with. If the commit has finished it, that is ignored, so nothing is decoded."""
+        return self.answer(performed) if attempt._state.result is None else None
 
 
 def last_effect(task: str, step: str, intent: Intent, send: Callable[..., Any], options: EffectOptions) -> Effect:

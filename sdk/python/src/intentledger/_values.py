@@ -121,7 +121,8 @@ def _finite(text: str) -> float | decimal.Decimal:
     """A fraction that no float holds keeps its digits, so that a check does not send a rounded one."""
     if not math.isfinite(number := float(text)):
         raise ValueError(f"{text} is not a finite number")
-    return number if decimal.Decimal(repr(number)) == decimal.Decimal(text) else decimal.Decimal(text)
+    shown = repr(number)
+    return number if shown == text or decimal.Decimal(shown) == decimal.Decimal(text) else decimal.Decimal(text)
 
 
 def _restore(value: dict[str, Any]) -> Any:
