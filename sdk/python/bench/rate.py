@@ -22,7 +22,9 @@ options = parser.parse_args()
 hotel = il.Provider("bench-fencing", check=il.checks.fencing(lambda claim: None))
 protected = il.protect(provider=hotel, intent=il.Intent("lodging"))
 RUN, numbers = secrets.token_hex(8), itertools.count()
-RECORDS = [{"id": n, "guest": secrets.token_urlsafe(12), "rate": 99.5, "late": False} for n in range(options.bytes // 64)]
+RECORDS = [
+    {"id": n, "guest": secrets.token_urlsafe(12), "rate": 99.5, "late": False} for n in range(options.bytes // 64)
+]
 PAYLOAD = RECORDS if options.records else secrets.token_urlsafe(options.bytes)[: options.bytes]
 
 

@@ -5,9 +5,9 @@ import time
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Stale, Unavailable, Unresolved
-from .ids import new_id
 from .attempt import UNANSWERED, AttemptState
 from .cluster import R
+from .ids import new_id
 from .level import refuse_old_node
 from .resolve import clear
 from .scope import GRACE, Scope, spawn

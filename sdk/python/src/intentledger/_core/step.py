@@ -30,9 +30,9 @@ from ..errors import (
     Unmet,
     Unresolved,
 )
-from .ids import new_id
 from .attempt import UNANSWERED, AttemptState, Step
 from .cluster import Cluster
+from .ids import new_id
 from .leases import RENEW_TIMEOUT, Lease
 from .level import refuse_old_node
 from .link import TICK

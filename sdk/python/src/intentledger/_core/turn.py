@@ -17,12 +17,12 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
 from ..errors import Drift, Invalid, LedgerError, NotFound, Refused, Undone, Withheld
 from .asks import Ask, same_terms, turn_call
-from .ids import new_id
 from .attempt import AttemptState
 from .briefed import keep_briefed
 from .call import Unsent
 from .claim import patiently
 from .cluster import error_of
+from .ids import new_id
 from .resolve import adopt_inherited
 from .scope import Scope, spawn
 from .wait import MIN_ROUND
