@@ -50,6 +50,13 @@ func (s *oldStore) reportErasure(name string, tasks int, next func() int) {
 		batch.Put(key, []byte{TombstoneTag})
 		check(s, group.Write(batch, Mark{}))
 	}
+	// The compactions that the tombstones and the filling have left are not the erasure's.
+	check(s, s.disk.State.Flush())
+	for quiet := 0; quiet < 10; time.Sleep(10 * time.Millisecond) {
+		if quiet++; s.disk.State.files.db.Metrics().Compact.NumInProgress > 0 {
+			quiet = 0
+		}
+	}
 	cpuBefore, writtenBefore, _ := usage()
 	for erased := s.disk.State.Erasure.Begin(0); !erased(); {
 		time.Sleep(10 * time.Millisecond)
