@@ -108,3 +108,18 @@ the tombstone never met the large old one with the payloads.
 I weighed keeping a debt in the manifest, as the nodes do in their state. That is a new field, knows nothing of folders that are already there, and would
 rewrite a first backup that merely has tombstones. The backup instead reads the folder, and rewrites all of it if any reader passed over hidden changes. That needs no
 state, and costs a single run one more read of the folder. A follower pauses one second for every 2 MiB between two looks, which is the nodes' pace. Neither cost was measured on a large folder.
+
+## By time
+
+With 20 million tasks and 6,000 effects/s, the 24 rests left a backup 5.4 MB/s. The log held under four minutes, so a nightly run compared every task. And a run with nothing new took 68 s, to check its folder.
+[History files](history-files.md) would have made the scan worse: in the order of hashes, each task is a seek.
+
+**A node now sends its files in order,** and the command sorts them. Each write to a file begins with the last entry of the log that it may show, so a node sends only the writes after the backup's position. That position is
+an index, and so is good at any replica. A tombstone leaves a note in the file for this. Notes go once most of their file is erased, and a backup from before that is compared as of old.
+
+**The comparison also proved that the cluster had lost nothing.** Without it I needed another proof. The store now keeps each leader's stamp, with the index of its last entry. A leader never changes its own log, so a store that has the backup's stamp
+up to the backup's index has the backup's history. Any doubt falls back to the comparison.
+
+**The check of the folder is shared between runs,** by partition, so that each is read once a week. Every run still opens each file and checks its index. A manifest also says which files have tombstones, so a run without any reads nothing to find that out.
+
+Left: a run that brings a tombstone still rewrites the whole folder, which is sorted by hash. That costs the backup's machine, and not the cluster. A change of leader starts that partition's copy again.

@@ -35,4 +35,4 @@ two releases: a limit on pulls, and a guard against repeats. Mending and the bac
 
 ## What is left
 
-A snapshot still starts again in a new term, and a page that a node forwards over a slow link shows no progress to the command. Its patience then doubles, up to 30 s.
+A snapshot now [outlasts an election](history-files.md#the-parts). A page that a node forwards over a slow link shows no progress to the command. Its patience then doubles, up to 30 s.

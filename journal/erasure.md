@@ -1,5 +1,7 @@
 # Erasure
 
+This is how format 2 was erased. Under load its rounds never ended; [history-files.md](history-files.md) has what took their place.
+
 A task was tombstoned and its nodes restarted, and its passport number was still in all three logs, with no space freed. There were more places than the log:
 
 - Spare segments, and the bytes beyond the end of a segment that was made from one.

@@ -73,6 +73,8 @@ With tasks of 5.6 KB, the kernel's writes were about a third, and copies a quart
 
 ## Histories in segments: measured, and not chosen
 
+They were [built later](history-files.md), for the cost of upkeep.
+
 A prototype kept histories in append-only files, with pointers in Pebble. Its task cost 5 to 7 µs, against 15 to 19 as a row, and the pointers alone grew to 9 to 12 µs by 80 million tasks.
 It found no gain in huge pages, larger memtables, or direct writes of blob files.
 
