@@ -213,7 +213,7 @@ func (*SetFeedResponse) Descriptor() ([]byte, []int) {
 // A namespace's setting, as the directory and a backup hold it.
 type StoredFeed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"` // For its index: "index:" and the namespace.
 	KeepMs        uint64                 `protobuf:"varint,2,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // Rises with each change.
 	unknownFields protoimpl.UnknownFields

@@ -2272,7 +2272,7 @@ var File_intentledger_v1_review_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1eintentledger/v1/accounts.proto\x1a\x1bintentledger/v1/calls.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1fintentledger/v1/retention.proto\")\n" +
+	"\x1cintentledger/v1/review.proto\x12\x0fintentledger.v1\x1a\x1eintentledger/v1/accounts.proto\x1a\x1bintentledger/v1/calls.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/search.proto\")\n" +
 	"\x13DescribeTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\"\xdb\x01\n" +
 	"\x14DescribeTaskResponse\x12\x14\n" +
@@ -2498,7 +2498,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rWAIT_DISPUTED\x10\x0e\x12\x10\n" +
 	"\fWAIT_PENDING\x10\x0f\x12\x13\n" +
 	"\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n" +
-	"\x0eWAIT_LOOSE_END\x10\x112\xe9\r\n" +
+	"\x0eWAIT_LOOSE_END\x10\x112\xf4\x0f\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +
 	"\n" +
@@ -2509,7 +2509,10 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\tListTasks\x12!.intentledger.v1.ListTasksRequest\x1a\".intentledger.v1.ListTasksResponse\x12O\n" +
 	"\bReadFeed\x12 .intentledger.v1.ReadFeedRequest\x1a!.intentledger.v1.ReadFeedResponse\x12L\n" +
 	"\aSetFeed\x12\x1f.intentledger.v1.SetFeedRequest\x1a .intentledger.v1.SetFeedResponse\x12R\n" +
-	"\tListCalls\x12!.intentledger.v1.ListCallsRequest\x1a\".intentledger.v1.ListCallsResponse\x12^\n" +
+	"\tListCalls\x12!.intentledger.v1.ListCallsRequest\x1a\".intentledger.v1.ListCallsResponse\x12[\n" +
+	"\fSearchClaims\x12$.intentledger.v1.SearchClaimsRequest\x1a%.intentledger.v1.SearchClaimsResponse\x12O\n" +
+	"\bSetIndex\x12 .intentledger.v1.SetIndexRequest\x1a!.intentledger.v1.SetIndexResponse\x12[\n" +
+	"\fListSpending\x12$.intentledger.v1.ListSpendingRequest\x1a%.intentledger.v1.ListSpendingResponse\x12^\n" +
 	"\rListProviders\x12%.intentledger.v1.ListProvidersRequest\x1a&.intentledger.v1.ListProvidersResponse\x12R\n" +
 	"\tCloseTask\x12!.intentledger.v1.CloseTaskRequest\x1a\".intentledger.v1.CloseTaskResponse\x12I\n" +
 	"\x06Import\x12\x1e.intentledger.v1.ImportRequest\x1a\x1f.intentledger.v1.ImportResponse\x12[\n" +
@@ -2581,23 +2584,29 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*ReadFeedRequest)(nil),          // 39: intentledger.v1.ReadFeedRequest
 	(*SetFeedRequest)(nil),           // 40: intentledger.v1.SetFeedRequest
 	(*ListCallsRequest)(nil),         // 41: intentledger.v1.ListCallsRequest
-	(*GetRetentionRequest)(nil),      // 42: intentledger.v1.GetRetentionRequest
-	(*PreviewRetentionRequest)(nil),  // 43: intentledger.v1.PreviewRetentionRequest
-	(*SetRetentionRequest)(nil),      // 44: intentledger.v1.SetRetentionRequest
-	(*SetAccountRequest)(nil),        // 45: intentledger.v1.SetAccountRequest
-	(*GetAccountRequest)(nil),        // 46: intentledger.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),      // 47: intentledger.v1.ListAccountsRequest
-	(*GetSlotsRequest)(nil),          // 48: intentledger.v1.GetSlotsRequest
-	(*ReadFeedResponse)(nil),         // 49: intentledger.v1.ReadFeedResponse
-	(*SetFeedResponse)(nil),          // 50: intentledger.v1.SetFeedResponse
-	(*ListCallsResponse)(nil),        // 51: intentledger.v1.ListCallsResponse
-	(*GetRetentionResponse)(nil),     // 52: intentledger.v1.GetRetentionResponse
-	(*PreviewRetentionResponse)(nil), // 53: intentledger.v1.PreviewRetentionResponse
-	(*SetRetentionResponse)(nil),     // 54: intentledger.v1.SetRetentionResponse
-	(*SetAccountResponse)(nil),       // 55: intentledger.v1.SetAccountResponse
-	(*GetAccountResponse)(nil),       // 56: intentledger.v1.GetAccountResponse
-	(*ListAccountsResponse)(nil),     // 57: intentledger.v1.ListAccountsResponse
-	(*GetSlotsResponse)(nil),         // 58: intentledger.v1.GetSlotsResponse
+	(*SearchClaimsRequest)(nil),      // 42: intentledger.v1.SearchClaimsRequest
+	(*SetIndexRequest)(nil),          // 43: intentledger.v1.SetIndexRequest
+	(*ListSpendingRequest)(nil),      // 44: intentledger.v1.ListSpendingRequest
+	(*GetRetentionRequest)(nil),      // 45: intentledger.v1.GetRetentionRequest
+	(*PreviewRetentionRequest)(nil),  // 46: intentledger.v1.PreviewRetentionRequest
+	(*SetRetentionRequest)(nil),      // 47: intentledger.v1.SetRetentionRequest
+	(*SetAccountRequest)(nil),        // 48: intentledger.v1.SetAccountRequest
+	(*GetAccountRequest)(nil),        // 49: intentledger.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),      // 50: intentledger.v1.ListAccountsRequest
+	(*GetSlotsRequest)(nil),          // 51: intentledger.v1.GetSlotsRequest
+	(*ReadFeedResponse)(nil),         // 52: intentledger.v1.ReadFeedResponse
+	(*SetFeedResponse)(nil),          // 53: intentledger.v1.SetFeedResponse
+	(*ListCallsResponse)(nil),        // 54: intentledger.v1.ListCallsResponse
+	(*SearchClaimsResponse)(nil),     // 55: intentledger.v1.SearchClaimsResponse
+	(*SetIndexResponse)(nil),         // 56: intentledger.v1.SetIndexResponse
+	(*ListSpendingResponse)(nil),     // 57: intentledger.v1.ListSpendingResponse
+	(*GetRetentionResponse)(nil),     // 58: intentledger.v1.GetRetentionResponse
+	(*PreviewRetentionResponse)(nil), // 59: intentledger.v1.PreviewRetentionResponse
+	(*SetRetentionResponse)(nil),     // 60: intentledger.v1.SetRetentionResponse
+	(*SetAccountResponse)(nil),       // 61: intentledger.v1.SetAccountResponse
+	(*GetAccountResponse)(nil),       // 62: intentledger.v1.GetAccountResponse
+	(*ListAccountsResponse)(nil),     // 63: intentledger.v1.ListAccountsResponse
+	(*GetSlotsResponse)(nil),         // 64: intentledger.v1.GetSlotsResponse
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	23, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
@@ -2634,39 +2643,45 @@ var file_intentledger_v1_review_proto_depIdxs = []int32{
 	39, // 31: intentledger.v1.Review.ReadFeed:input_type -> intentledger.v1.ReadFeedRequest
 	40, // 32: intentledger.v1.Review.SetFeed:input_type -> intentledger.v1.SetFeedRequest
 	41, // 33: intentledger.v1.Review.ListCalls:input_type -> intentledger.v1.ListCallsRequest
-	19, // 34: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	21, // 35: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	24, // 36: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
-	26, // 37: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
-	42, // 38: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
-	43, // 39: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
-	44, // 40: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
-	45, // 41: intentledger.v1.Review.SetAccount:input_type -> intentledger.v1.SetAccountRequest
-	46, // 42: intentledger.v1.Review.GetAccount:input_type -> intentledger.v1.GetAccountRequest
-	47, // 43: intentledger.v1.Review.ListAccounts:input_type -> intentledger.v1.ListAccountsRequest
-	48, // 44: intentledger.v1.Review.GetSlots:input_type -> intentledger.v1.GetSlotsRequest
-	4,  // 45: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 46: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 47: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 48: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
-	15, // 49: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
-	17, // 50: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
-	49, // 51: intentledger.v1.Review.ReadFeed:output_type -> intentledger.v1.ReadFeedResponse
-	50, // 52: intentledger.v1.Review.SetFeed:output_type -> intentledger.v1.SetFeedResponse
-	51, // 53: intentledger.v1.Review.ListCalls:output_type -> intentledger.v1.ListCallsResponse
-	20, // 54: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	22, // 55: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	25, // 56: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	27, // 57: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
-	52, // 58: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
-	53, // 59: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
-	54, // 60: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
-	55, // 61: intentledger.v1.Review.SetAccount:output_type -> intentledger.v1.SetAccountResponse
-	56, // 62: intentledger.v1.Review.GetAccount:output_type -> intentledger.v1.GetAccountResponse
-	57, // 63: intentledger.v1.Review.ListAccounts:output_type -> intentledger.v1.ListAccountsResponse
-	58, // 64: intentledger.v1.Review.GetSlots:output_type -> intentledger.v1.GetSlotsResponse
-	45, // [45:65] is the sub-list for method output_type
-	25, // [25:45] is the sub-list for method input_type
+	42, // 34: intentledger.v1.Review.SearchClaims:input_type -> intentledger.v1.SearchClaimsRequest
+	43, // 35: intentledger.v1.Review.SetIndex:input_type -> intentledger.v1.SetIndexRequest
+	44, // 36: intentledger.v1.Review.ListSpending:input_type -> intentledger.v1.ListSpendingRequest
+	19, // 37: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	21, // 38: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	24, // 39: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	26, // 40: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
+	45, // 41: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
+	46, // 42: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
+	47, // 43: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
+	48, // 44: intentledger.v1.Review.SetAccount:input_type -> intentledger.v1.SetAccountRequest
+	49, // 45: intentledger.v1.Review.GetAccount:input_type -> intentledger.v1.GetAccountRequest
+	50, // 46: intentledger.v1.Review.ListAccounts:input_type -> intentledger.v1.ListAccountsRequest
+	51, // 47: intentledger.v1.Review.GetSlots:input_type -> intentledger.v1.GetSlotsRequest
+	4,  // 48: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 49: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 50: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 51: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
+	15, // 52: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
+	17, // 53: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
+	52, // 54: intentledger.v1.Review.ReadFeed:output_type -> intentledger.v1.ReadFeedResponse
+	53, // 55: intentledger.v1.Review.SetFeed:output_type -> intentledger.v1.SetFeedResponse
+	54, // 56: intentledger.v1.Review.ListCalls:output_type -> intentledger.v1.ListCallsResponse
+	55, // 57: intentledger.v1.Review.SearchClaims:output_type -> intentledger.v1.SearchClaimsResponse
+	56, // 58: intentledger.v1.Review.SetIndex:output_type -> intentledger.v1.SetIndexResponse
+	57, // 59: intentledger.v1.Review.ListSpending:output_type -> intentledger.v1.ListSpendingResponse
+	20, // 60: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	22, // 61: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	25, // 62: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	27, // 63: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	58, // 64: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
+	59, // 65: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
+	60, // 66: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
+	61, // 67: intentledger.v1.Review.SetAccount:output_type -> intentledger.v1.SetAccountResponse
+	62, // 68: intentledger.v1.Review.GetAccount:output_type -> intentledger.v1.GetAccountResponse
+	63, // 69: intentledger.v1.Review.ListAccounts:output_type -> intentledger.v1.ListAccountsResponse
+	64, // 70: intentledger.v1.Review.GetSlots:output_type -> intentledger.v1.GetSlotsResponse
+	48, // [48:71] is the sub-list for method output_type
+	25, // [25:48] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2683,6 +2698,7 @@ func file_intentledger_v1_review_proto_init() {
 	file_intentledger_v1_ledger_proto_init()
 	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_retention_proto_init()
+	file_intentledger_v1_search_proto_init()
 	file_intentledger_v1_review_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

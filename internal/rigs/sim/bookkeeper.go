@@ -87,7 +87,7 @@ func (a *actor) auditBooks() {
 				wrong = cmp.Or(wrong, a.compareBooks(t.Key().Name))
 			}
 		}
-		if wrong == "" {
+		if wrong = cmp.Or(wrong, a.compareSpending()); wrong == "" {
 			return
 		}
 		if tries == 3 {
@@ -129,6 +129,9 @@ func (a *actor) compareBooks(task string) (wrong string) {
 		if copied.State != c.State || e != nil && !copied.EqualVT(&v1.Claim{State: c.State, Amount: c.Amount, Pending: c.Pending, LooseEnds: c.LooseEnds}) {
 			return sprintf("%v, with the loose ends %v, is by the feed %v", c, c.LooseEnds, e)
 		}
+	}
+	if len(claims) > 0 {
+		a.auditSearch(pick(a.dice, claims...))
 	}
 	return ""
 }

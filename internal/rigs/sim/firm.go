@@ -77,6 +77,7 @@ func (w *world) startClients() {
 	if hasKeys(w.result.Seed) {
 		w.employ("intruder", (*actor).intrude)
 		w.employ("bookkeeper", (*actor).keepBooks)
+		w.employ("help desk", (*actor).switchIndex)
 	}
 	w.spawn("reader", (*actor).read)
 	if w.closes {

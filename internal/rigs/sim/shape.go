@@ -119,7 +119,7 @@ func (w *world) drawTuning() node.Tuning {
 		Replica:        replica.Tuning{MessageBytes: pick(w.dice, 1, 400, 0), PageBytes: pick(w.dice, 200, 2000, 0)},
 		Ledger: &ledger.Tuning{
 			FirstSummaryFacts: 1 + w.IntN(30), NextSummaryFacts: 1 + w.IntN(10), SummaryBytes: 2000,
-			RecentBytes: w.IntN(500), ChunkBytes: 64 + w.IntN(500),
+			RecentBytes: w.IntN(500), ChunkBytes: 64 + w.IntN(500), IndexBatches: 3,
 		},
 	}
 }

@@ -33,6 +33,7 @@ type Claim = {
   receipt?: string;
   budget?: string;
   amount?: string;
+  claimedAtMs?: string;
   searchOnly?: boolean;
   traceId?: string;
   pending?: boolean;
@@ -114,6 +115,10 @@ type Account = { name: string; limit?: string; currency: string; period?: string
 type SlotHolder = { task: string; from?: string; to?: string };
 type AccountRule = { provider?: string; kind?: string; account?: string; exclusive?: boolean };
 
+type Moved = { provider: string; currency?: string; paid?: string; held?: string; refunded?: string };
+type Spending = Moved & { entries?: string; duplicatesPrevented?: string };
+type SpentEntry = Moved & { atMs: string; task: string; token: string; part?: string; intentKind: string; purpose?: string; actor?: string };
+
 type Responses = {
   "Admin/ListAudit": { records?: { atMs: string; actor: string; namespace: string; kind: string; subject: string; change: string }[] };
   "Admin/ListKeys": { keys?: { namespace: string }[] };
@@ -130,6 +135,8 @@ type Responses = {
   "Review/FenceAttempt": object;
   "Review/GetHistory": { events?: TaskEvent[]; nextCursor?: string };
   "Review/ListAccounts": { accounts?: Account[]; nextAfter?: string; overlaps?: { holders: SlotHolder[] }[]; unreached?: number[] };
+  "Review/SearchClaims": { claims?: Claim[]; nextCursor?: string; unreached?: number[] };
+  "Review/ListSpending": { totals?: Spending[]; entries?: SpentEntry[]; nextCursor?: string; unreached?: number[] };
   "Review/SetAccount": { account: Account };
   "Review/ListProviders": { providers?: Provider[]; accountRules?: AccountRule[] };
   "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string; younger?: string };

@@ -10,7 +10,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// MaxFeeds bounds the namespaces that have ever had a feed. Each change of the directory repeats them all.
+// MaxFeeds bounds the feeds and indexes that there have ever been. Each change of the directory repeats them all.
 const MaxFeeds = 1000
 
 // FeedOf is nil for a namespace that never had one.
@@ -28,9 +28,13 @@ func (d draft) setFeed(asked *v1.StoredFeed) *v1.Result {
 	case current.GetKeepMs() == asked.KeepMs:
 		return nil
 	case current == nil && len(d.Feeds) >= MaxFeeds:
-		return wire.Errorf(connect.CodeInvalidArgument, "keep_ms: %d namespaces have a feed already, which is the limit", MaxFeeds)
+		return wire.Errorf(connect.CodeInvalidArgument, "keep_ms: the cluster has %d feeds and indexes already, which is the limit", MaxFeeds)
 	}
-	d.audit(v1.AuditKind_AUDIT_KIND_FEED, asked.Namespace, asked.Namespace, fmt.Sprintf("keep_ms from %d to %d", current.GetKeepMs(), asked.KeepMs))
+	if indexed := wire.IndexedNamespace(asked.Namespace); indexed != "" {
+		d.audit(v1.AuditKind_AUDIT_KIND_FEED, indexed, "index", fmt.Sprintf("on from %v to %v", asked.KeepMs == 0, asked.KeepMs != 0))
+	} else {
+		d.audit(v1.AuditKind_AUDIT_KIND_FEED, asked.Namespace, asked.Namespace, fmt.Sprintf("keep_ms from %d to %d", current.GetKeepMs(), asked.KeepMs))
+	}
 	asked.Version = d.Version + 1
 	d.mergeFeed(asked)
 	return nil

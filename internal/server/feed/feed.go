@@ -6,6 +6,8 @@
 //
 //	'p' | 0xff | namespace                             ->  wire.FeedHead
 //	'f' | namespace | 0 | number: 8 bytes, big-endian  ->  wire.FeedBatch
+//
+// An index of package search is a feed too. Its batches hold postings, and it has further records under RecordPrefix.
 package feed
 
 import (
@@ -28,11 +30,15 @@ func batchKey(namespace string, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(append(key, namespace...), 0), number)
 }
 
+// RecordPrefix begins the keys of a feed's other records.
+func RecordPrefix(name string) []byte { return append(append([]byte{batchPrefix}, name...), 1) }
+
 // Feeds are those of one replica.
 type Feeds struct {
 	all         []*Feed // In a fixed order, so that a simulation repeats.
 	byNamespace map[string]*Feed
-	gathering   []*Feed // Those that may have events for the entry that is being judged.
+	indexes     map[string]*Feed // By the namespace that they index.
+	gathering   []*Feed          // Those that may have events for the entry that is being judged.
 }
 
 // A Feed is one namespace's, in one partition. On a leader it runs ahead of the commit.
@@ -40,10 +46,13 @@ type Feed struct {
 	head *wire.FeedHead // Never changed in place.
 	// The heads of the save that began last, and of the store. Either is nil at first.
 	saving, saved *wire.FeedHead
-	recent        [][]byte    // The last batches, which the store may lack.
-	given         int         // How many of them are in the save that began last.
-	drops         [][2]uint64 // The first and last numbers of runs that the store has yet to delete.
-	events        []byte      // Of the entry that is being judged.
+	recent        [][]byte           // The last batches, which the store may lack.
+	given         int                // How many of them are in the save that began last.
+	drops         [][2]uint64        // The first and last numbers of runs that the store has yet to delete.
+	records       []*wire.FeedRecord // That the store has yet to be given.
+	wiped         bool               // The store has yet to erase all earlier ones.
+	hasErasure    bool               // In events.
+	events        []byte             // Of the entry that is being judged.
 }
 
 // Load takes a head from the store.
@@ -61,12 +70,15 @@ func (fs *Feeds) All() []*Feed { return fs.all }
 
 func (fs *Feeds) open(namespace string) *Feed {
 	if fs.byNamespace == nil {
-		fs.byNamespace = map[string]*Feed{}
+		fs.byNamespace, fs.indexes = map[string]*Feed{}, map[string]*Feed{}
 	}
 	f := fs.byNamespace[namespace]
 	if f == nil {
 		f = &Feed{head: &wire.FeedHead{Namespace: namespace}}
 		fs.all, fs.byNamespace[namespace] = append(fs.all, f), f
+		if indexed := wire.IndexedNamespace(namespace); indexed != "" {
+			fs.indexes[indexed] = f
+		}
 	}
 	return f
 }
@@ -79,12 +91,28 @@ func (fs *Feeds) On(namespace string) *Feed {
 	return nil
 }
 
+// Index is nil unless a namespace's index is on.
+func (fs *Feeds) Index(namespace string) *Feed {
+	if f := fs.indexes[namespace]; f != nil && f.head.Index != nil {
+		return f
+	}
+	return nil
+}
+
 // Batch is a ledger.Env's.
 func (fs *Feeds) Batch(namespace string) *[]byte {
 	f := fs.On(namespace)
 	if f == nil {
 		return nil
 	}
+	return fs.Gather(f)
+}
+
+// NoteErasure says that an index's next batch has one.
+func (f *Feed) NoteErasure() { f.hasErasure = true }
+
+// Gather returns the batch of the entry that is being judged.
+func (fs *Feeds) Gather(f *Feed) *[]byte {
 	if len(f.events) == 0 {
 		fs.gathering = append(fs.gathering, f)
 	}
@@ -92,16 +120,29 @@ func (fs *Feeds) Batch(namespace string) *[]byte {
 }
 
 // Seal ends the batches of an entry, and adds them to its items.
-func (fs *Feeds) Seal(items [][]byte) [][]byte {
+func (fs *Feeds) Seal(items [][]byte, unixMs int64) [][]byte {
 	for _, f := range fs.gathering {
 		if len(f.events) > 0 {
-			head := f.head.CloneVT()
-			head.Last++
+			head := f.seal(unixMs)
 			items, f.events = fs.log(items, &wire.FeedChange{Head: head, Batch: slices.Clone(f.events)}), f.events[:0]
 		}
 	}
 	fs.gathering = fs.gathering[:0]
 	return items
+}
+
+func (f *Feed) seal(unixMs int64) *wire.FeedHead {
+	head := f.head.CloneVT()
+	head.Last, head.HighMs = head.Last+1, max(head.HighMs, unixMs)
+	if head.Index == nil {
+		end := wire.FeedBatch{HighMs: head.HighMs}
+		f.events = wire.Append(f.events, &end, end.SizeVT())
+		return head
+	}
+	if head.Index.UnsortedBytes += uint64(len(f.events)); f.hasErasure {
+		head.Index.ErasedIn, f.hasErasure = head.Last, false
+	}
+	return head
 }
 
 func (fs *Feeds) log(items [][]byte, change *wire.FeedChange) [][]byte {
@@ -124,7 +165,10 @@ func (fs *Feeds) Fold(items [][]byte) error {
 
 func (fs *Feeds) take(change *wire.FeedChange) {
 	f := fs.open(change.Head.GetNamespace())
-	f.head = change.Head
+	if wire.IndexedNamespace(f.head.Namespace) != "" && change.Head.Index == nil {
+		f.records, f.wiped = nil, true
+	}
+	f.head, f.records = change.Head, append(f.records, change.Records...)
 	if len(change.Batch) > 0 {
 		f.recent = append(f.recent, change.Batch)
 	}
@@ -152,8 +196,26 @@ func (fs *Feeds) Save(w ledger.Writer) {
 				w.Delete(batchKey(namespace, number))
 			}
 		}
+		f.saveRecords(w)
 		f.saving, f.drops = f.head, nil
 	}
+}
+
+func (f *Feed) saveRecords(w ledger.Writer) {
+	if prefix := RecordPrefix(f.head.Namespace); f.wiped {
+		w.Erase(prefix, append(slices.Clip(prefix), 0xff))
+	}
+	for _, r := range f.records {
+		if r.Erases {
+			w.Erase(r.Key, append(slices.Clip(r.Key), 0))
+		}
+		if len(r.Value) == 0 {
+			w.Delete(r.Key)
+		} else {
+			w.PutLasting(r.Key, [][]byte{r.Value})
+		}
+	}
+	f.records, f.wiped = nil, false
 }
 
 // Saved says that the store shows the last Save.

@@ -62,7 +62,7 @@ func TestAReplayHasEachEntryOnceWhereverItsPagesEnd(t *testing.T) {
 	for i := range 600 {
 		book(store, wire.MoneyLevel-uint32(i%2), ledger.Key{Namespace: "travel", Name: fmt.Sprint(i)}, 2) // Half have opening entries.
 	}
-	for i := range 2 * keysPerReplay {
+	for i := range 16384 { // More keys than two pages look at.
 		book(store, wire.MoneyLevel, ledger.Key{Namespace: "other", Name: fmt.Sprint(i)}, 1)
 	}
 	paid := map[string]int64{}
@@ -92,20 +92,20 @@ func TestOldBatchesLeaveEveryReplicasStore(t *testing.T) {
 			feeds.Saved()
 		}
 	}
-	commit(leader.Judge(nil, &wire.FeedHead{Namespace: "travel", KeepMs: 10, Version: 1}))
+	commit(leader.Judge(nil, &wire.FeedChange{Head: &wire.FeedHead{Namespace: "travel", KeepMs: 10, Version: 1}}, 0))
 	f := leader.On("travel")
 	place := f.Begin(0, 0, true)
 	for at := range int64(100) {
 		batch := leader.Batch("travel")
 		*batch = wire.AppendFeedEvent(*batch, &v1.FeedEvent{AtMs: at + 1})
-		commit(leader.Seal(nil))
+		commit(leader.Seal(nil, at+1))
 	}
 	if f.Lost(place, 0) != 0 || f.Lost(place, 7) != v1.ReplayReason_REPLAY_REASON_RESTORED {
 		t.Error("a hold must begin a replay, even where new batches have taken the lost ones' numbers")
 	}
 	for _, step := range []struct{ keepMs, batchesLeft uint64 }{{10, 10}, {0, 0}} {
-		commit(leader.Judge(nil, &wire.FeedHead{Namespace: "travel", KeepMs: step.keepMs, Version: f.head.Version + 1}))
-		commit(leader.Judge(nil, Expired(stores[&leader], f.Stored(), 100)))
+		commit(leader.Judge(nil, &wire.FeedChange{Head: &wire.FeedHead{Namespace: "travel", KeepMs: step.keepMs, Version: f.head.Version + 1}}, 0))
+		commit(leader.Judge(nil, Expired(stores[&leader], f.Stored(), 100), 100))
 		if len(stores[&leader]) != 1+int(step.batchesLeft) || !maps.EqualFunc(stores[&leader], stores[&follower], slices.Equal) {
 			t.Errorf("with %v the stores have %d and %d records", step, len(stores[&leader]), len(stores[&follower]))
 		}

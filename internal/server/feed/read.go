@@ -1,8 +1,7 @@
 package feed
 
 import (
-	"bytes"
-	"cmp"
+	"encoding/binary"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
@@ -11,18 +10,27 @@ import (
 
 // What one partition does for a reader.
 
-// Begin returns a new reader's place, given the last entry that is committed. It is nil until the store shows
-// that the feed is on, since until then a later entry may have changes and no batch.
+// Begin returns a new reader's place, given the last entry that is committed. It is nil until RunIsSaved.
 //
 // A replay reads the tasks as of that entry or a later one. The batches after the place cover all later entries.
 func (f *Feed) Begin(floor, committed uint64, skipReplay bool) *wire.FeedPlace {
 	switch {
-	case f.saved.GetRun() != f.head.Run:
+	case !f.RunIsSaved():
 		return nil
 	case skipReplay:
 		return &wire.FeedPlace{Run: f.head.Run, Floor: floor, After: f.head.Last}
 	}
 	return &wire.FeedPlace{Run: f.head.Run, Floor: floor, After: f.saved.Last, Replay: &wire.ReplayPlace{Index: committed}}
+}
+
+// Covers reports whether the kept batches have every event from a time on.
+func (f *Feed) Covers(fromMs int64) bool {
+	return f.head.WholeAfterMs != 0 && fromMs > f.head.WholeAfterMs
+}
+
+// AllKept is the place of a survey that reads those.
+func (f *Feed) AllKept(floor uint64) *wire.FeedPlace {
+	return &wire.FeedPlace{Run: f.head.Run, Floor: floor, After: f.head.Dropped, Until: f.head.Last}
 }
 
 // Lost says why a reader cannot go on from a place, if it cannot. Every loss of writes begins a hold, and so changes the floor.
@@ -51,71 +59,40 @@ func (f *Feed) ReadRecent(page *wire.FeedPage, size int) bool {
 
 // ReadStored fills a page from the store. It stops at a batch that has been dropped meanwhile.
 func ReadStored(store ledger.Store, stored *wire.FeedHead, page *wire.FeedPage, size int) {
-	next := func() []byte { return batchKey(stored.Namespace, page.Place.After+1) }
-	store.Scan(next(), batchKey(stored.Namespace, stored.Last+1), func(key, batch []byte) bool {
-		if !bytes.Equal(key, next()) {
+	ScanBatches(store, &wire.FeedHead{Namespace: stored.Namespace, Dropped: page.Place.After, Last: stored.Last}, func(number uint64, batch []byte) bool {
+		if number != page.Place.After+1 {
 			return false
 		}
-		page.Batch = append(page.Batch, batch...)
-		page.Place.After++
+		page.Batch, page.Place.After = append(page.Batch, batch...), number
 		return len(page.Batch) < size
 	})
 }
 
-// A TaskStore stands still while it is read.
-type TaskStore interface {
-	ledger.Store
-	ScanKeys(lo, hi []byte, visit func(key []byte) bool)
+// ScanBatches visits the stored batches after Dropped and up to Last, until visit returns false.
+func ScanBatches(store ledger.Store, stored *wire.FeedHead, visit func(number uint64, batch []byte) bool) {
+	if stored.Last > stored.Dropped {
+		store.Scan(batchKey(stored.Namespace, stored.Dropped+1), batchKey(stored.Namespace, stored.Last+1), func(key, batch []byte) bool {
+			return visit(binary.BigEndian.Uint64(key[len(key)-8:]), batch)
+		})
+	}
 }
-
-// One page of a replay holds the state's lane for a few milliseconds.
-const keysPerReplay, tasksPerReplay, historyBytesPerReplay = 8192, 256, 512 << 10
 
 // Replay fills a page with events of a namespace's stored tasks.
-func Replay(store TaskStore, tuning *ledger.Tuning, namespace string, page *wire.FeedPage) {
-	at, room := page.Place.Replay, historyBytesPerReplay
-	tasks, next := tasksFrom(store, namespace, at.Key)
-	env := &ledger.Env{Store: store, Tuning: tuning}
-	for _, key := range tasks {
-		if prefix := ledger.TaskPrefix(key); !bytes.Equal(prefix, at.Key) {
-			at.Key, at.Offset = prefix, 0
-		}
-		if room <= 0 {
-			return
-		}
-		task, from := ledger.Open(env, key), at.Offset
-		page.Batch, at.Offset = task.ReplayFeed(page.Batch, from, room)
-		if room -= int(at.Offset - from); at.Offset < task.End() {
-			return
-		}
-		task.Rest()
-	}
-	if at.Key, at.Offset = next, 0; next == nil {
-		page.Place.Replay = nil
-	}
+func Replay(store ledger.KeyedStore, tuning *ledger.Tuning, namespace string, page *wire.FeedPage) {
+	tasks, next := ledger.TasksFrom(store, namespace, page.Place.Replay.Key)
+	page.Place.Replay = Walk(store, tuning, page.Place.Replay, tasks, next, func(task *ledger.Task, from uint64, size int) (end uint64) {
+		page.Batch, end = task.ReplayFeed(page.Batch, from, size)
+		return end
+	})
 }
 
-// tasksFrom lists some of a namespace's tasks. next is where the following ones begin, or nil.
-func tasksFrom(store TaskStore, namespace string, from []byte) (tasks []ledger.Key, next []byte) {
-	var last []byte
-	keys := 0
-	from = []byte(cmp.Or(string(from), string(ledger.TaskTag)))
-	store.ScanKeys(from, []byte{ledger.TaskTag + 1}, func(key []byte) bool {
-		switch keys++; {
-		case last == nil || !bytes.HasPrefix(key, last):
-		case keys < keysPerReplay:
-			return true
-		default: // A big task has very many keys.
-			next = append(bytes.Clone(last), 0xff)
-			return false
-		}
-		task, _ := ledger.ParseTaskKey(key)
-		if last = ledger.TaskPrefix(task); keys >= keysPerReplay || len(tasks) == tasksPerReplay {
-			next = last
-		} else if task.Namespace == namespace {
-			tasks = append(tasks, task)
-		}
-		return next == nil
-	})
-	return tasks, next
+// Walk moves a place on with ledger.WalkAmong. It returns nil at the end.
+func Walk(store ledger.Store, tuning *ledger.Tuning, at *wire.ReplayPlace, tasks []ledger.Key, next []byte,
+	read func(task *ledger.Task, from uint64, size int) (end uint64),
+) *wire.ReplayPlace {
+	then := ledger.WalkAmong(store, tuning, tasks, next, ledger.WalkPlace{Key: at.Key, Offset: at.Offset}, read)
+	if at.Key, at.Offset = then.Key, then.Offset; then.Key == nil {
+		return nil
+	}
+	return at
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"sort"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -15,31 +16,71 @@ import (
 const mostDrops = 4096
 
 // NewSettings returns a command for each of the directory's settings that the log lacks.
-func (fs *Feeds) NewSettings(settings []*v1.StoredFeed) (commands []*wire.FeedHead) {
+func (fs *Feeds) NewSettings(settings []*v1.StoredFeed) (commands []*wire.FeedChange) {
 	for _, s := range settings {
 		if f := fs.byNamespace[s.Namespace]; f == nil && s.KeepMs != 0 || f != nil && s.Version > f.head.Version {
-			commands = append(commands, &wire.FeedHead{Namespace: s.Namespace, KeepMs: s.KeepMs, Version: s.Version})
+			commands = append(commands, &wire.FeedChange{Head: &wire.FeedHead{Namespace: s.Namespace, KeepMs: s.KeepMs, Version: s.Version}})
 		}
 	}
 	return commands
 }
 
 // Judge adds the outcome of such a command to an entry's items. A late one changes nothing.
-func (fs *Feeds) Judge(items [][]byte, command *wire.FeedHead) [][]byte {
-	was := fs.open(command.Namespace).head
+func (fs *Feeds) Judge(items [][]byte, command *wire.FeedChange, unixMs int64) [][]byte {
+	items = fs.Seal(items, unixMs)
+	asked := command.Head
+	was := fs.open(asked.Namespace).head
 	head := was.CloneVT()
-	if command.Version > was.Version {
-		head.KeepMs, head.Version = command.KeepMs, command.Version
-		if was.KeepMs == 0 {
-			head.Run = command.Version
-		}
+	if asked.Version > was.Version {
+		takeSetting(head, asked, unixMs)
 	}
-	head.Dropped = max(was.Dropped, min(command.Dropped, was.Last))
+	if asked.Index != nil {
+		if was.Index == nil || asked.Run != was.Run || asked.Index.Steps != was.Index.Steps {
+			return items
+		}
+		takeStep(head, command)
+	}
+	head.Dropped, head.WholeAfterMs = max(head.Dropped, min(asked.Dropped, was.Last)), max(head.WholeAfterMs, asked.WholeAfterMs)
 	if head.EqualVT(was) {
 		return items
 	}
-	return fs.log(items, &wire.FeedChange{Head: head, Drops: head.Dropped - was.Dropped})
+	return fs.log(items, &wire.FeedChange{Head: head, Drops: head.Dropped - was.Dropped, Batch: command.Batch, Records: command.Records})
 }
+
+func takeSetting(head, asked *wire.FeedHead, unixMs int64) {
+	isIndex := wire.IndexedNamespace(head.Namespace) != ""
+	switch {
+	case head.KeepMs == 0 && asked.KeepMs != 0:
+		if head.Run, head.WholeAfterMs = asked.Version, max(unixMs, head.HighMs); isIndex {
+			head.Index = &wire.IndexState{Unread: &wire.ReplayPlace{}}
+		}
+	case asked.KeepMs == 0 && isIndex:
+		head.Index, head.Dropped = nil, head.Last
+	}
+	head.KeepMs, head.Version = asked.KeepMs, asked.Version
+}
+
+// takeStep keeps what new batches have changed since the step read the index.
+func takeStep(head *wire.FeedHead, step *wire.FeedChange) {
+	state, asked := head.Index, step.Head.Index
+	state.Steps++
+	state.Unread, state.Purged, state.Purging, state.PurgeAt = asked.Unread, asked.Purged, asked.Purging, asked.PurgeAt
+	state.UnsortedBytes += uint64(len(step.Batch)) - min(step.SortedBytes, state.UnsortedBytes)
+	if len(step.Batch) > 0 {
+		head.Last++
+	}
+}
+
+// StepsAreSaved reports whether the store shows all of an index's upkeep so far.
+func (f *Feed) StepsAreSaved() bool {
+	return f.RunIsSaved() && f.saved.Index.GetSteps() == f.head.Index.GetSteps()
+}
+
+// RunIsSaved reports whether the store shows that the feed is on. Until then, an entry that is not committed may have changes and no batch.
+func (f *Feed) RunIsSaved() bool { return f.saved.GetRun() == f.head.Run }
+
+// HasAllTasks reports whether the store's index covers every stored task.
+func (f *Feed) HasAllTasks() bool { return f.RunIsSaved() && f.saved.Index.GetUnread() == nil }
 
 // Stored describes the batches that are kept and that the store has. Another goroutine may read it.
 func (f *Feed) Stored() *wire.FeedHead {
@@ -49,15 +90,29 @@ func (f *Feed) Stored() *wire.FeedHead {
 }
 
 // Expired returns a command that drops the oldest of those batches, or nil if none is due. It reads the store.
-func Expired(store ledger.Store, stored *wire.FeedHead, unixMs int64) *wire.FeedHead {
-	isKept := func(i int) bool {
-		var batch wire.FeedBatch
-		_ = batch.UnmarshalVTUnsafe(store.Get(batchKey(stored.Namespace, stored.Dropped+1+uint64(i)))) // One that is of no use can go.
-		return stored.KeepMs != 0 && len(batch.Events) > 0 && batch.Events[0].AtMs+int64(stored.KeepMs) > unixMs
+func Expired(store ledger.Store, stored *wire.FeedHead, unixMs int64) *wire.FeedChange {
+	keptFrom := unixMs - int64(stored.KeepMs) + 1
+	if stored.KeepMs == 0 {
+		keptFrom = math.MaxInt64
 	}
-	if stored.Last <= stored.Dropped || isKept(0) {
+	oldest := &wire.FeedHead{Namespace: stored.Namespace, Dropped: stored.Dropped, Last: min(stored.Last, stored.Dropped+mostDrops)}
+	last := LastBefore(store, oldest, keptFrom)
+	if last == stored.Dropped {
 		return nil
 	}
-	due := sort.Search(int(min(stored.Last-stored.Dropped, mostDrops)), isKept)
-	return &wire.FeedHead{Namespace: stored.Namespace, Dropped: stored.Dropped + uint64(due)}
+	return &wire.FeedChange{Head: &wire.FeedHead{Namespace: stored.Namespace, Dropped: last, WholeAfterMs: min(keptFrom-1, unixMs)}}
+}
+
+// LastBefore returns the last stored batch up to which every event is earlier than a time, or else stored.Dropped.
+func LastBefore(store ledger.Store, stored *wire.FeedHead, unixMs int64) uint64 {
+	// A batch that is missing may have been late.
+	mayBeLate := func(i int) bool {
+		var batch wire.FeedBatch
+		data := store.Get(batchKey(stored.Namespace, stored.Dropped+1+uint64(i)))
+		return data == nil || batch.UnmarshalVTUnsafe(data) != nil || batch.HighMs >= unixMs
+	}
+	if stored.Last <= stored.Dropped || mayBeLate(0) {
+		return stored.Dropped
+	}
+	return stored.Dropped + uint64(sort.Search(int(stored.Last-stored.Dropped), mayBeLate))
 }

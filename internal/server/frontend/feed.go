@@ -63,7 +63,8 @@ func (v reviewService) ReadFeed(ctx context.Context, r *v1.ReadFeedRequest) (*v1
 			if err := requestOf(ctx).holdResult(2 * page.SizeVT()); err != nil {
 				return nil, err
 			}
-			return v.s.showFeed(page)
+			events, err := v.s.showEvents(page.Batch)
+			return &v1.ReadFeedResponse{Events: events, Cursor: cursorText(page.Cursor), CaughtUp: page.Cursor.CaughtUp, Unreached: page.Unreached}, err
 		}
 		pauses, query = reply.Review.Feed.Cursor.EqualVT(query.Cursor), &wire.FeedQuery{Cursor: reply.Review.Feed.Cursor}
 	}
@@ -81,10 +82,10 @@ func (s *Server) needFeed(ctx context.Context, namespace string) error {
 	return err
 }
 
-// showFeed puts back what a stored event leaves out.
-func (s *Server) showFeed(page *wire.FeedPage) (*v1.ReadFeedResponse, error) {
+// showEvents puts back what a stored event leaves out.
+func (s *Server) showEvents(encoded []byte) ([]*v1.FeedEvent, error) {
 	var batch wire.FeedBatch
-	if err := batch.UnmarshalVTUnsafe(page.Batch); err != nil {
+	if err := batch.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, err
 	}
 	for _, e := range batch.Events {
@@ -95,14 +96,19 @@ func (s *Server) showFeed(page *wire.FeedPage) (*v1.ReadFeedResponse, error) {
 			e.Actor = s.keys.nameOf(e.KeyId)
 		}
 	}
-	cursor := wire.Encode(page.Cursor)
-	cursor = binary.BigEndian.AppendUint32(cursor, crc32.ChecksumIEEE(cursor))
-	return &v1.ReadFeedResponse{
-		Events: batch.Events, Cursor: base64.RawURLEncoding.EncodeToString(cursor), CaughtUp: page.Cursor.CaughtUp, Unreached: page.Unreached,
-	}, nil
+	return slices.DeleteFunc(batch.Events, func(e *v1.FeedEvent) bool { return e.Kind == wire.FeedKindKept }), nil
 }
 
-// parseFeedCursor is nil for any text that showFeed did not make. Without the checksum, a damaged cursor could skip events.
+// cursorText is empty for nil.
+func cursorText(cursor *wire.FeedCursor) string {
+	if cursor == nil {
+		return ""
+	}
+	data := wire.Encode(cursor)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}
+
+// parseFeedCursor is nil for any text that cursorText did not make. Without the checksum, a damaged cursor could skip events.
 func parseFeedCursor(text string) *wire.FeedCursor {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	end, cursor := len(data)-crc32.Size, &wire.FeedCursor{}

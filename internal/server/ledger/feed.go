@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
@@ -12,25 +11,44 @@ import (
 
 // tellFeed follows the fold of a new moved fact.
 func (x *call) tellFeed(c *claim, was *status, f *fact) {
-	if x.env.Batch == nil || c.state == claimed {
+	if c.state == claimed {
 		return
 	}
 	same := c.state == was.state && c.amount == was.amount && c.listedLike(was) && !(c.flags ^ was.flags).has(flagPending|flagWrittenOff)
 	if same && f.entry.saleTotals == (saleTotals{}) {
 		return
 	}
-	if batch := x.env.Batch(x.key.Namespace); batch != nil {
+	if batch := x.batch(); batch != nil {
 		*batch = x.appendMove(*batch, c, f, f.entry)
 	}
 }
 
-// tellFeedOfErasure follows a command that has made the task a tombstone.
-func (t *Task) tellFeedOfErasure() {
+// batch is nil unless the task's namespace has a feed.
+func (t *factLog) batch() *[]byte {
 	if t.env.Batch == nil {
-		return
+		return nil
 	}
-	if batch := t.env.Batch(t.key.Namespace); batch != nil {
+	return t.env.Batch(t.key.Namespace)
+}
+
+func (x *call) tellFeedOfKeeping(accounted *fact) {
+	if batch := x.batch(); batch != nil {
+		*batch = x.appendKeeping(*batch, accounted)
+	}
+}
+
+func (t presenter) appendKeeping(batch []byte, accounted *fact) []byte {
+	c := t.claimAt(accounted.claim)
+	return wire.AppendFeedEvent(batch, &v1.FeedEvent{Kind: wire.FeedKindKept, AtMs: t.bornMs + accounted.ms, Provider: c.provider, Currency: c.currency()})
+}
+
+// tellOfErasure follows a command that has made the task a tombstone.
+func (t *Task) tellOfErasure() {
+	if batch := t.batch(); batch != nil {
 		*batch = t.presenter().appendErasure(*batch)
+	}
+	if t.env.Indexer != nil {
+		t.env.Indexer.Erased(t.key)
 	}
 }
 
@@ -70,27 +88,27 @@ func (t presenter) appendMove(batch []byte, c *claim, f *fact, moved entry) []by
 }
 
 // ReplayFeed adds to a batch the events of about so many bytes of the history: every entry, and each claim's latest move.
-// It returns where to go on, which is End after the last. An offset at which no fact begins counts as 0.
+// It returns where to go on, which is End after the last.
 func (t *Task) ReplayFeed(batch []byte, from uint64, size int) (_ []byte, next uint64) {
-	t.enter()
-	defer t.leave()
-	if t.tomb != nil {
+	if t.Shrunk() {
 		return t.presenter().appendErasure(batch), 0
 	}
-	at := offset(from)
-	if at != 0 && (at >= t.history.End() || !slices.Contains(t.factsAround(at), at)) {
-		at = 0
+	next = t.eachFact(from, size, func(f *fact) { batch = t.presenter().appendReplayed(batch, f) })
+	return batch, next
+}
+
+func (t presenter) appendReplayed(batch []byte, f *fact) []byte {
+	if f.kind == factAccounted {
+		return t.appendKeeping(batch, f)
 	}
-	for end := min(at+offset(size), t.history.End()); at < end; {
-		var f fact
-		if at = t.read(at, &f); f.kind != factMoved || f.status.state == claimed {
-			continue
-		}
-		if c, moved := t.claimAt(f.claim), t.presenter().entryOf(&f); c.last == f.at {
-			batch = t.presenter().appendMove(batch, c, &f, moved)
-		} else if moved.saleTotals != (saleTotals{}) {
-			batch = t.presenter().appendMove(batch, t.claimAsOf(f.at), &f, moved)
-		}
+	if f.kind != factMoved || f.status.state == claimed {
+		return batch
 	}
-	return batch, uint64(at)
+	switch c, moved := t.claimAt(f.claim), t.entryOf(f); {
+	case c.last == f.at:
+		return t.appendMove(batch, c, f, moved)
+	case moved.saleTotals != saleTotals{}:
+		return t.appendMove(batch, t.claimAsOf(f.at), f, moved)
+	}
+	return batch
 }

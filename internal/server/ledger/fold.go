@@ -37,6 +37,10 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	x.task.folder().fold(f, s, c, x.env.Observer)
 	x.task.folder().noteWatch(f)
 	x.task.folder().tellAccounts(f)
+	x.tellIndexer(f)
+	if f.kind == factAccounted {
+		x.tellFeedOfKeeping(f)
+	}
 	if f.kind == factMoved {
 		x.tellFeed(c, &was, f)
 		x.noteChange(c, &was, f)

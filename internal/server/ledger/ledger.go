@@ -85,7 +85,8 @@ type Env struct {
 	NothingToUndo func(namespace, provider string) bool
 	Accounts      AccountEnv
 	// Batch, which may be nil, returns the encoded events to which a namespace's next one is added, or nil if it has no feed.
-	Batch func(namespace string) *[]byte
+	Batch   func(namespace string) *[]byte
+	Indexer Indexer // May be nil.
 
 	visits int // Counts the steps and claims that loops have looked at, so that a test can see one that scans.
 
@@ -120,6 +121,8 @@ type Tuning struct {
 	// A task with fewer than RestingFacts rests once it has had no call for RestAfterMs, or up to twice that.
 	RestingFacts int
 	RestAfterMs  int64
+	// Package search sorts so many batches of an index at once. 0 is its default.
+	IndexBatches uint64
 
 	// Unlike the rest, these can shorten or put off an answer. They count reads of the store, and 0 is no limit.
 	// A page of ListEffects or GetStanding ends after PageReads.

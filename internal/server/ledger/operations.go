@@ -90,6 +90,8 @@ var reviews = [...]Operation{
 		rules[*wire.BacklogQuery]{check: func(*checker, *wire.BacklogQuery) {}}),
 	describe(Operation{Name: "ReadFeed", Priority: NewWork, Access: Reads, Home: AtSeveral, level: wire.MoneyLevel},
 		rules[*wire.FeedQuery]{check: func(*checker, *wire.FeedQuery) {}}),
+	describe(Operation{Name: "Survey", Priority: NewWork, Access: Reads, Home: AtSeveral, level: wire.MoneyLevel},
+		rules[*wire.SurveyQuery]{check: (*checker).survey}),
 	describe(Operation{Name: "ListTasks", Priority: NewWork, Access: Reads, Home: AtSeveral},
 		rules[*wire.NameQuery]{check: (*checker).listTasks}),
 	describe(Operation{Name: "ListWaiting", Priority: NewWork, Access: Reads, Home: AtSeveral},

@@ -190,7 +190,7 @@ func (t *Task) Apply(cmd *wire.Command, unixMs int64, answer bool) Outcome {
 	t.archivist().evictSome(evictedPerFact * (t.facts - factsBefore))
 	changed := t.history.End() != before
 	if changed && t.tomb != nil {
-		t.tellFeedOfErasure()
+		t.tellOfErasure()
 	}
 	return Outcome{
 		Result: result, Blocked: x.waitable && cmd.GetOp().WaitMs() > 0, Changed: changed, Verdict: x.verdict,

@@ -20,7 +20,12 @@ const keysPerWalk, tasksPerWalk, historyBytesPerWalk = 8192, 256, 512 << 10
 // WalkTasks goes through a page of a namespace's stored tasks, and returns where the next begins. That has no key after the last.
 // read takes about so many bytes of a task's history from an offset on, and returns the offset after them.
 func WalkTasks(store KeyedStore, tuning *Tuning, namespace string, at WalkPlace, read func(t *Task, from uint64, size int) uint64) WalkPlace {
-	tasks, next := tasksFrom(store, namespace, at.Key)
+	tasks, next := TasksFrom(store, namespace, at.Key)
+	return WalkAmong(store, tuning, tasks, next, at, read)
+}
+
+// WalkAmong is WalkTasks for a list like that of TasksFrom.
+func WalkAmong(store Store, tuning *Tuning, tasks []Key, next []byte, at WalkPlace, read func(t *Task, from uint64, size int) uint64) WalkPlace {
 	env, room := &Env{Store: store, Tuning: tuning}, historyBytesPerWalk
 	for _, key := range tasks {
 		if prefix := TaskPrefix(key); !bytes.Equal(prefix, at.Key) {
@@ -39,8 +44,8 @@ func WalkTasks(store KeyedStore, tuning *Tuning, namespace string, at WalkPlace,
 	return WalkPlace{Key: next}
 }
 
-// tasksFrom lists some of a namespace's tasks. next is where the following ones begin, or nil.
-func tasksFrom(store KeyedStore, namespace string, from []byte) (tasks []Key, next []byte) {
+// TasksFrom lists some of a namespace's tasks. next is where the following ones begin, or nil.
+func TasksFrom(store KeyedStore, namespace string, from []byte) (tasks []Key, next []byte) {
 	var last []byte
 	keys := 0
 	store.ScanKeys([]byte(min(max(string(from), string(TaskTag)), string(TaskTag+1))), []byte{TaskTag + 1}, func(key []byte) bool {

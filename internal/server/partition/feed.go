@@ -18,8 +18,8 @@ import (
 
 // feedWork is what a leader does for feeds beside judging.
 type feedWork struct {
-	tendAt, replayAt    time.Duration
-	trimming, replaying bool
+	tendAt, walkAt    time.Duration
+	trimming, walking bool
 }
 
 const tendFeedsEvery = 500 * time.Millisecond
@@ -31,9 +31,10 @@ func (l *leadership) tendFeeds(now time.Duration) {
 	}
 	l.feedWork.tendAt = now + tendFeedsEvery
 	l.proposeToFeeds(l.feeds.NewSettings(l.host.Feeds()))
-	var stored, expired []*wire.FeedHead
+	var stored []*wire.FeedHead
+	var expired []*wire.FeedChange
 	for _, f := range l.feeds.All() {
-		if head := f.Stored(); head.Last > head.Dropped {
+		if head := f.Stored(); head.Last > head.Dropped && head.Index == nil {
 			stored = append(stored, head)
 		}
 	}
@@ -55,7 +56,7 @@ func (l *leadership) tendFeeds(now time.Duration) {
 	})
 }
 
-func (l *leadership) proposeToFeeds(commands []*wire.FeedHead) {
+func (l *leadership) proposeToFeeds(commands []*wire.FeedChange) {
 	for _, command := range commands {
 		l.propose(call.For(&wire.Command{Kind: &wire.Command_TendFeed{TendFeed: command}}))
 	}
@@ -76,8 +77,9 @@ func (l *leadership) readFeed(q *call.Request) {
 	case page.Lost != v1.ReplayReason_REPLAY_REASON_UNSPECIFIED:
 	case page.Place.Replay != nil:
 		l.replica.SaveThrough(page.Place.Replay.Index)
-		if size > 0 && !l.feedWork.replaying && l.host.Now() >= l.feedWork.replayAt {
-			l.replayFeed(q, reply)
+		if size > 0 && l.mayWalk() {
+			namespace, tuning := strings.Clone(q.Command.Namespace), l.tasks.Env.Tuning
+			l.walkStore(page.Place.Replay.Index, func(store *storage.GroupState) { feed.Replay(store, tuning, namespace, page) }, func() { q.Answer(reply) })
 			return
 		}
 	case !f.ReadRecent(page, size):
@@ -95,16 +97,25 @@ func (l *leadership) readFeed(q *call.Request) {
 	l.replica.AnswerOnceCommitted(q, reply)
 }
 
-func (l *leadership) replayFeed(q *call.Request, reply *wire.Reply) {
-	page, namespace, tuning, began := reply.Review.Feed, strings.Clone(q.Command.Namespace), l.tasks.Env.Tuning, l.host.Now()
-	l.feedWork.replaying = true
-	l.replica.ReadStore(func(store *storage.GroupState) {
-		if len(store.Holes()) == 0 && store.Mark().Index >= max(page.Place.Replay.Index, 1) {
-			feed.Replay(store, tuning, namespace, page)
-		}
-	}, func() {
+func (l *leadership) mayWalk() bool { return !l.feedWork.walking && l.host.Now() >= l.feedWork.walkAt }
+
+// walkStore is readStoreFrom for one page of long work, which must have asked mayWalk. It is paced as a backup is.
+func (l *leadership) walkStore(index uint64, read func(*storage.GroupState), done func()) {
+	began := l.host.Now()
+	l.feedWork.walking = true
+	l.readStoreFrom(index, read, func() {
 		now := l.host.Now()
-		l.feedWork.replaying, l.feedWork.replayAt = false, now+l.replica.Pacer().Book(pace.Backup, now-began) // It reads the store as a backup does.
-		q.Answer(reply)
+		l.feedWork.walking, l.feedWork.walkAt = false, now+l.replica.Pacer().Book(pace.Backup, now-began)
+		done()
 	})
+}
+
+// readStoreFrom runs read on the state's lane, if the store is whole and shows the log up to an index. It runs done in any case.
+func (l *leadership) readStoreFrom(index uint64, read func(*storage.GroupState), done func()) {
+	l.replica.SaveThrough(index)
+	l.replica.ReadStore(func(store *storage.GroupState) {
+		if len(store.Holes()) == 0 && store.Mark().Index >= max(index, 1) {
+			read(store)
+		}
+	}, done)
 }

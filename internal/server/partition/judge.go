@@ -120,7 +120,7 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	j.scratch.Free()
 	j.scratch, p.lead.judging = nil, nil
 	j.entry.Accounts = p.desk.EndEntry(j.entry.Accounts)
-	j.entry.Stamp, j.entry.Feeds = p.stamp(), p.feeds.Seal(j.entry.Feeds)
+	j.entry.Stamp, j.entry.Feeds = p.stamp(), p.feeds.Seal(j.entry.Feeds, j.unixMs)
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
 	}
@@ -155,7 +155,7 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		v.reply = p.desk.Judge(command.GetAccountMail())
 		return
 	case command.GetTendFeed() != nil:
-		j.entry.Feeds = p.feeds.Judge(j.entry.Feeds, command.GetTendFeed())
+		j.entry.Feeds = p.feeds.Judge(j.entry.Feeds, command.GetTendFeed(), j.unixMs)
 		return
 	case command.GetInspect() != nil: // It only made an entry for holdIfOwed.
 		return

@@ -37,11 +37,12 @@ type leadership struct {
 	// toldOfChores says that the last leader named all the chores that were with workers.
 	toldOfChores bool
 
-	stuck    stuck
-	searches tokenSearches
-	feedWork feedWork
-	sweep    sweep
-	lastPage keptPage
+	stuck     stuck
+	searches  tokenSearches
+	feedWork  feedWork
+	indexWork indexWork
+	sweep     sweep
+	lastPage  keptPage
 }
 
 func newLeadership(p *Partition, term uint64) *leadership {

@@ -5,17 +5,13 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"unicode"
 
 	"connectrpc.com/connect/v2"
-	"golang.org/x/text/cases"
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/search"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -60,16 +56,7 @@ type nameSearch struct {
 }
 
 func newNameSearch(namespace string, query *wire.NameQuery) *nameSearch {
-	return &nameSearch{namespace, query, strings.Fields(searchable(query.Contains)), &wire.NamePage{}}
-}
-
-// searchable drops case and accents, so that "zurich" finds "Zürich".
-func searchable(text string) string {
-	if !strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
-		return strings.ToLower(text)
-	}
-	plain, _, _ := transform.String(transform.Chain(norm.NFKD, runes.Remove(runes.In(unicode.Mn)), cases.Fold(), norm.NFC), text)
-	return plain
+	return &nameSearch{namespace, query, strings.Fields(search.Fold(query.Contains)), &wire.NamePage{}}
 }
 
 func (s *nameSearch) matches(task ledger.Key) bool {
@@ -77,7 +64,7 @@ func (s *nameSearch) matches(task ledger.Key) bool {
 	if !isVisible || !strings.HasPrefix(task.Name, s.query.Prefix) {
 		return false
 	}
-	name := searchable(task.Name)
+	name := search.Fold(task.Name)
 	return !slices.ContainsFunc(s.words, func(word string) bool { return !strings.Contains(name, word) })
 }
 

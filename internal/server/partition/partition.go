@@ -15,6 +15,7 @@ import (
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/search"
 	"intentledger/internal/server/tasks"
 	"intentledger/internal/server/wire"
 )
@@ -100,6 +101,7 @@ func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.
 		NeedsToken:    p.needsToken,
 		NothingToUndo: p.nothingToUndo,
 		Batch:         p.feeds.Batch,
+		Indexer:       search.Indexer{Feeds: &p.feeds},
 		WatchBegan:    func(unixMs int64) { p.voids.note(host.Now(), unixMs) },
 	}, cacheOwner{p})
 	return p
@@ -154,6 +156,7 @@ func (p *Partition) Tick() {
 	p.lead.expireLeases(now)
 	p.waiters.tick(now)
 	p.lead.tendFeeds(now)
+	p.lead.tendIndexes(now)
 	p.lead.tickChores(now)
 	p.lead.sweepClosed(now)
 	p.lead.sweepIdle(now)

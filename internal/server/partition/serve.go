@@ -169,6 +169,8 @@ func (p *Partition) Read(q *call.Request) {
 		p.replica.Read(q) // The list is not whole yet.
 	case q.Command.GetReview().GetFeed() != nil:
 		p.lead.readFeed(q)
+	case q.Command.GetReview().GetSurvey() != nil:
+		p.lead.survey(q)
 	case q.Command.GetReview().GetNames() != nil:
 		p.searchNames(q)
 	case q.Command.GetReview() != nil:

@@ -75,7 +75,8 @@ func (j *judge) request(request any) {
 		*v1.GetTaskRequest, *v1.ListEffectsRequest, *v1.GetStandingRequest, *v1.ListEntriesRequest,
 		*v1.DescribeTaskRequest, *v1.GetHistoryRequest, *v1.FindClaimRequest, *v1.ListTasksRequest,
 		*v1.ListWaitingRequest, *v1.CountWaitingRequest, *v1.ListProvidersRequest,
-		*v1.GetRetentionRequest, *v1.ReadFeedRequest,
+		*v1.GetRetentionRequest, *v1.ReadFeedRequest, *v1.ListSpendingRequest,
+		*v1.SearchClaimsRequest, // Partitions search only the receipts that its key Sees.
 		*v1.GetAccountRequest, *v1.ListAccountsRequest, *v1.GetSlotsRequest,
 		*v1.GetRoutesRequest, *v1.StatusRequest:
 		j.hasRole(reader)
@@ -91,7 +92,7 @@ func (j *judge) request(request any) {
 		j.everywhere(operator, backup)
 	case *v1.CreateKeyRequest, *v1.NarrowKeyRequest, *v1.RevokeKeyRequest, *v1.ConfirmKeyRequest,
 		*v1.InitRequest, *v1.VouchRequest, *v1.ReleaseHoldRequest, *v1.DrainRequest, *v1.RemoveRequest, *v1.SetLeadingSitesRequest,
-		*v1.PreviewRetentionRequest, *v1.SetRetentionRequest, *v1.SetFeedRequest,
+		*v1.PreviewRetentionRequest, *v1.SetRetentionRequest, *v1.SetFeedRequest, *v1.SetIndexRequest,
 		*v1.RestoreCatalogRequest, *v1.RestoreTasksRequest:
 		j.administers()
 	default:

@@ -95,7 +95,7 @@ func TestEveryMethodHasARule(t *testing.T) {
 		if denied := Check(&v1.Key{Role: operator}, request); denied != nil {
 			t.Errorf("%s: %s; add a case to rules.go", method.FullName(), denied.Message)
 		}
-		reads := slices.ContainsFunc([]string{"Get", "List", "Describe", "Find", "Count", "Status", "ReadFeed"}, func(verb string) bool {
+		reads := slices.ContainsFunc([]string{"Get", "List", "Describe", "Find", "Count", "Status", "ReadFeed", "Search"}, func(verb string) bool {
 			return strings.HasPrefix(string(method.Name()), verb)
 		})
 		if !reads && Check(&v1.Key{Role: reader}, request) == nil {
@@ -106,7 +106,7 @@ func TestEveryMethodHasARule(t *testing.T) {
 
 func TestEveryFieldThatNamesAProviderOrAClaimIsJudged(t *testing.T) {
 	// What these name is only looked at, or counted on.
-	harmless := strings.Fields(`Need.token Priced.token CallOutcome.token FindClaimRequest.token ListWaitingRequest.provider`)
+	harmless := strings.Fields(`Need.token Priced.token CallOutcome.token FindClaimRequest.token ListWaitingRequest.provider ListSpendingRequest.provider`)
 	// The ledger judges the base that it finds, with CheckBase. An amendment must have its base's provider.
 	harmless = append(harmless, "Follows.token")
 	harmless = append(harmless, "AccountRule.provider") // It needs set-limit, which is at every provider.

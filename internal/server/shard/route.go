@@ -77,6 +77,8 @@ func (s *Shard) route(c *Call) {
 		s.listWaiting(c, command.GetReview().GetWaiting())
 	case command.GetReview().GetFeed() != nil:
 		s.readFeed(c, command.GetReview().GetFeed())
+	case command.GetReview().GetSurvey() != nil:
+		s.survey(c, command.GetReview().GetSurvey())
 	case command.GetReview().GetNames() != nil:
 		s.listNames(c, command.GetReview().GetNames())
 	case command.GetReview().GetAccounts() != nil:

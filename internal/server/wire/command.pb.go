@@ -185,7 +185,7 @@ func (x *Command) GetRestore() *Restore {
 	return nil
 }
 
-func (x *Command) GetTendFeed() *FeedHead {
+func (x *Command) GetTendFeed() *FeedChange {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_TendFeed); ok {
 			return x.TendFeed
@@ -535,7 +535,7 @@ type Command_Restore struct {
 }
 
 type Command_TendFeed struct {
-	TendFeed *FeedHead `protobuf:"bytes,130,opt,name=tend_feed,json=tendFeed,proto3,oneof"` // From the leader itself: a new setting, or batches to drop.
+	TendFeed *FeedChange `protobuf:"bytes,130,opt,name=tend_feed,json=tendFeed,proto3,oneof"` // From the leader itself: a new setting, batches to drop, or a step of an index.
 }
 
 type Command_ReleasePartition struct {
@@ -1661,7 +1661,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xc9\x13\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xcb\x13\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1672,8 +1672,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\fannouncement\x18\x05 \x01(\v2\x1f.intentledger.wire.AnnouncementH\x00R\fannouncement\x123\n" +
 	"\x06review\x18\x1e \x01(\v2\x19.intentledger.wire.ReviewH\x00R\x06review\x123\n" +
 	"\x06backup\x18\x1f \x01(\v2\x19.intentledger.wire.BackupH\x00R\x06backup\x126\n" +
-	"\arestore\x18  \x01(\v2\x1a.intentledger.wire.RestoreH\x00R\arestore\x12;\n" +
-	"\ttend_feed\x18\x82\x01 \x01(\v2\x1b.intentledger.wire.FeedHeadH\x00R\btendFeed\x12M\n" +
+	"\arestore\x18  \x01(\v2\x1a.intentledger.wire.RestoreH\x00R\arestore\x12=\n" +
+	"\ttend_feed\x18\x82\x01 \x01(\v2\x1d.intentledger.wire.FeedChangeH\x00R\btendFeed\x12M\n" +
 	"\x11release_partition\x18! \x01(\v2\x1e.intentledger.wire.ReleaseHoldH\x00R\x10releasePartition\x12@\n" +
 	"\flog_provider\x18( \x01(\v2\x1b.intentledger.wire.ProviderH\x00R\vlogProvider\x12C\n" +
 	"\faccount_mail\x18n \x01(\v2\x1e.intentledger.wire.AccountMailH\x00R\vaccountMail\x127\n" +
@@ -1828,7 +1828,7 @@ var file_wire_command_proto_goTypes = []any{
 	(*Review)(nil),                    // 16: intentledger.wire.Review
 	(*Backup)(nil),                    // 17: intentledger.wire.Backup
 	(*Restore)(nil),                   // 18: intentledger.wire.Restore
-	(*FeedHead)(nil),                  // 19: intentledger.wire.FeedHead
+	(*FeedChange)(nil),                // 19: intentledger.wire.FeedChange
 	(*ReleaseHold)(nil),               // 20: intentledger.wire.ReleaseHold
 	(*Provider)(nil),                  // 21: intentledger.wire.Provider
 	(*AccountMail)(nil),               // 22: intentledger.wire.AccountMail
@@ -1871,7 +1871,7 @@ var file_wire_command_proto_depIdxs = []int32{
 	16, // 4: intentledger.wire.Command.review:type_name -> intentledger.wire.Review
 	17, // 5: intentledger.wire.Command.backup:type_name -> intentledger.wire.Backup
 	18, // 6: intentledger.wire.Command.restore:type_name -> intentledger.wire.Restore
-	19, // 7: intentledger.wire.Command.tend_feed:type_name -> intentledger.wire.FeedHead
+	19, // 7: intentledger.wire.Command.tend_feed:type_name -> intentledger.wire.FeedChange
 	20, // 8: intentledger.wire.Command.release_partition:type_name -> intentledger.wire.ReleaseHold
 	21, // 9: intentledger.wire.Command.log_provider:type_name -> intentledger.wire.Provider
 	22, // 10: intentledger.wire.Command.account_mail:type_name -> intentledger.wire.AccountMail

@@ -1820,10 +1820,10 @@ func (this *Command_TendFeed) EqualVT(thatIface isCommand_Kind) bool {
 	}
 	if p, q := this.TendFeed, that.TendFeed; p != q {
 		if p == nil {
-			p = &FeedHead{}
+			p = &FeedChange{}
 		}
 		if q == nil {
-			q = &FeedHead{}
+			q = &FeedChange{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -7486,7 +7486,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &FeedHead{}
+				v := &FeedChange{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -11815,7 +11815,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &FeedHead{}
+				v := &FeedChange{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}

@@ -33,6 +33,9 @@ type FeedHead struct {
 	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                     // The version that turned it on. Changes between two runs are in no batch.
 	Dropped       uint64                 `protobuf:"varint,5,opt,name=dropped,proto3" json:"dropped,omitempty"`             // The last batch that is no longer kept.
 	Last          uint64                 `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	HighMs        int64                  `protobuf:"varint,7,opt,name=high_ms,json=highMs,proto3" json:"high_ms,omitempty"`                     // The latest time of any batch so far. A new leader's clock may be behind.
+	WholeAfterMs  int64                  `protobuf:"varint,8,opt,name=whole_after_ms,json=wholeAfterMs,proto3" json:"whole_after_ms,omitempty"` // The kept batches have every event that is later than this. 0: unknown.
+	Index         *IndexState            `protobuf:"bytes,9,opt,name=index,proto3" json:"index,omitempty"`                                      // Only if the batches hold an index's postings, and it is on. See package search.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,19 +112,195 @@ func (x *FeedHead) GetLast() uint64 {
 	return 0
 }
 
+func (x *FeedHead) GetHighMs() int64 {
+	if x != nil {
+		return x.HighMs
+	}
+	return 0
+}
+
+func (x *FeedHead) GetWholeAfterMs() int64 {
+	if x != nil {
+		return x.WholeAfterMs
+	}
+	return 0
+}
+
+func (x *FeedHead) GetIndex() *IndexState {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+type IndexState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         uint64                 `protobuf:"varint,1,opt,name=steps,proto3" json:"steps,omitempty"`                                      // Of its upkeep, so far.
+	Unread        *ReplayPlace           `protobuf:"bytes,2,opt,name=unread,proto3" json:"unread,omitempty"`                                     // Where the tasks from before the index go on. Absent once it has them all.
+	UnsortedBytes uint64                 `protobuf:"varint,3,opt,name=unsorted_bytes,json=unsortedBytes,proto3" json:"unsorted_bytes,omitempty"` // Of the kept batches.
+	// Numbers of batches: the last with an erasure, and those up to which erasures have been purged, and are being.
+	ErasedIn      uint64 `protobuf:"varint,4,opt,name=erased_in,json=erasedIn,proto3" json:"erased_in,omitempty"`
+	Purged        uint64 `protobuf:"varint,5,opt,name=purged,proto3" json:"purged,omitempty"`
+	Purging       uint64 `protobuf:"varint,6,opt,name=purging,proto3" json:"purging,omitempty"`
+	PurgeAt       []byte `protobuf:"bytes,7,opt,name=purge_at,json=purgeAt,proto3" json:"purge_at,omitempty"` // Empty unless a purge is under way.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexState) Reset() {
+	*x = IndexState{}
+	mi := &file_wire_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexState) ProtoMessage() {}
+
+func (x *IndexState) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
+func (*IndexState) Descriptor() ([]byte, []int) {
+	return file_wire_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IndexState) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *IndexState) GetUnread() *ReplayPlace {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
+}
+
+func (x *IndexState) GetUnsortedBytes() uint64 {
+	if x != nil {
+		return x.UnsortedBytes
+	}
+	return 0
+}
+
+func (x *IndexState) GetErasedIn() uint64 {
+	if x != nil {
+		return x.ErasedIn
+	}
+	return 0
+}
+
+func (x *IndexState) GetPurged() uint64 {
+	if x != nil {
+		return x.Purged
+	}
+	return 0
+}
+
+func (x *IndexState) GetPurging() uint64 {
+	if x != nil {
+		return x.Purging
+	}
+	return 0
+}
+
+func (x *IndexState) GetPurgeAt() []byte {
+	if x != nil {
+		return x.PurgeAt
+	}
+	return nil
+}
+
+type FeedRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`    // Empty: it is deleted.
+	Erases        bool                   `protobuf:"varint,3,opt,name=erases,proto3" json:"erases,omitempty"` // The old value must leave the disk.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRecord) Reset() {
+	*x = FeedRecord{}
+	mi := &file_wire_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRecord) ProtoMessage() {}
+
+func (x *FeedRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
+func (*FeedRecord) Descriptor() ([]byte, []int) {
+	return file_wire_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FeedRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *FeedRecord) GetErases() bool {
+	if x != nil {
+		return x.Erases
+	}
+	return false
+}
+
 // An item of a log entry.
 type FeedChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          *FeedHead              `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	Batch         []byte                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`  // The one that is now the last, if it is new.
-	Drops         uint64                 `protobuf:"varint,3,opt,name=drops,proto3" json:"drops,omitempty"` // How many batches it drops, up to head.dropped.
+	Batch         []byte                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`                                 // The one that is now the last, if it is new.
+	Drops         uint64                 `protobuf:"varint,3,opt,name=drops,proto3" json:"drops,omitempty"`                                // How many batches it drops, up to head.dropped.
+	Records       []*FeedRecord          `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`                             // Of an index.
+	SortedBytes   uint64                 `protobuf:"varint,5,opt,name=sorted_bytes,json=sortedBytes,proto3" json:"sorted_bytes,omitempty"` // Only in a command: of the batches that became those records.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_wire_feed_proto_msgTypes[1]
+	mi := &file_wire_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +312,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[1]
+	mi := &file_wire_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +325,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{1}
+	return file_wire_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FeedChange) GetHead() *FeedHead {
@@ -170,17 +349,32 @@ func (x *FeedChange) GetDrops() uint64 {
 	return 0
 }
 
+func (x *FeedChange) GetRecords() []*FeedRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *FeedChange) GetSortedBytes() uint64 {
+	if x != nil {
+		return x.SortedBytes
+	}
+	return 0
+}
+
 // Encoded batches can be joined end to end.
 type FeedBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*v1.FeedEvent        `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	HighMs        int64                  `protobuf:"varint,2,opt,name=high_ms,json=highMs,proto3" json:"high_ms,omitempty"` // The head's. It is encoded last.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_wire_feed_proto_msgTypes[2]
+	mi := &file_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +386,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[2]
+	mi := &file_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +399,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{2}
+	return file_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedBatch) GetEvents() []*v1.FeedEvent {
@@ -213,6 +407,13 @@ func (x *FeedBatch) GetEvents() []*v1.FeedEvent {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *FeedBatch) GetHighMs() int64 {
+	if x != nil {
+		return x.HighMs
+	}
+	return 0
 }
 
 type FeedCursor struct {
@@ -228,7 +429,7 @@ type FeedCursor struct {
 
 func (x *FeedCursor) Reset() {
 	*x = FeedCursor{}
-	mi := &file_wire_feed_proto_msgTypes[3]
+	mi := &file_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +441,7 @@ func (x *FeedCursor) String() string {
 func (*FeedCursor) ProtoMessage() {}
 
 func (x *FeedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[3]
+	mi := &file_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +454,7 @@ func (x *FeedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCursor.ProtoReflect.Descriptor instead.
 func (*FeedCursor) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedCursor) GetCluster() string {
@@ -292,18 +493,21 @@ func (x *FeedCursor) GetCaughtUp() bool {
 }
 
 type FeedPlace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`      // 0 if the reader has yet to begin in this partition.
-	Floor         uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`  // Of the partition's latest hold.
-	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`  // The last batch that was read.
-	Replay        *ReplayPlace           `protobuf:"bytes,4,opt,name=replay,proto3" json:"replay,omitempty"` // Absent once the replay has ended.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Run    uint64                 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`      // 0 if the reader has yet to begin in this partition.
+	Floor  uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`  // Of the partition's latest hold.
+	After  uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`  // The last batch that was read.
+	Replay *ReplayPlace           `protobuf:"bytes,4,opt,name=replay,proto3" json:"replay,omitempty"` // Absent once the replay has ended.
+	// Only in a survey:
+	Until         uint64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"` // The last batch to read.
+	Done          bool   `protobuf:"varint,6,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_wire_feed_proto_msgTypes[4]
+	mi := &file_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +519,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[4]
+	mi := &file_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +532,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{4}
+	return file_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedPlace) GetRun() uint64 {
@@ -359,6 +563,20 @@ func (x *FeedPlace) GetReplay() *ReplayPlace {
 	return nil
 }
 
+func (x *FeedPlace) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *FeedPlace) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 type ReplayPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`   // The store must show the log up to here.
@@ -370,7 +588,7 @@ type ReplayPlace struct {
 
 func (x *ReplayPlace) Reset() {
 	*x = ReplayPlace{}
-	mi := &file_wire_feed_proto_msgTypes[5]
+	mi := &file_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +600,7 @@ func (x *ReplayPlace) String() string {
 func (*ReplayPlace) ProtoMessage() {}
 
 func (x *ReplayPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[5]
+	mi := &file_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +613,7 @@ func (x *ReplayPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayPlace.ProtoReflect.Descriptor instead.
 func (*ReplayPlace) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{5}
+	return file_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplayPlace) GetIndex() uint64 {
@@ -433,7 +651,7 @@ type FeedQuery struct {
 
 func (x *FeedQuery) Reset() {
 	*x = FeedQuery{}
-	mi := &file_wire_feed_proto_msgTypes[6]
+	mi := &file_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +663,7 @@ func (x *FeedQuery) String() string {
 func (*FeedQuery) ProtoMessage() {}
 
 func (x *FeedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[6]
+	mi := &file_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +676,7 @@ func (x *FeedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
 func (*FeedQuery) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{6}
+	return file_wire_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedQuery) GetCursor() *FeedCursor {
@@ -505,7 +723,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_wire_feed_proto_msgTypes[7]
+	mi := &file_wire_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +735,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[7]
+	mi := &file_wire_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +748,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{7}
+	return file_wire_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedPage) GetBatch() []byte {
@@ -579,33 +797,55 @@ var File_wire_feed_proto protoreflect.FileDescriptor
 
 const file_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/feed.proto\x12\x11intentledger.wire\x1a\x1aintentledger/v1/feed.proto\"\x9b\x01\n" +
+	"\x0fwire/feed.proto\x12\x11intentledger.wire\x1a\x1aintentledger/v1/feed.proto\"\x8f\x02\n" +
 	"\bFeedHead\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x04R\x06keepMs\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x18\n" +
 	"\adropped\x18\x05 \x01(\x04R\adropped\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\x04R\x04last\"i\n" +
+	"\x04last\x18\x06 \x01(\x04R\x04last\x12\x17\n" +
+	"\ahigh_ms\x18\a \x01(\x03R\x06highMs\x12$\n" +
+	"\x0ewhole_after_ms\x18\b \x01(\x03R\fwholeAfterMs\x123\n" +
+	"\x05index\x18\t \x01(\v2\x1d.intentledger.wire.IndexStateR\x05index\"\xeb\x01\n" +
+	"\n" +
+	"IndexState\x12\x14\n" +
+	"\x05steps\x18\x01 \x01(\x04R\x05steps\x126\n" +
+	"\x06unread\x18\x02 \x01(\v2\x1e.intentledger.wire.ReplayPlaceR\x06unread\x12%\n" +
+	"\x0eunsorted_bytes\x18\x03 \x01(\x04R\runsortedBytes\x12\x1b\n" +
+	"\terased_in\x18\x04 \x01(\x04R\berasedIn\x12\x16\n" +
+	"\x06purged\x18\x05 \x01(\x04R\x06purged\x12\x18\n" +
+	"\apurging\x18\x06 \x01(\x04R\apurging\x12\x19\n" +
+	"\bpurge_at\x18\a \x01(\fR\apurgeAt\"L\n" +
+	"\n" +
+	"FeedRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06erases\x18\x03 \x01(\bR\x06erases\"\xc5\x01\n" +
 	"\n" +
 	"FeedChange\x12/\n" +
 	"\x04head\x18\x01 \x01(\v2\x1b.intentledger.wire.FeedHeadR\x04head\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\fR\x05batch\x12\x14\n" +
-	"\x05drops\x18\x03 \x01(\x04R\x05drops\"?\n" +
+	"\x05drops\x18\x03 \x01(\x04R\x05drops\x127\n" +
+	"\arecords\x18\x04 \x03(\v2\x1d.intentledger.wire.FeedRecordR\arecords\x12!\n" +
+	"\fsorted_bytes\x18\x05 \x01(\x04R\vsortedBytes\"X\n" +
 	"\tFeedBatch\x122\n" +
-	"\x06events\x18\x01 \x03(\v2\x1a.intentledger.v1.FeedEventR\x06events\"\xb5\x01\n" +
+	"\x06events\x18\x01 \x03(\v2\x1a.intentledger.v1.FeedEventR\x06events\x12\x17\n" +
+	"\ahigh_ms\x18\x02 \x01(\x03R\x06highMs\"\xb5\x01\n" +
 	"\n" +
 	"FeedCursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x124\n" +
 	"\x06places\x18\x03 \x03(\v2\x1c.intentledger.wire.FeedPlaceR\x06places\x12\x1c\n" +
 	"\treplaying\x18\x04 \x01(\bR\treplaying\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\x81\x01\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xab\x01\n" +
 	"\tFeedPlace\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x126\n" +
-	"\x06replay\x18\x04 \x01(\v2\x1e.intentledger.wire.ReplayPlaceR\x06replay\"M\n" +
+	"\x06replay\x18\x04 \x01(\v2\x1e.intentledger.wire.ReplayPlaceR\x06replay\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x12\n" +
+	"\x04done\x18\x06 \x01(\bR\x04done\"M\n" +
 	"\vReplayPlace\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -636,34 +876,39 @@ func file_wire_feed_proto_rawDescGZIP() []byte {
 	return file_wire_feed_proto_rawDescData
 }
 
-var file_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_wire_feed_proto_goTypes = []any{
 	(*FeedHead)(nil),     // 0: intentledger.wire.FeedHead
-	(*FeedChange)(nil),   // 1: intentledger.wire.FeedChange
-	(*FeedBatch)(nil),    // 2: intentledger.wire.FeedBatch
-	(*FeedCursor)(nil),   // 3: intentledger.wire.FeedCursor
-	(*FeedPlace)(nil),    // 4: intentledger.wire.FeedPlace
-	(*ReplayPlace)(nil),  // 5: intentledger.wire.ReplayPlace
-	(*FeedQuery)(nil),    // 6: intentledger.wire.FeedQuery
-	(*FeedPage)(nil),     // 7: intentledger.wire.FeedPage
-	(*v1.FeedEvent)(nil), // 8: intentledger.v1.FeedEvent
-	(v1.ReplayReason)(0), // 9: intentledger.v1.ReplayReason
+	(*IndexState)(nil),   // 1: intentledger.wire.IndexState
+	(*FeedRecord)(nil),   // 2: intentledger.wire.FeedRecord
+	(*FeedChange)(nil),   // 3: intentledger.wire.FeedChange
+	(*FeedBatch)(nil),    // 4: intentledger.wire.FeedBatch
+	(*FeedCursor)(nil),   // 5: intentledger.wire.FeedCursor
+	(*FeedPlace)(nil),    // 6: intentledger.wire.FeedPlace
+	(*ReplayPlace)(nil),  // 7: intentledger.wire.ReplayPlace
+	(*FeedQuery)(nil),    // 8: intentledger.wire.FeedQuery
+	(*FeedPage)(nil),     // 9: intentledger.wire.FeedPage
+	(*v1.FeedEvent)(nil), // 10: intentledger.v1.FeedEvent
+	(v1.ReplayReason)(0), // 11: intentledger.v1.ReplayReason
 }
 var file_wire_feed_proto_depIdxs = []int32{
-	0, // 0: intentledger.wire.FeedChange.head:type_name -> intentledger.wire.FeedHead
-	8, // 1: intentledger.wire.FeedBatch.events:type_name -> intentledger.v1.FeedEvent
-	4, // 2: intentledger.wire.FeedCursor.places:type_name -> intentledger.wire.FeedPlace
-	5, // 3: intentledger.wire.FeedPlace.replay:type_name -> intentledger.wire.ReplayPlace
-	3, // 4: intentledger.wire.FeedQuery.cursor:type_name -> intentledger.wire.FeedCursor
-	4, // 5: intentledger.wire.FeedQuery.place:type_name -> intentledger.wire.FeedPlace
-	4, // 6: intentledger.wire.FeedPage.place:type_name -> intentledger.wire.FeedPlace
-	9, // 7: intentledger.wire.FeedPage.lost:type_name -> intentledger.v1.ReplayReason
-	3, // 8: intentledger.wire.FeedPage.cursor:type_name -> intentledger.wire.FeedCursor
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: intentledger.wire.FeedHead.index:type_name -> intentledger.wire.IndexState
+	7,  // 1: intentledger.wire.IndexState.unread:type_name -> intentledger.wire.ReplayPlace
+	0,  // 2: intentledger.wire.FeedChange.head:type_name -> intentledger.wire.FeedHead
+	2,  // 3: intentledger.wire.FeedChange.records:type_name -> intentledger.wire.FeedRecord
+	10, // 4: intentledger.wire.FeedBatch.events:type_name -> intentledger.v1.FeedEvent
+	6,  // 5: intentledger.wire.FeedCursor.places:type_name -> intentledger.wire.FeedPlace
+	7,  // 6: intentledger.wire.FeedPlace.replay:type_name -> intentledger.wire.ReplayPlace
+	5,  // 7: intentledger.wire.FeedQuery.cursor:type_name -> intentledger.wire.FeedCursor
+	6,  // 8: intentledger.wire.FeedQuery.place:type_name -> intentledger.wire.FeedPlace
+	6,  // 9: intentledger.wire.FeedPage.place:type_name -> intentledger.wire.FeedPlace
+	11, // 10: intentledger.wire.FeedPage.lost:type_name -> intentledger.v1.ReplayReason
+	5,  // 11: intentledger.wire.FeedPage.cursor:type_name -> intentledger.wire.FeedCursor
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_wire_feed_proto_init() }
@@ -677,7 +922,7 @@ func file_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_feed_proto_rawDesc), len(file_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,6 +38,7 @@ type Review struct {
 	//	*Review_Waiting
 	//	*Review_Find
 	//	*Review_Feed
+	//	*Review_Survey
 	//	*Review_Backlogs
 	//	*Review_Names
 	//	*Review_Account
@@ -180,6 +181,15 @@ func (x *Review) GetFeed() *FeedQuery {
 	return nil
 }
 
+func (x *Review) GetSurvey() *SurveyQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Review_Survey); ok {
+			return x.Survey
+		}
+	}
+	return nil
+}
+
 func (x *Review) GetBacklogs() *BacklogQuery {
 	if x != nil {
 		if x, ok := x.Kind.(*Review_Backlogs); ok {
@@ -293,6 +303,10 @@ type Review_Feed struct {
 	Feed *FeedQuery `protobuf:"bytes,125,opt,name=feed,proto3,oneof"`
 }
 
+type Review_Survey struct {
+	Survey *SurveyQuery `protobuf:"bytes,126,opt,name=survey,proto3,oneof"`
+}
+
 type Review_Backlogs struct {
 	Backlogs *BacklogQuery `protobuf:"bytes,10,opt,name=backlogs,proto3,oneof"` // The node asks every partition, and adds their counts up.
 }
@@ -332,6 +346,8 @@ func (*Review_Waiting) isReview_Kind() {}
 func (*Review_Find) isReview_Kind() {}
 
 func (*Review_Feed) isReview_Kind() {}
+
+func (*Review_Survey) isReview_Kind() {}
 
 func (*Review_Backlogs) isReview_Kind() {}
 
@@ -499,6 +515,7 @@ type ReviewReply struct {
 	History       *v1.GetHistoryResponse   `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	Waiting       *WaitingPage             `protobuf:"bytes,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Feed          *FeedPage                `protobuf:"bytes,125,opt,name=feed,proto3" json:"feed,omitempty"`
+	Survey        *SurveyPage              `protobuf:"bytes,126,opt,name=survey,proto3" json:"survey,omitempty"`
 	Import        *v1.ImportResponse       `protobuf:"bytes,4,opt,name=import,proto3" json:"import,omitempty"`
 	Found         *v1.Claim                `protobuf:"bytes,5,opt,name=found,proto3" json:"found,omitempty"` // Absent if no claim has the token.
 	Backlogs      *v1.CountWaitingResponse `protobuf:"bytes,6,opt,name=backlogs,proto3" json:"backlogs,omitempty"`
@@ -565,6 +582,13 @@ func (x *ReviewReply) GetWaiting() *WaitingPage {
 func (x *ReviewReply) GetFeed() *FeedPage {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *ReviewReply) GetSurvey() *SurveyPage {
+	if x != nil {
+		return x.Survey
 	}
 	return nil
 }
@@ -1191,7 +1215,7 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\"\x88\b\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\x1a\x11wire/search.proto\"\xc2\b\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
@@ -1203,7 +1227,8 @@ const file_wire_review_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x01(\v2\".intentledger.v1.GetHistoryRequestH\x00R\ahistory\x12;\n" +
 	"\awaiting\x18\x05 \x01(\v2\x1f.intentledger.wire.WaitingQueryH\x00R\awaiting\x123\n" +
 	"\x04find\x18\b \x01(\v2\x1d.intentledger.wire.TokenQueryH\x00R\x04find\x122\n" +
-	"\x04feed\x18} \x01(\v2\x1c.intentledger.wire.FeedQueryH\x00R\x04feed\x12=\n" +
+	"\x04feed\x18} \x01(\v2\x1c.intentledger.wire.FeedQueryH\x00R\x04feed\x128\n" +
+	"\x06survey\x18~ \x01(\v2\x1e.intentledger.wire.SurveyQueryH\x00R\x06survey\x12=\n" +
 	"\bbacklogs\x18\n" +
 	" \x01(\v2\x1f.intentledger.wire.BacklogQueryH\x00R\bbacklogs\x124\n" +
 	"\x05names\x18\v \x01(\v2\x1c.intentledger.wire.NameQueryH\x00R\x05names\x12>\n" +
@@ -1222,12 +1247,13 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"Q\n" +
 	"\fBacklogQuery\x12\x18\n" +
 	"\apending\x18\x01 \x01(\bR\apending\x12'\n" +
-	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"\xa5\x05\n" +
+	"\x0fevery_namespace\x18\x02 \x01(\bR\x0eeveryNamespace\"\xdc\x05\n" +
 	"\vReviewReply\x129\n" +
 	"\x04task\x18\x01 \x01(\v2%.intentledger.v1.DescribeTaskResponseR\x04task\x12=\n" +
 	"\ahistory\x18\x02 \x01(\v2#.intentledger.v1.GetHistoryResponseR\ahistory\x128\n" +
 	"\awaiting\x18\x03 \x01(\v2\x1e.intentledger.wire.WaitingPageR\awaiting\x12/\n" +
-	"\x04feed\x18} \x01(\v2\x1b.intentledger.wire.FeedPageR\x04feed\x127\n" +
+	"\x04feed\x18} \x01(\v2\x1b.intentledger.wire.FeedPageR\x04feed\x125\n" +
+	"\x06survey\x18~ \x01(\v2\x1d.intentledger.wire.SurveyPageR\x06survey\x127\n" +
 	"\x06import\x18\x04 \x01(\v2\x1f.intentledger.v1.ImportResponseR\x06import\x12,\n" +
 	"\x05found\x18\x05 \x01(\v2\x16.intentledger.v1.ClaimR\x05found\x12A\n" +
 	"\bbacklogs\x18\x06 \x01(\v2%.intentledger.v1.CountWaitingResponseR\bbacklogs\x12\x19\n" +
@@ -1318,21 +1344,23 @@ var file_wire_review_proto_goTypes = []any{
 	(*v1.DescribeTaskRequest)(nil),  // 16: intentledger.v1.DescribeTaskRequest
 	(*v1.GetHistoryRequest)(nil),    // 17: intentledger.v1.GetHistoryRequest
 	(*FeedQuery)(nil),               // 18: intentledger.wire.FeedQuery
-	(*v1.GetAccountRequest)(nil),    // 19: intentledger.v1.GetAccountRequest
-	(*v1.ListAccountsRequest)(nil),  // 20: intentledger.v1.ListAccountsRequest
-	(*v1.GetSlotsRequest)(nil),      // 21: intentledger.v1.GetSlotsRequest
-	(*SeenTime)(nil),                // 22: intentledger.wire.SeenTime
-	(*v1.DescribeTaskResponse)(nil), // 23: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 24: intentledger.v1.GetHistoryResponse
-	(*FeedPage)(nil),                // 25: intentledger.wire.FeedPage
-	(*v1.ImportResponse)(nil),       // 26: intentledger.v1.ImportResponse
-	(*v1.Claim)(nil),                // 27: intentledger.v1.Claim
-	(*v1.CountWaitingResponse)(nil), // 28: intentledger.v1.CountWaitingResponse
-	(*v1.GetAccountResponse)(nil),   // 29: intentledger.v1.GetAccountResponse
-	(*v1.ListAccountsResponse)(nil), // 30: intentledger.v1.ListAccountsResponse
-	(*v1.GetSlotsResponse)(nil),     // 31: intentledger.v1.GetSlotsResponse
-	(v1.ClaimState)(0),              // 32: intentledger.v1.ClaimState
-	(*v1.WaitingClaim)(nil),         // 33: intentledger.v1.WaitingClaim
+	(*SurveyQuery)(nil),             // 19: intentledger.wire.SurveyQuery
+	(*v1.GetAccountRequest)(nil),    // 20: intentledger.v1.GetAccountRequest
+	(*v1.ListAccountsRequest)(nil),  // 21: intentledger.v1.ListAccountsRequest
+	(*v1.GetSlotsRequest)(nil),      // 22: intentledger.v1.GetSlotsRequest
+	(*SeenTime)(nil),                // 23: intentledger.wire.SeenTime
+	(*v1.DescribeTaskResponse)(nil), // 24: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 25: intentledger.v1.GetHistoryResponse
+	(*FeedPage)(nil),                // 26: intentledger.wire.FeedPage
+	(*SurveyPage)(nil),              // 27: intentledger.wire.SurveyPage
+	(*v1.ImportResponse)(nil),       // 28: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 29: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 30: intentledger.v1.CountWaitingResponse
+	(*v1.GetAccountResponse)(nil),   // 31: intentledger.v1.GetAccountResponse
+	(*v1.ListAccountsResponse)(nil), // 32: intentledger.v1.ListAccountsResponse
+	(*v1.GetSlotsResponse)(nil),     // 33: intentledger.v1.GetSlotsResponse
+	(v1.ClaimState)(0),              // 34: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 35: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	12, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
@@ -1344,36 +1372,38 @@ var file_wire_review_proto_depIdxs = []int32{
 	8,  // 6: intentledger.wire.Review.waiting:type_name -> intentledger.wire.WaitingQuery
 	2,  // 7: intentledger.wire.Review.find:type_name -> intentledger.wire.TokenQuery
 	18, // 8: intentledger.wire.Review.feed:type_name -> intentledger.wire.FeedQuery
-	3,  // 9: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
-	5,  // 10: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
-	19, // 11: intentledger.wire.Review.account:type_name -> intentledger.v1.GetAccountRequest
-	20, // 12: intentledger.wire.Review.accounts:type_name -> intentledger.v1.ListAccountsRequest
-	21, // 13: intentledger.wire.Review.slots:type_name -> intentledger.v1.GetSlotsRequest
-	22, // 14: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
-	1,  // 15: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
-	23, // 16: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	24, // 17: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	10, // 18: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	25, // 19: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
-	26, // 20: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	27, // 21: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
-	28, // 22: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
-	7,  // 23: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
-	29, // 24: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
-	30, // 25: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
-	31, // 26: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
-	6,  // 27: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
-	6,  // 28: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
-	6,  // 29: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
-	9,  // 30: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	32, // 31: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
-	11, // 32: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	33, // 33: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 9: intentledger.wire.Review.survey:type_name -> intentledger.wire.SurveyQuery
+	3,  // 10: intentledger.wire.Review.backlogs:type_name -> intentledger.wire.BacklogQuery
+	5,  // 11: intentledger.wire.Review.names:type_name -> intentledger.wire.NameQuery
+	20, // 12: intentledger.wire.Review.account:type_name -> intentledger.v1.GetAccountRequest
+	21, // 13: intentledger.wire.Review.accounts:type_name -> intentledger.v1.ListAccountsRequest
+	22, // 14: intentledger.wire.Review.slots:type_name -> intentledger.v1.GetSlotsRequest
+	23, // 15: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
+	1,  // 16: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
+	24, // 17: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	25, // 18: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	10, // 19: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	26, // 20: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
+	27, // 21: intentledger.wire.ReviewReply.survey:type_name -> intentledger.wire.SurveyPage
+	28, // 22: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	29, // 23: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	30, // 24: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	7,  // 25: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	31, // 26: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
+	32, // 27: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
+	33, // 28: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
+	6,  // 29: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	6,  // 30: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	6,  // 31: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	9,  // 32: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	34, // 33: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	11, // 34: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	35, // 35: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -1383,6 +1413,7 @@ func file_wire_review_proto_init() {
 	}
 	file_wire_clock_proto_init()
 	file_wire_feed_proto_init()
+	file_wire_search_proto_init()
 	file_wire_review_proto_msgTypes[0].OneofWrappers = []any{
 		(*Review_Close)(nil),
 		(*Review_Upkeep)(nil),
@@ -1394,6 +1425,7 @@ func file_wire_review_proto_init() {
 		(*Review_Waiting)(nil),
 		(*Review_Find)(nil),
 		(*Review_Feed)(nil),
+		(*Review_Survey)(nil),
 		(*Review_Backlogs)(nil),
 		(*Review_Names)(nil),
 		(*Review_Account)(nil),

@@ -174,6 +174,15 @@ func (m *Review_Feed) CloneVT() isReview_Kind {
 	return r
 }
 
+func (m *Review_Survey) CloneVT() isReview_Kind {
+	if m == nil {
+		return (*Review_Survey)(nil)
+	}
+	r := new(Review_Survey)
+	r.Survey = m.Survey.CloneVT()
+	return r
+}
+
 func (m *Review_Backlogs) CloneVT() isReview_Kind {
 	if m == nil {
 		return (*Review_Backlogs)(nil)
@@ -299,6 +308,7 @@ func (m *ReviewReply) CloneVT() *ReviewReply {
 	r := new(ReviewReply)
 	r.Waiting = m.Waiting.CloneVT()
 	r.Feed = m.Feed.CloneVT()
+	r.Survey = m.Survey.CloneVT()
 	r.FoundIn = m.FoundIn
 	r.Names = m.Names.CloneVT()
 	if rhs := m.Task; rhs != nil {
@@ -1011,6 +1021,31 @@ func (this *Review_Feed) EqualVT(thatIface isReview_Kind) bool {
 	return true
 }
 
+func (this *Review_Survey) EqualVT(thatIface isReview_Kind) bool {
+	that, ok := thatIface.(*Review_Survey)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Survey, that.Survey; p != q {
+		if p == nil {
+			p = &SurveyQuery{}
+		}
+		if q == nil {
+			q = &SurveyQuery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Idle) EqualVT(that *Idle) bool {
 	if this == that {
 		return true
@@ -1158,6 +1193,9 @@ func (this *ReviewReply) EqualVT(that *ReviewReply) bool {
 		return false
 	}
 	if !this.Feed.EqualVT(that.Feed) {
+		return false
+	}
+	if !this.Survey.EqualVT(that.Survey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1984,6 +2022,33 @@ func (m *Review_Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Review_Survey) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Review_Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Survey != nil {
+		size, err := m.Survey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Idle) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2154,6 +2219,18 @@ func (m *ReviewReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Survey != nil {
+		size, err := m.Survey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Feed != nil {
 		size, err := m.Feed.MarshalToSizedBufferVT(dAtA[:i])
@@ -3228,6 +3305,20 @@ func (m *Review_Feed) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Review_Survey) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Survey != nil {
+		l = m.Survey.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Idle) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3374,6 +3465,10 @@ func (m *ReviewReply) SizeVT() (n int) {
 	}
 	if m.Feed != nil {
 		l = m.Feed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Survey != nil {
+		l = m.Survey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4433,6 +4528,47 @@ func (m *Review) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Review_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Survey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Review_Survey); ok {
+				if err := oneof.Survey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SurveyQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Review_Survey{Survey: v}
+			}
+			iNdEx = postIndex
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
@@ -5273,6 +5409,42 @@ func (m *ReviewReply) UnmarshalVT(dAtA []byte) error {
 				m.Feed = &FeedPage{}
 			}
 			if err := m.Feed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Survey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Survey == nil {
+				m.Survey = &SurveyPage{}
+			}
+			if err := m.Survey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7541,6 +7713,47 @@ func (m *Review) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Review_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Survey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Review_Survey); ok {
+				if err := oneof.Survey.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SurveyQuery{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Review_Survey{Survey: v}
+			}
+			iNdEx = postIndex
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
@@ -8389,6 +8602,42 @@ func (m *ReviewReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Feed = &FeedPage{}
 			}
 			if err := m.Feed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Survey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Survey == nil {
+				m.Survey = &SurveyPage{}
+			}
+			if err := m.Survey.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

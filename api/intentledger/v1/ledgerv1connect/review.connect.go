@@ -46,6 +46,12 @@ const (
 	ReviewSetFeedProcedure = "/intentledger.v1.Review/SetFeed"
 	// ReviewListCallsProcedure is the procedure name of the Review's ListCalls RPC.
 	ReviewListCallsProcedure = "/intentledger.v1.Review/ListCalls"
+	// ReviewSearchClaimsProcedure is the procedure name of the Review's SearchClaims RPC.
+	ReviewSearchClaimsProcedure = "/intentledger.v1.Review/SearchClaims"
+	// ReviewSetIndexProcedure is the procedure name of the Review's SetIndex RPC.
+	ReviewSetIndexProcedure = "/intentledger.v1.Review/SetIndex"
+	// ReviewListSpendingProcedure is the procedure name of the Review's ListSpending RPC.
+	ReviewListSpendingProcedure = "/intentledger.v1.Review/ListSpending"
 	// ReviewListProvidersProcedure is the procedure name of the Review's ListProviders RPC.
 	ReviewListProvidersProcedure = "/intentledger.v1.Review/ListProviders"
 	// ReviewCloseTaskProcedure is the procedure name of the Review's CloseTask RPC.
@@ -132,6 +138,27 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListCalls"),
 			Procedure:  ReviewListCallsProcedure,
+		}
+	})
+	reviewSearchClaimsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("SearchClaims"),
+			Procedure:  ReviewSearchClaimsProcedure,
+		}
+	})
+	reviewSetIndexSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("SetIndex"),
+			Procedure:  ReviewSetIndexProcedure,
+		}
+	})
+	reviewListSpendingSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListSpending"),
+			Procedure:  ReviewListSpendingProcedure,
 		}
 	})
 	reviewListProvidersSpec = sync.OnceValue(func() connect.Spec {
@@ -233,6 +260,11 @@ type ReviewClient interface {
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	// One provider's calls, for comparing with its statement. There is no index of them either.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
+	// These three need level 5 too. A search reads every task, unless an operator has turned the index on.
+	SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error)
+	SetIndex(context.Context, *v1.SetIndexRequest) (*v1.SetIndexResponse, error)
+	// It reads every task, unless the feed covers the period.
+	ListSpending(context.Context, *v1.ListSpendingRequest) (*v1.ListSpendingResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
@@ -277,6 +309,11 @@ type ReviewHandler interface {
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	// One provider's calls, for comparing with its statement. There is no index of them either.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
+	// These three need level 5 too. A search reads every task, unless an operator has turned the index on.
+	SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error)
+	SetIndex(context.Context, *v1.SetIndexRequest) (*v1.SetIndexResponse, error)
+	// It reads every task, unless the feed covers the period.
+	ListSpending(context.Context, *v1.ListSpendingRequest) (*v1.ListSpendingResponse, error)
 	ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error)
 	// Answers once the task is closed. DescribeTask shows how far it has settled.
 	CloseTask(context.Context, *v1.CloseTaskRequest) (*v1.CloseTaskResponse, error)
@@ -308,6 +345,9 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewReadFeedSpec(), Handler: adapter.readFeed},
 		connect.Method{Spec: reviewSetFeedSpec(), Handler: adapter.setFeed},
 		connect.Method{Spec: reviewListCallsSpec(), Handler: adapter.listCalls},
+		connect.Method{Spec: reviewSearchClaimsSpec(), Handler: adapter.searchClaims},
+		connect.Method{Spec: reviewSetIndexSpec(), Handler: adapter.setIndex},
+		connect.Method{Spec: reviewListSpendingSpec(), Handler: adapter.listSpending},
 		connect.Method{Spec: reviewListProvidersSpec(), Handler: adapter.listProviders},
 		connect.Method{Spec: reviewCloseTaskSpec(), Handler: adapter.closeTask},
 		connect.Method{Spec: reviewImportSpec(), Handler: adapter._import},
@@ -359,6 +399,18 @@ func (UnimplementedReviewHandler) SetFeed(context.Context, *v1.SetFeedRequest) (
 
 func (UnimplementedReviewHandler) ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListCalls is not implemented")
+}
+
+func (UnimplementedReviewHandler) SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.SearchClaims is not implemented")
+}
+
+func (UnimplementedReviewHandler) SetIndex(context.Context, *v1.SetIndexRequest) (*v1.SetIndexResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.SetIndex is not implemented")
+}
+
+func (UnimplementedReviewHandler) ListSpending(context.Context, *v1.ListSpendingRequest) (*v1.ListSpendingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListSpending is not implemented")
 }
 
 func (UnimplementedReviewHandler) ListProviders(context.Context, *v1.ListProvidersRequest) (*v1.ListProvidersResponse, error) {
@@ -476,6 +528,30 @@ func (c *reviewClient) SetFeed(ctx context.Context, req *v1.SetFeedRequest) (*v1
 func (c *reviewClient) ListCalls(ctx context.Context, req *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
 	var res v1.ListCallsResponse
 	if err := c.client.CallUnary(ctx, reviewListCallsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) SearchClaims(ctx context.Context, req *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error) {
+	var res v1.SearchClaimsResponse
+	if err := c.client.CallUnary(ctx, reviewSearchClaimsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) SetIndex(ctx context.Context, req *v1.SetIndexRequest) (*v1.SetIndexResponse, error) {
+	var res v1.SetIndexResponse
+	if err := c.client.CallUnary(ctx, reviewSetIndexSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) ListSpending(ctx context.Context, req *v1.ListSpendingRequest) (*v1.ListSpendingResponse, error) {
+	var res v1.ListSpendingResponse
+	if err := c.client.CallUnary(ctx, reviewListSpendingSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -673,6 +749,42 @@ func (h reviewHandler) listCalls(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.ListCalls(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) searchClaims(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SearchClaimsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SearchClaims(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) setIndex(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.SetIndexRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.SetIndex(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) listSpending(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListSpendingRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListSpending(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import { providersPage } from "./providers.js";
 import { queuePage } from "./queue.js";
 import { redraw } from "./redraw.js";
 import { searchPage } from "./search.js";
+import { spendingPage } from "./spending.js";
 import { taskPage } from "./task.js";
 
 /** @type {Map<string, {title: string, draw: (context: Context) => Promise<Child>}>} */
@@ -20,6 +21,7 @@ const pages = new Map([
   ["search", { title: "Search", draw: searchPage }],
   ["providers", { title: "Providers", draw: providersPage }],
   ["accounts", { title: "Accounts", draw: accountsPage }],
+  ["spending", { title: "Spending", draw: spendingPage }],
   ["cluster", { title: "Cluster", draw: clusterPage }],
   ["audit", { title: "Audit log", draw: auditPage }],
 ]);
@@ -125,7 +127,7 @@ function identity() {
 
 /** @param {string} current */
 function namespaceChoice(current) {
-  const onchange = () => (location.hash = href(["providers", "accounts"].includes(address().id) ? address().id : "queue", { ns: choice.value }));
+  const onchange = () => (location.hash = href(["providers", "accounts", "spending"].includes(address().id) ? address().id : "queue", { ns: choice.value }));
   const choice = h("select", { ariaLabel: "Namespace", onchange }, namespaces.map((value) => h("option", { value, selected: value === current }, value)));
   return choice;
 }
@@ -164,8 +166,8 @@ function mustKeepStill() {
   return inUse && main.querySelector("button[value]") !== null;
 }
 
-/** A search goes through all tasks' names, and the audit log comes whole, so neither is repeated unasked. */
-const isLive = () => who !== undefined && !["search", "audit"].includes(address().id);
+/** A search or a sum may go through all tasks, and the audit log comes whole, so none is repeated unasked. */
+const isLive = () => who !== undefined && !["search", "spending", "audit"].includes(address().id);
 
 function refresh() {
   if (isLive() && !mustKeepStill() && main.ariaBusy === "false" && !document.hidden) void draw(true);

@@ -47,3 +47,23 @@ export async function* waitingPages(call, query) {
     cursor = page.nextCursor;
   }
 }
+
+/** Each of these has waited for seconds. */
+const mostSilentPages = 4;
+
+/**
+ * Every page of a search or a sum.
+ * @template {"Review/SearchClaims" | "Review/ListSpending"} Method @param {Call} call @param {Method} method @param {object} query
+ */
+export async function* surveyPages(call, method, query) {
+  /** @type {string | undefined} */
+  let cursor = "";
+  for (let silent = 0; cursor !== undefined; ) {
+    /** @type {Responses[Method]} */
+    const page = await call(method, { ...query, cursor });
+    yield page;
+    silent = page.unreached ? silent + 1 : 0;
+    if (silent === mostSilentPages) throw new Error(`These partitions do not answer: ${page.unreached?.join(", ")}.`);
+    cursor = page.nextCursor;
+  }
+}

@@ -1,8 +1,11 @@
 // The review queue: how many claims wait where, and each of them, longest in its state first.
 
 import { badge, empty, field, form, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
+import { downloadButton } from "./download.js";
 import { fenceButton } from "./fence.js";
+import { claimCells, claimColumns } from "./found.js";
 import { manyButtons } from "./gather.js";
+import { waitingPages } from "./pages.js";
 import { settleButton } from "./settle.js";
 import { tickBox, tickCount } from "./ticks.js";
 import { count, counted, duration, effect, hold, stateBadge, stateOf, timelineOf, token, unreached } from "./words.js";
@@ -53,7 +56,18 @@ export async function queuePage(context) {
     claims.length > 0 && h("div", { className: "queue" }, table(["Waiting", "Claim", "Why it waits", "What would free it", ""], claims.map((waiting) => row(waiting, many, context)))),
     claims.length === 0 && !page.unreached && nothing(page.total, filter, who, elsewhere),
     pager(cursor && link(href("queue", filter), "← Longest waiting"), page.nextCursor && link(href("queue", { ...filter, cursor: page.nextCursor }), "Next page →")),
+    claims.length > 0 && downloadButton("Download as CSV", "waiting.csv", [...claimColumns, "why", "remedy"], () => allWaiting(call, query)),
   ];
+}
+
+/** @param {Call} call @param {object} query */
+async function allWaiting(call, query) {
+  const rows = [];
+  for await (const { claims = [], unreached: silent } of waitingPages(call, query)) {
+    if (silent) throw new Error("some partitions do not answer");
+    rows.push(...claims.map(({ claim, why, remedy }) => [...claimCells(claim), why ?? "", remedy ?? ""]));
+  }
+  return rows;
 }
 
 /** @param {Filter} filter */

@@ -1,15 +1,17 @@
-// The search box's page. A token or a whole name leads straight to its task, and a part of a name to a list.
+// The search box's page. A token or a whole name leads straight to its task, and other text to lists.
 
 import { callEverywhere } from "./api.js";
 import { findByToken } from "./claims.js";
 import { empty, h, href, line, link, muted, name, nodes, notice, pager, table } from "./dom.js";
+import { foundClaims } from "./found.js";
 import { redraw } from "./redraw.js";
 import { counted, unreached } from "./words.js";
 
 const pageSize = 50;
 
 /** @param {Context} context */
-export async function searchPage({ params, who, call }) {
+export async function searchPage(context) {
+  const { params, who, call } = context;
   const typed = params.get("q") ?? "";
   const part = typed.trim();
   const cursor = params.get("cursor") ?? "";
@@ -22,9 +24,14 @@ export async function searchPage({ params, who, call }) {
   const typedAt = location.hash;
   const show = (/** @type {Found} */ found) => redraw(results, nodes(resultsOf(found, typed, who)));
   /** @type {Found} */
-  const found = { tasks: [], silent: new Set(), percent: 0, cursor };
+  const found = { tasks: [], silent: new Set(), percent: 0, cursor, noClaim: false };
+  const claims = foundClaims(context, part);
   await searchOn(found, part);
   show(found);
+  void claims.count.then((count) => {
+    found.noClaim = count === 0;
+    show(found);
+  });
 
   // The page is shown at once, and fills for as long as it stays in the window.
   async function searchRest() {
@@ -35,10 +42,10 @@ export async function searchPage({ params, who, call }) {
     }
   }
   searchRest().catch((error) => results.append(notice("bad", "The search has stopped. ", error.message)));
-  return results;
+  return [claims.section, results];
 }
 
-/** @typedef {{tasks: TaskName[], silent: Set<number>, percent: number, cursor: string | undefined}} Found */
+/** @typedef {{tasks: TaskName[], silent: Set<number>, percent: number, cursor: string | undefined, noClaim: boolean}} Found */
 
 /** @param {Found} found */
 const isUnderWay = (found) => found.cursor !== undefined && found.tasks.length < pageSize;
@@ -58,7 +65,9 @@ function resultsOf(found, typed, who) {
   const { tasks, silent, percent, cursor } = found;
   const part = name(typed.trim());
   const missing = line(unreached([...silent], "tasks"));
-  if (tasks.length === 0 && !cursor && silent.size === 0) return empty("Nothing was found", "No claim was found with the token ", part, ", and no task with it in its name.");
+  if (tasks.length === 0 && !cursor && silent.size === 0) {
+    return found.noClaim && empty("Nothing was found", "No claim has ", part, " as its token, in its subject or as a reference, and no task has it in its name. Subjects and references of the last 10 s may be missed.");
+  }
   const sofar = cursor ? `, in the ${percent}% that have been searched.${isUnderWay(found) ? " Searching…" : ""}` : ".";
   const namespaces = who.choosesNamespace ? ["Namespace"] : [];
   const rows = tasks.map((task) => [link(href("task", { name: task.name, ns: who.choosesNamespace ? task.namespace : "" }), name(task.name)), ...namespaces.map(() => task.namespace)]);

@@ -57,6 +57,8 @@ export const SetFeedResponseSchema: GenMessage<SetFeedResponse> = /*@__PURE__*/
  */
 export type StoredFeed = Message<"intentledger.v1.StoredFeed"> & {
   /**
+   * For its index: "index:" and the namespace.
+   *
    * @generated from field: string namespace = 1;
    */
   namespace: string;

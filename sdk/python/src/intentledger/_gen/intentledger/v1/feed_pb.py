@@ -83,6 +83,8 @@ class StoredFeed(Message[_StoredFeedFields]):
 
     Attributes:
         namespace:
+            For its index: "index:" and the namespace.
+
             ```proto
             string namespace = 1;
             ```

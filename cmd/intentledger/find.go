@@ -1,0 +1,120 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/tools/apiclient"
+)
+
+const indexHelp = `Usage: intentledger index on|off
+
+Keeps an index of a namespace's subjects and references, so that intentledger find and the console
+need not read every task. The tasks from before are taken in as background work.
+
+It takes 12 bytes on each replica for each word and reference. Off deletes it.
+
+Example:
+  intentledger index on`
+
+func runIndex(ctx context.Context, args []string) error {
+	f := newFlags("index", indexHelp)
+	node := addNamespacedFlags(f, keyTimeout)
+	setting, err := f.parseName(args, "setting")
+	if err != nil {
+		return err
+	}
+	if setting != "on" && setting != "off" {
+		return f.mistake("give on or off")
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		err := apiclient.Retry(ctx, func() error {
+			_, err := client.Review.SetIndex(ctx, &v1.SetIndexRequest{On: setting == "on"})
+			return err
+		})
+		if err == nil {
+			fmt.Printf("The index is %s.\n", setting)
+		}
+		return err
+	})
+}
+
+const findHelp = `Usage: intentledger find TEXT [--csv | --json]
+
+Lists the claims that have all the words of TEXT in their subject, or TEXT as a reference in their
+receipt, newest first. It may miss those of the last 10 s. It exits with 1 if it finds none.
+It reads every task, unless an operator has run intentledger index on.
+
+Examples:
+  intentledger find HX-44719
+  intentledger find "ann o'neil" --csv > claims.csv`
+
+// surveyTimeout is for a command that may have every task read.
+const surveyTimeout = time.Hour
+
+func runFind(ctx context.Context, args []string) error {
+	f := newFlags("find", findHelp)
+	node := addNamespacedFlags(f, surveyTimeout)
+	asCSV, asJSON := f.Bool("csv", false, "print CSV"), f.Bool("json", false, "print JSON")
+	text, err := f.parseName(args, "text")
+	if err != nil {
+		return err
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		var claims []*v1.Claim
+		err := survey(ctx, func(cursor string) (*v1.SearchClaimsResponse, error) {
+			return client.Review.SearchClaims(ctx, &v1.SearchClaimsRequest{Text: text, Cursor: cursor})
+		}, func(page *v1.SearchClaimsResponse) { claims = append(claims, page.Claims...) })
+		if len(claims) == 0 {
+			return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or as a reference; a part of a word is not enough", text))
+		}
+		slices.SortFunc(claims, newestFirst)
+		claims = slices.CompactFunc(claims, func(a, b *v1.Claim) bool { return newestFirst(a, b) == 0 })
+		if *asJSON {
+			return errors.Join(printJSON(&v1.SearchClaimsResponse{Claims: claims}), err)
+		}
+		out := newListing(*asCSV, "claimed", "task", "token", "provider", "kind", "subject", "state", "amount", "currency")
+		for _, c := range claims {
+			var amount any = c.Amount
+			if c.AmountUnknown {
+				amount = "unknown"
+			}
+			out.row(time.UnixMilli(c.ClaimedAtMs), c.Task, c.Token, c.Provider, c.Intent.GetKind(), c.Intent.GetSubject(), stateWords(c), amount, c.Part.GetCurrency())
+		}
+		return errors.Join(out.flush(), err)
+	})
+}
+
+// unreachedFor is far longer than an election.
+const unreachedFor = 15 * time.Second
+
+// survey gives take every page of a search or a sum.
+func survey[Page interface {
+	GetNextCursor() string
+	GetUnreached() []uint32
+}](ctx context.Context, ask func(cursor string) (Page, error), take func(Page)) error {
+	for cursor, wholeAt := "", time.Now(); ; {
+		var page Page
+		if err := apiclient.Retry(ctx, func() (err error) { page, err = ask(cursor); return err }); err != nil {
+			return err
+		}
+		take(page)
+		switch cursor = page.GetNextCursor(); {
+		case cursor == "":
+			return nil
+		case len(page.GetUnreached()) == 0:
+			wholeAt = time.Now()
+		case time.Since(wholeAt) > unreachedFor:
+			return incomplete(page.GetUnreached())
+		}
+	}
+}
+
+func newestFirst(a, b *v1.Claim) int {
+	return cmp.Or(cmp.Compare(b.ClaimedAtMs, a.ClaimedAtMs), cmp.Compare(a.Task, b.Task), cmp.Compare(a.Token, b.Token))
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+	"intentledger/internal/tools/apiclient"
+)
+
+const spendingHelp = `Usage: intentledger spending --from TIME [--to TIME] [--provider NAME] [--entries] [--csv]
+
+Adds up the entries of a period, by provider and currency, in minor units. With --entries it lists
+them, in no useful order. The period includes --from, and not --to. A date is in UTC.
+
+It is quick, and counts erased tasks too, if the namespace's feed has kept the whole period.
+Otherwise it reads every task that is on record.
+
+Examples:
+  intentledger spending --from 1h
+  intentledger spending --from 2030-05-01 --to 2030-06-01 --provider bank --entries --csv > may.csv`
+
+func runSpending(ctx context.Context, args []string) error {
+	f, r := newFlags("spending", spendingHelp), &v1.ListSpendingRequest{}
+	node := addNamespacedFlags(f, surveyTimeout)
+	f.Func("from", "the start: a `TIME` ago, such as 1h or 30d, or one such as 2030-05-01 or 2030-05-01T09:00:00Z", pastTime(&r.FromMs))
+	f.Func("to", "the end: a `TIME`, as for --from (default: none)", pastTime(&r.ToMs))
+	f.StringVar(&r.Provider, "provider", "", "count only the provider with this `NAME`")
+	f.BoolVar(&r.WithEntries, "entries", false, "list each entry")
+	asCSV := f.Bool("csv", false, "print CSV")
+	if err := f.parse(args); err != nil {
+		return err
+	}
+	if !f.given("from") || f.given("to") && r.ToMs <= r.FromMs {
+		return f.mistake("--from is needed, and must be before --to")
+	}
+	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
+		pages := func(take func(*v1.ListSpendingResponse)) error {
+			return survey(ctx, func(cursor string) (*v1.ListSpendingResponse, error) {
+				r.Cursor = cursor
+				return client.Review.ListSpending(ctx, r)
+			}, take)
+		}
+		if r.WithEntries {
+			return printSpent(pages, *asCSV)
+		}
+		return printSpending(pages, *asCSV)
+	})
+}
+
+func pastTime(unixMs *int64) func(string) error {
+	return func(text string) error {
+		for _, layout := range []string{time.RFC3339, time.DateOnly} {
+			if at, err := time.Parse(layout, text); err == nil {
+				*unixMs = at.UnixMilli()
+				return nil
+			}
+		}
+		var ago period
+		if ago.Set(text) != nil {
+			return errors.New("want a time such as 1h, 30d, 2030-05-01 or 2030-05-01T09:00:00Z")
+		}
+		*unixMs = max(time.Now().Add(-time.Duration(ago)).UnixMilli(), 0)
+		return nil
+	}
+}
+
+func printSpending(pages func(take func(*v1.ListSpendingResponse)) error, asCSV bool) error {
+	var totals []*v1.Spending
+	err := pages(func(page *v1.ListSpendingResponse) {
+		for _, more := range page.Totals {
+			totals = wire.AddSpending(totals, more)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	out := newListing(asCSV, "provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented")
+	for _, t := range totals {
+		out.row(t.Provider, t.Currency, t.Paid, t.Held, t.Refunded, t.Entries, t.DuplicatesPrevented)
+	}
+	return out.flush()
+}
+
+func printSpent(pages func(take func(*v1.ListSpendingResponse)) error, asCSV bool) error {
+	out := newListing(asCSV, "time", "task", "token", "provider", "kind", "purpose", "currency", "paid", "held", "refunded", "by")
+	err := pages(func(page *v1.ListSpendingResponse) {
+		for _, e := range page.Entries {
+			purpose := strings.ToLower(either(e.Purpose == 0, "opening", word(e.Purpose, "PURPOSE_")))
+			out.row(time.UnixMilli(e.AtMs), e.Task, cmp.Or(e.Part, e.Token), e.Provider, e.IntentKind, purpose, e.Currency, e.Paid, e.Held, e.Refunded, e.Actor)
+		}
+	})
+	return errors.Join(out.flush(), err)
+}

@@ -1,0 +1,54 @@
+// The claims that a search finds by their subjects and receipts.
+
+import { ApiError } from "./api.js";
+import { keyOf } from "./claims.js";
+import { h, line, link, muted, name, nodes, notice, table } from "./dom.js";
+import { downloadButton } from "./download.js";
+import { surveyPages } from "./pages.js";
+import { counted, effect, moment, stateBadge, stateWords, timelineOf, token } from "./words.js";
+
+const shownClaims = 100;
+const mostClaims = 10_000;
+const hintAfterMs = 1000;
+
+/** The section fills for as long as it stays in the window. `count` comes at the end. @param {Context} context @param {string} text */
+export function foundClaims({ call, who }, text) {
+  const status = line();
+  const list = line();
+  const section = h("section", { className: "found" }, status, list);
+  /** @type {Map<string, Claim>} */
+  const claims = new Map();
+  const summary = (/** @type {Child} */ end) => h("p", {}, `${counted(claims.size, "claim")} with `, name(text), ` in the subject or the receipt${who.choosesNamespace ? `, in ${who.namespace}` : ""}. `, end);
+
+  async function fill() {
+    const [typedAt, began] = [location.hash, performance.now()];
+    let wasShown = false;
+    for await (const page of surveyPages(call, "Review/SearchClaims", { text })) {
+      if (location.hash !== typedAt || (wasShown && !section.isConnected)) break;
+      wasShown = section.isConnected;
+      const before = claims.size;
+      for (const claim of page.claims ?? []) claims.set(keyOf(claim), claim);
+      if (claims.size > before && before < shownClaims) list.replaceChildren(table(["UTC", "Task", "Claim", "State"], [...claims.values()].slice(0, shownClaims).map(row)));
+      if (claims.size >= mostClaims) return status.replaceChildren(summary("The search has stopped there. intentledger find lists them all."));
+      if (performance.now() - began > hintAfterMs) status.replaceChildren(summary(muted("Searching… This is quick only after intentledger index on.")));
+    }
+    const rest = claims.size > shownClaims && `The first ${shownClaims} are shown. `;
+    return status.replaceChildren(...nodes(claims.size > 0 && summary([rest, downloadButton("Download as CSV", "claims.csv", claimColumns, () => [...claims.values()].map(claimCells))])));
+  }
+  const count = fill().catch((error) => {
+    const cannotSearch = error instanceof ApiError && ["invalid_argument", "unimplemented"].includes(error.code);
+    if (!cannotSearch) status.replaceChildren(notice("bad", "The search of subjects and receipts has stopped. ", error.message));
+  }).then(() => claims.size);
+  return { section, count };
+}
+
+/** @param {Claim} claim */
+const row = (claim) => [moment(claim.claimedAtMs).full.replace(" UTC", ""), link(timelineOf(claim), name(claim.task)), [line(effect(claim)), token(claim)], stateBadge(claim)];
+
+export const claimColumns = ["claimed", "task", "token", "provider", "kind", "subject", "state", "amount", "currency"];
+
+/** @param {Claim} c */
+export const claimCells = (c) => [
+  new Date(Number(c.claimedAtMs ?? 0)).toISOString(), c.task, c.token, c.provider, c.intent.kind, c.intent.subject ?? "",
+  stateWords(c), c.amountUnknown ? "unknown" : BigInt(c.amount ?? 0), c.part?.currency ?? "",
+];

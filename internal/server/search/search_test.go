@@ -1,0 +1,189 @@
+package search
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/feed"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+type record struct{ key, value []byte }
+
+// A memory is a store.
+type memory struct{ records []record }
+
+func (m *memory) find(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(m.records, key, func(r record, key []byte) int { return bytes.Compare(r.key, key) })
+}
+
+func (m *memory) span(lo, hi []byte) (from, to int) {
+	from, _ = m.find(lo)
+	to, _ = m.find(hi)
+	return from, to
+}
+
+func (m *memory) Get(key []byte) []byte {
+	if i, there := m.find(key); there {
+		return slices.Clone(m.records[i].value)
+	}
+	return nil
+}
+
+func (m *memory) Put(key, value []byte) {
+	m.Delete(key)
+	i, _ := m.find(key)
+	m.records = slices.Insert(m.records, i, record{slices.Clone(key), append([]byte{}, value...)})
+}
+
+func (m *memory) PutLasting(key []byte, parts [][]byte) { m.Put(key, slices.Concat(parts...)) }
+func (m *memory) Delete(key []byte)                     { m.Erase(key, append(slices.Clip(key), 0)) }
+
+func (m *memory) Erase(lo, hi []byte) {
+	from, to := m.span(lo, hi)
+	m.records = slices.Delete(m.records, from, to)
+}
+
+func (m *memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	for from, to := m.span(lo, hi); from < to && visit(m.records[from].key, m.records[from].value); {
+		from++
+	}
+}
+
+func (m *memory) ScanBack(lo, hi []byte, visit func(key, value []byte) bool) {
+	for from, to := m.span(lo, hi); from < to && visit(m.records[to-1].key, m.records[to-1].value); {
+		to--
+	}
+}
+
+func (m *memory) ScanKeys(lo, hi []byte, visit func(key []byte) bool) {
+	m.Scan(lo, hi, func(key, _ []byte) bool { return visit(key) })
+}
+
+const namespace = "travel"
+
+// A leader has one partition to itself.
+type leader struct {
+	memory
+	feeds   feed.Feeds
+	version uint64
+}
+
+func (l *leader) save() {
+	l.feeds.Seal(nil, 0)
+	l.feeds.Save(l)
+	l.feeds.Saved()
+}
+
+func (l *leader) setIndex(keepMs uint64) {
+	l.version++
+	l.feeds.Judge(nil, &wire.FeedChange{Head: &wire.FeedHead{Namespace: wire.IndexName(namespace), KeepMs: keepMs, Version: l.version}}, 0)
+	l.save()
+}
+
+func (l *leader) tend(tuning *ledger.Tuning) {
+	f := l.feeds.Index(namespace)
+	for l.save(); NextStep(f, tuning, true) != nil; l.save() {
+		l.feeds.Judge(nil, NextStep(f, tuning, true)(l, nil, f.Stored()), 0)
+	}
+}
+
+func trip(i int) ledger.Key { return ledger.Key{Namespace: namespace, Name: fmt.Sprint("trip-", i)} }
+
+func mentions(i int) (subject string, receipt []byte) {
+	return fmt.Sprintf("Ann%d Family%d", i%1000, i/3), fmt.Appendf(nil, `{"id": "HX-%d"}`, 100_000+i)
+}
+
+func (l *leader) book(i int) {
+	task := ledger.New(&ledger.Env{Store: l, Level: wire.MoneyLevel, Indexer: Indexer{&l.feeds}}, trip(i))
+	apply := func(request any) *v1.Result {
+		op := wire.OpOf(request)
+		if bad := ledger.Prepare(op); bad != nil {
+			panic(bad.Message)
+		}
+		return task.Apply(wire.ForOp(namespace, op), 1e12, true).Result
+	}
+	subject, receipt := mentions(i)
+	attempt := apply(&v1.BeginRequest{Task: trip(i).Name, Step: "hotel", AttemptId: "a"}).GetBegin().Attempt
+	claim := apply(&v1.ClaimRequest{Attempt: attempt, ClaimId: "c", Provider: "hotels", Intent: &v1.Intent{Kind: "lodging", Subject: subject}})
+	apply(&v1.CommitRequest{Attempt: attempt, Token: claim.GetClaim().Claim.Token, Receipt: receipt, Finish: true})
+	task.Save(l)
+	l.save()
+}
+
+func (l *leader) search(text string, indexed bool) (tasks []string, pages int) {
+	page := &wire.SurveyPage{Place: &wire.FeedPlace{Replay: &wire.ReplayPlace{}}}
+	for ; !page.Place.Done; pages++ {
+		Search{NewQuery(text), namespace, indexed, func(string) bool { return true }}.Run(l, nil, page)
+	}
+	for _, c := range page.Claims {
+		tasks = append(tasks, c.Task)
+	}
+	return slices.Sorted(slices.Values(tasks)), pages
+}
+
+func (l *leader) indexNames(task ledger.Key) (named bool) {
+	l.Scan([]byte("f"), []byte("g"), func(_, value []byte) bool {
+		named = bytes.Contains(value, binary.BigEndian.AppendUint64(nil, ledger.RoutingHash(task.Name)))
+		return !named
+	})
+	return named
+}
+
+func TestAnIndexFindsWhatReadingEveryTaskDoes(t *testing.T) {
+	l := &leader{}
+	for i := range 1500 {
+		if l.book(i); i == 600 {
+			l.setIndex(1)
+		} else if i > 700 && i < 1400 {
+			l.tend(&ledger.Tuning{IndexBatches: 100})
+		}
+	}
+	for text, want := range map[string]int{"hx-100005": 1, "100650": 1, "101000": 1, "101499": 1, "PO-100005": 0, "ann499": 2, "FAMILY200": 3, "ann7 family2": 1, "family": 0, "…": 0} {
+		read, _ := l.search(text, false)
+		if found, pages := l.search(text, true); len(read) != want || !slices.Equal(found, read) || pages != 1 {
+			t.Errorf("%q finds %v, and with the index %v in %d pages", text, read, found, pages)
+		}
+	}
+}
+
+func TestAnIndexForgetsErasedTasksAndAllWhenItIsOff(t *testing.T) {
+	l := &leader{}
+	l.setIndex(1)
+	for i := range 50 {
+		l.book(i)
+		l.tend(&ledger.Tuning{IndexBatches: 20})
+	}
+	erased := []int{3, 25, 49} // The last is in no run yet.
+	for _, i := range erased {
+		Indexer{&l.feeds}.Erased(trip(i))
+	}
+	l.tend(nil)
+	for i := range 50 {
+		if l.indexNames(trip(i)) == slices.Contains(erased, i) {
+			t.Errorf("the index names trip %d: %v", i, l.indexNames(trip(i)))
+		}
+	}
+	l.book(50)
+	if l.setIndex(0); l.indexNames(trip(0)) || l.indexNames(trip(50)) {
+		t.Error("postings are left")
+	}
+}
+
+func TestReferences(t *testing.T) {
+	for receipt, want := range map[string]string{
+		`{"id": "ch_3Nk9", "pnr": "QXJZLM", "nights": 2}`: "[3Nk9 QXJZLM]",
+		"482000":           "[482000]",
+		"A1B2 \x00 C3D4":   "[A1B2]",
+		"Confirmed in EUR": "[]",
+	} {
+		if got := fmt.Sprintf("%s", slices.Collect(references([]byte(receipt)))); got != want {
+			t.Errorf("%q has %s", receipt, got)
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// AddSpending adds to the total of a provider and a currency, in a list that it keeps in order.
+func AddSpending(totals []*v1.Spending, more *v1.Spending) []*v1.Spending {
+	i, there := slices.BinarySearchFunc(totals, [2]string{more.Provider, more.Currency}, func(t *v1.Spending, of [2]string) int {
+		return cmp.Or(cmp.Compare(t.Provider, of[0]), cmp.Compare(t.Currency, of[1]))
+	})
+	if !there {
+		totals = slices.Insert(totals, i, &v1.Spending{Provider: more.Provider, Currency: more.Currency})
+	}
+	t := totals[i]
+	t.Paid, t.Held, t.Refunded = t.Paid+more.Paid, t.Held+more.Held, t.Refunded+more.Refunded
+	t.Entries, t.DuplicatesPrevented = t.Entries+more.Entries, t.DuplicatesPrevented+more.DuplicatesPrevented
+	return totals
+}

@@ -1,0 +1,22 @@
+# Finding and adding up
+
+A customer quotes a confirmation number or a name, and never a token. Finance asks what was spent at one provider in a period. Both meant reading every task from outside.
+
+## The index
+
+| Option | Against |
+| --- | --- |
+| A record in the store for each word | It about triples the records of a booking, and they land at random, so compaction rewrites them. |
+| A filter in each of the store's files | It ties the search to the store's format, and each replica would parse every receipt. |
+| An outside search engine, from the feed | The feed has no subjects or receipts on purpose, and erasure would not reach there. |
+| **Hashes in batches, which the leader sorts into runs** | A search reads a 256th of every run, so it grows with the data, though slowly. |
+
+Only the last was built. It rides on the [feed](feed.md)'s batches, so it needed no new way to be replicated or moved. Runs are never merged.
+A posting only names a task to read, and the task decides. So a collision or a stale posting costs a read, and can never give a wrong answer or show an erased task.
+
+It is off by default, since a leader must scan each receipt. Without it the same search reads every task, so the console works on a small cluster with no setup.
+
+## Sums
+
+Counters for each provider and hour would be quick, but would be a second set of books that a restore or a correction could set at odds with the entries.
+So sums are always made from entries: from the feed's batches if they cover the period, and else from the tasks.

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func (a *agency) sell(task, subject string, amount int) {
+	attempt := a.payer.begin(task, "pay", "a1")
+	token := a.payer.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"bank","intent":{"kind":"payment","subject":%q},"amount":%d,`+
+		`"terms":{"purpose":"PURPOSE_CHARGE","currency":"eur"}}`, attempt, subject, amount).get("claim.token")
+	receipt := base64.StdEncoding.EncodeToString(fmt.Appendf(nil, `{"id": "ch_%d"}`, amount))
+	a.payer.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"receipt":%q,"finish":true}`, attempt, token, receipt)
+}
+
+func finds(k caller, text string) (claims int) {
+	for cursor := ""; ; {
+		page := k.ok("Review/SearchClaims", `{"text":%q,"cursor":%q}`, text, cursor)
+		if claims += strings.Count(page.text, `"intent"`); !strings.Contains(page.text, "nextCursor") {
+			return claims
+		}
+		cursor = page.get("nextCursor")
+	}
+}
+
+func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
+	a := newAgency(t)
+	a.sell("=early", "Zoë O'Neil", 44719)
+	a.hotel.call("Review/SetIndex", `{"on":true}`).fails("permission_denied", "operator")
+	a.want(0, "The index is on.", "index on")
+	a.want(0, "", "feed --keep 1h")
+	a.want(0, "44719", "watch --once")
+	covered := time.Now().UTC().Format(time.RFC3339Nano)
+	a.sell("late", "Zoë Park", 10000)
+
+	eventually(t, "both are found", func() bool { return finds(a.root, "zoe") == 2 })
+	a.want(0, ",'=early,", "find CH_44719 --csv")
+	a.want(1, "no claim has", "find zo")
+	neighbour := a.key("neighbour --role reader --namespace other")
+	if got := [...]int{finds(a.payer, "ch_10000"), finds(a.hotel, "ch_10000"), finds(a.hotel, "park zoe"), finds(neighbour, "zoe")}; got != [...]int{1, 0, 1, 0} {
+		t.Errorf("the keys find %v", got)
+	}
+	a.root.call("Review/SearchClaims", `{"text":" "}`).fails("invalid_argument", "text")
+	a.want(0, "bank,eur,54719,0,0,2,0\n", "spending --from 1h --csv")
+	a.want(0, "bank,eur,10000,0,0,1,0\n", "spending --from %s --provider bank --csv", covered)
+	a.want(0, "bank,payment,charge,eur,44719,0,0,payer\n", "spending --from 1h --to %s --entries --csv", covered)
+
+	a.want(0, "", "task close late --keep --retention 1ms")
+	eventually(t, "the task is erased", func() bool { return strings.Contains(a.want(0, "", "watch --once"), "late  was erased") })
+	if claims := finds(a.root, "park") + finds(a.root, "ch_10000"); claims != 0 {
+		t.Errorf("the erased task is found %d times", claims)
+	}
+	a.want(0, "bank,eur,44719,0,0,1,0\n", "spending --from 1h --csv")
+	a.want(0, "bank,eur,10000,0,0,1,0\n", "spending --from %s --csv", covered) // The feed still has its entry.
+	a.want(0, "The index is off.", "index off")
+	a.want(0, "=early", "find neil")
+}

@@ -1,0 +1,67 @@
+// Finding claims, and adding up what was spent.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { test } from "node:test";
+import { bytes, Caller, open, rowsOf, search, sees, shoot } from "./harness.js";
+
+const api = new Caller();
+await api.call("Review/SetIndex", { on: true });
+
+/** @param {string} task @param {string} provider @param {string} subject @param {number} amount */
+async function book(task, provider, subject, amount) {
+  await api.call("Ledger/SetProvider", { name: provider });
+  const attempt = await api.begin(task, "book");
+  const token = await api.claim(attempt, provider, { intent: { kind: "lodging", subject }, amount, terms: { purpose: "PURPOSE_BOOK", currency: "eur" } });
+  await api.call("Ledger/Commit", { attempt, token, receipt: bytes(`{"confirmation": "HX-${amount}"}`), finish: true });
+  return token;
+}
+await book("trip-1", "hotels", "Zoë O'Neil", 44719);
+await book('=cmd("a,b")', "hotels", "<b>Zoë</b> Park", 10000);
+await book("trip-3", "flights", "Bo Park", 30000);
+for (const text of ["44719", "10000", "30000"]) { // The stores are about 10 s behind.
+  while (!(await api.call("Review/SearchClaims", { text })).claims) await new Promise((resolve) => setTimeout(resolve, 200));
+}
+
+/** @param {import("playwright-core").Page} page @param {string} name */
+async function download(page, name) {
+  const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name }).click()]);
+  return readFile(await file.path(), "utf8");
+}
+
+test("a booking is found by its confirmation number and by a name", async (t) => {
+  const page = await open(t, "");
+  await search(page, "hx-44719");
+  await sees(page, "1 claim with hx-44719 in the subject or the receipt");
+  assert.equal(await page.getByText("Nothing was found").count(), 0);
+  await page.getByRole("link", { name: "trip-1" }).click();
+  await page.getByRole("heading", { name: "Task trip-1" }).waitFor();
+  await search(page, "zoe");
+  await sees(page, "2 claims with zoe");
+  await shoot(page, "found");
+  assert.match(await download(page, "Download as CSV"), /,trip-1,\w+,hotels,lodging,zoë o'neil,COMMITTED,44719,eur\n/i);
+  await search(page, "PO-44719");
+  await sees(page, "Nothing was found");
+});
+
+test("finance downloads the last hour's spending at one provider", async (t) => {
+  const page = await open(t, "");
+  await page.getByRole("link", { name: "Spending" }).click();
+  await sees(page, "Amounts are in minor units");
+  assert.deepEqual(await rowsOf(page, "spending"), ["flights eur 30,000 0 0 1 0", "hotels eur 54,719 0 0 2 0"]);
+  await shoot(page, "spending");
+  await page.getByLabel("Provider").fill("hotels");
+  await page.keyboard.press("Enter");
+  await page.getByText("flights").waitFor({ state: "detached" });
+  assert.equal(await download(page, "Download the totals"), "\ufeffprovider,currency,paid,held,refunded,entries,duplicates_prevented\nhotels,eur,54719,0,0,2,0\n");
+  const entries = (await download(page, "Download the entries")).trimEnd().split("\n");
+  assert.equal(entries.length, 3);
+  assert.match(entries[2], /Z,"'=cmd\(""a,b""\)",\w+,hotels,lodging,book,eur,10000,0,0,/);
+});
+
+test("no total is shown while a partition is silent", async (t) => {
+  const page = await open(t, "");
+  await page.route("**/*Review/ListSpending", (route) => route.fulfill({ json: { totals: [{ provider: "hotels", paid: "1" }], nextCursor: "more", unreached: [7] } }));
+  await page.getByRole("link", { name: "Spending" }).click();
+  await sees(page, "No total is shown. These partitions do not answer: 7.");
+});
