@@ -7,19 +7,30 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 An independent tester has tried stated money, turns, `salvage` and Stripe for TypeScript, and what it found is fixed (QA1 to QA14).
 One of those fixes brought a new bug, so the latest are the riskiest: RU10 to RU13.
 
-Each run of [the model](model.md) on 100,000 fresh trips has found a few more disagreements. It knows nothing of stated purposes.
+Six runs of [the model](model.md) on 100,000 fresh trips had 13, 3, 7, 3, 5 and 0 disagreements. It knows nothing of stated purposes.
+The last two ran the same code, and those five are **not settled**. In each the ledger refuses or lists. The causes below were read, and not tested.
+
+| Seed | The ledger | Likely cause |
+| --- | --- | --- |
+| 8536447 | refuses a group as OVER_BUDGET, not CONFLICT | The ledger's `budgetChange` counts the repeat of a room that has since moved. |
+| 8555925 | keeps STEP_DIED on a cancelled room after its canceller begins again | The ledger's, but not traced. |
+| 8572853 | tells a step STALE of its own room, which ended after a refused cancel | The model lets the step stop counting on that room for good. |
+| 8556318 | lists CONFIRMED, ENDED, CONFIRMED as CONTRADICTED | The model leaves a DUPLICATE pending. |
+| 8589677 | names the older of two effects that an import may be | The law does not say which. |
 
 ## Outside checks that do not hold as written
 
 | Check | Why | With the changelog's upgrade step |
 | --- | --- | --- |
 | Generated trips | A model with nothing to pay makes no call, and is UNMET (TU1). | 5,000 of 5,000 held, with `requires=[]` and refunds that state their key. |
-| A roll from 0.6.0, with a restore | Restored keys are suspended, and a page of a long list has no `totals`. | All three scenarios held. |
-| Python and TypeScript workers under node faults | Its steps catch failures, and then cannot finish (KU9). | Two runs of 90 s held, with a mended checker: see below. |
-| A hold captured by plain amendments; two shops with one task name | The ledger cannot know. | Copies that state the purpose, or the `input`, hold. |
+| A roll from 0.6.0, with a restore | An old backup needs `--unsigned`, restored keys are suspended, and a page of a long list has no `totals`. | All three scenarios held. |
+| Python and TypeScript workers under node faults | Its steps catch failures, and then cannot finish (KU9). | Two runs of 90 s held with a mended checker, and one of 240 s did not: see below. |
+| A hold captured by plain amendments; two shops with one task name; a credit shared by orders | The ledger cannot know. | Copies that state the purpose, the `input` or the account hold. |
 
 That checker did not know two rules: a payment with no `needs` is listed when an earlier booking goes (KU8), and a release after UNDONE lists its step (N104).
 It also called a Begin lost that was acknowledged after it had read the task. The copy that holds knows all three, and catches three more doctored records.
+Its run of 240 s, at 1f3327a6, had three complaints, which are **not traced**. One booking was listed as LOST though its step had made a successor.
+In another task a keeping close cut a replacement in half, which was listed, and the close's count of what waits was not what the checker expects.
 
 ## Needless refusals that are left
 
