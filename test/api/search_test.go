@@ -58,3 +58,21 @@ func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
 	a.want(0, "The index is off.", "index off")
 	a.want(0, "=early", "find neil")
 }
+
+func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
+	a := newAgency(t)
+	a.want(0, "", "feed --keep 1h")
+	a.want(0, "", "watch --once")
+	covered := time.Now().UTC().Format(time.RFC3339Nano)
+	attempt, token := a.charge("trip")
+	a.payer.ok("Ledger/Commit", `{"attempt":%s,"token":%q}`, attempt, token)
+	a.payer.ok("Ledger/Release", `{"attempt":%s}`, attempt)
+	retry := a.payer.begin("trip", "pay", "a2")
+	for range 2 {
+		a.payer.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"d","provider":"bank","intent":{"kind":"payment"},"amount":500,`+
+			`"terms":{"purpose":"PURPOSE_CHARGE"},"request":%q}`, retry, cardInJSON).has("claim.token", token)
+	}
+	for _, from := range []string{covered, "1h"} {
+		a.want(0, "bank,,500,0,0,1,1\n", "spending --from %s --csv", from)
+	}
+}
