@@ -103,7 +103,9 @@ func (l *leadership) survey(q *call.Request) {
 
 func (l *leadership) beginSurvey(namespace string, spending *v1.ListSpendingRequest) *wire.FeedPlace {
 	floor := l.committedHold.Floor // It is the time of the hold, in microseconds. The batches from before may not fit the tasks.
-	if f := l.feeds.On(namespace); f != nil && spending != nil && f.Covers(spending.FromMs) && spending.FromMs > int64(floor/1000) {
+	// If the time has gone back, an entry from before the feed may be stamped after its start.
+	doubtfulMs := max(int64(floor/1000), l.host.SeenTime().GetSteps().GetBackFromMs())
+	if f := l.feeds.On(namespace); f != nil && spending != nil && f.Covers(spending.FromMs) && spending.FromMs > doubtfulMs {
 		return f.AllKept(floor)
 	}
 	return &wire.FeedPlace{Run: 1, Floor: floor, Replay: &wire.ReplayPlace{Index: l.replica.Applied().Index}}
