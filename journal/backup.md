@@ -123,3 +123,6 @@ up to the backup's index has the backup's history. Any doubt falls back to the c
 **The check of the folder is shared between runs,** by partition, so that each is read once a week. Every run still opens each file and checks its index. A manifest also says which files have tombstones, so a run without any reads nothing to find that out.
 
 Left: a run that brings a tombstone still rewrites the whole folder, which is sorted by hash. That costs the backup's machine, and not the cluster. A change of leader starts that partition's copy again.
+
+Before this, on a quiet 32-core machine, a first backup of 1.9 GB at the peak of 2-core nodes ran at 43 MB/s, with a p99 of 20 ms against 19 (medians of three).
+On idle 4-core nodes, 16 GB took 49 s, and adding the last 15% took 41 s (one run each). [history-files.md](history-files.md#measured) has the figures since.

@@ -71,3 +71,43 @@ The pull goes on from the same sender after an election, once the new leader has
 - `Flush` returns at once if nothing was committed since the last call began. With a second caller beside the lane, that would have passed for durable too early. I found it by reading.
 - A hand-over to a node that is cut off [stopped its partition](bugs/SG1-a-hand-over-to-a-node-that-is-cut-off.md). The fault was old, and my change of timing brought it out.
 
+## Measured
+
+Three nodes of two cores and 1 GiB held 20 million tasks, in 8.2 GB each, and took 6,000 effects/s. The machine was a 32-core one with no other work, and one disk for all three.
+Each figure is **one run** of `bench/old-store/run.sh`, and the host kept the cores waiting in some. Those of 0.6.0 are from the trial above, on another machine.
+
+| | 0.6.0 | Goal | Format 3 | New work's p99, ms | Calm, ms |
+| --- | --- | --- | --- | --: | --: |
+| A full backup of 5.9 GB | 5.4 MB/s | 60 MB/s | 75 MB/s | 65 | 26 and 33 |
+| A million tasks fall due at once | 300,000 stopped new work for 46 s | None shed | None shed. It had not ended when I stopped it, at 170 s. | 40 | 34 |
+| A rebuild of 9.7 GB | 41 MB/s | 150 MB/s | 91 MB/s | 18 | 13 |
+| From `kill -9` until whole, just after that rebuild | | Serves in 10 s | 25 s | | |
+
+All 29,409 sampled reads were right afterwards. The run that had the erasure and the incremental backup passed its limit of 400 s during the erasure, so neither has a figure at this size.
+I have not found why the kill took 25 s. With 2 million tasks it took 0.6 to 2.9 s, also during retention and after a rebuild.
+
+With 4 million tasks, the nodes and the load shared four cores of a busy machine. This was with the [first pacer](pacing.md#what-went-wrong), and the calm p99 was 19 ms.
+
+| | Result | New work's p99, ms |
+| --- | --- | --: |
+| A full backup | 1.2 GB in 16 s | 87 |
+| 200,000 tasks fall due | 45 s, and about 80 µs of CPU for each, on each node | 141 |
+| Erasing them | 17 s. A node wrote 1.1 GB, new work included, with a state of 1.9 GB. | 71 |
+| An incremental backup, with the log gone | 181 MB in 12 s | |
+| A rebuild | 2.0 GB at 186 MB/s. Beside retention, in another store, 45 MB/s. | 20 |
+
+Tables were 14% of that state, and parities 1%.
+
+## How far from the floor
+
+I did not time the disk or the loopback alone, so this is from the design.
+
+| Job | The least that it must do | What it does besides |
+| --- | --- | --- |
+| A rebuild | Read, send and write each byte once | Keys still pass through the receiver's Pebble. It rests for the pacer. |
+| A backup | Read and send what is new | The command sorts it by hash, and rewrites its folder for a tombstone. |
+| Retention | Write a tombstone | The leader loads the task first. |
+| Erasure | Rewrite the live part of each file with a dead record | It asks Pebble about each record of such a file. |
+
+Not yet run: all jobs at once, 30 minutes of tasks that arrive and fall due at the peak, and a node with 100 million tasks.
+In format 2, a repair of 3 GB took 0.6 to 2.8 s on a busy machine (`-bench Repair -benchtime 1000000x`). That has not been timed in format 3.
