@@ -20,6 +20,4 @@ It is off by default, since a leader must scan each receipt. Without it the same
 
 Counters for each provider and hour would be quick, but would be a second set of books that a restore or a correction could set at odds with the entries.
 So sums are always made from entries: from the feed's batches if they cover the period, and else from the tasks.
-
-Seed 13000000657 set two clocks of three back by 83 days, and then turned the feed on. Earlier entries were then stamped after the feed's start, and a sum missed them.
-A period that begins before a time from which the clock has gone back is now read from the tasks. Steps of under a second are not noted, so a period that begins in a feed's first moments can still miss an entry.
+Whether they cover it is a question of clocks, which was [got wrong](bugs/KY1-sum-misses-entries-after-the-clock-goes-back.md) at first.
