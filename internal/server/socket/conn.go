@@ -188,3 +188,6 @@ type Sender interface {
 	// SendQueued must not block.
 	SendQueued()
 }
+
+// MostReady connections are read at a time.
+const MostReady = 128

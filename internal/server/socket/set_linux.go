@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// MostReady connections are read at a time.
-	MostReady = 128
 	// A set's own goroutine takes over from a loop that is awake, and has not attended to it for this long.
 	absentAfter = 2 * time.Millisecond
 )
