@@ -103,8 +103,6 @@ func (s *Sleeper) useBell(call uintptr) {
 	_, _, _ = unix.RawSyscall(call, uintptr(s.bell), uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings))
 }
 
-func (s *Sleeper) isAwake() bool { return !s.asleep.Load() && !s.napping.Load() }
-
 // arm can fail only for want of memory. The set is then read when the alarm rings.
 func (s *Sleeper) arm(set *Set) {
 	fd, op := int32(set.epoll), unix.EPOLL_CTL_ADD
