@@ -167,7 +167,7 @@ Seed 7016330 already agreed when it was traced. Its trip has a release after an 
 
 The next 100,000 trips had 13 disagreements, each of its own kind. Six were the ledger's mistakes, RU1 to RU6 in [bugs/](bugs/).
 RU1 had been suspected from reading the code. RU5 showed only as one claim more in a refusal, and hid a step that finished untold.
-The three runs after that had 3, 7 and 3. Of those, RU7, RU8, RU10 and RU11 were the ledger's, and none moved money.
+The five runs after that had 3, 7, 3, 5 and 0. Of those, RU7, RU8, RU10, RU11, RU14 and RU15 were the ledger's, and none moved money.
 
 | seed | the model was wrong: it | why the ledger is right |
 | --- | --- | --- |
@@ -185,3 +185,6 @@ The three runs after that had 3, 7 and 3. Of those, RU7, RU8, RU10 and RU11 were
 | 8379049 | waived a disputed charge, though its seat was rebooked after the dispute | Both keep the law, and the listing is the safer. |
 | 8375226, 8392855 | lacked two rules: a turn's old price, and a pending refund that fails after a cancellation | The protocol states both, and each stops wrong money. |
 | 8470344 | dropped the doubt about a refund at the second swap of its charge | Only a person can end it. |
+| 8572853 | let a step stop counting on its own room after a cancel that the hotel refused | The room stands, so the step must hear of its end. |
+| 8556318 | left a DUPLICATE pending, and so took CONFIRMED after ENDED for a copy | Both keep the law, and the listing is the safer. |
+| 8589677 | named the last claimed of two effects that an import may be | The law allows either. The model now follows the ledger, which names the last changed. |

@@ -5,18 +5,10 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 ## Least tested
 
 An independent tester has tried stated money, turns, `salvage` and Stripe for TypeScript, and what it found is fixed (QA1 to QA14).
-One of those fixes brought a new bug, so the latest are the riskiest: RU10 to RU13.
+One of those fixes brought a new bug, so the latest are the riskiest: RU10 to RU15.
 
 Six runs of [the model](model.md) on 100,000 fresh trips had 13, 3, 7, 3, 5 and 0 disagreements. It knows nothing of stated purposes.
-The last two ran the same code, and those five are **not settled**. In each the ledger refuses or lists. The causes below were read, and not tested.
-
-| Seed | The ledger | Likely cause |
-| --- | --- | --- |
-| 8536447 | refuses a group as OVER_BUDGET, not CONFLICT | The ledger's `budgetChange` counts the repeat of a room that has since moved. |
-| 8555925 | keeps STEP_DIED on a cancelled room after its canceller begins again | The ledger's, but not traced. |
-| 8572853 | tells a step STALE of its own room, which ended after a refused cancel | The model lets the step stop counting on that room for good. |
-| 8556318 | lists CONFIRMED, ENDED, CONFIRMED as CONTRADICTED | The model leaves a DUPLICATE pending. |
-| 8589677 | names the older of two effects that an import may be | The law does not say which. |
+All are settled. The last two ran the same code, so expect a few more in each further run.
 
 ## Outside checks that do not hold as written
 

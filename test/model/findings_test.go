@@ -50,7 +50,7 @@ func (m *record) settle(s *wire.Settlement) {
 		before := fmt.Sprint(c.state, m.looseEnds(c))
 		m.personCancels(c)
 		if fmt.Sprint(c.state, m.looseEnds(c)) != before {
-			c.notes = append(c.notes, f.Note)
+			c.notes, c.settledAt = append(c.notes, f.Note), m.clock
 		}
 	case f.Outcome == cancelled && c.in(compensated):
 		m.takeFee(c, f)
@@ -104,10 +104,13 @@ func (m *record) cancelIsRefused(c *claim) {
 	c.kept, c.loose[cancelRefused] = true, true
 	delete(c.loose, stepDied)
 	if c.in(stray) || c.stateBefore == duplicate {
-		c.state, c.goneAt = duplicate, m.clock
+		c.state, c.goneAt, c.pending = duplicate, m.clock, false
 		return
 	}
 	c.state, c.makesRoom = c.stateBefore, false
+	if maker := c.by.step; slices.Contains(maker.rivalries, c) && c.in(committed) && !c.leftBehind {
+		maker.counts[c] = true // It stands, and is that step's work.
+	}
 	if !c.disputed {
 		m.forgetChange(c)
 	}

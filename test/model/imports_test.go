@@ -1,6 +1,10 @@
 package model
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 func (m *record) importEffect(r *v1.ImportRequest) answer {
 	same := m.where(func(c *claim) bool { return c.imported && c.asked.ClaimId == string(r.Receipt) })
@@ -14,6 +18,7 @@ func (m *record) importEffect(r *v1.ImportRequest) answer {
 		return c.in(compensated, amended) && !c.hasReceipt && c.intent().EqualVT(r.Intent)
 	})
 	if twins != nil {
+		slices.SortStableFunc(twins, func(a, b *claim) int { return max(a.goneAt, a.settledAt) - max(b.goneAt, b.settledAt) })
 		return m.refuse("CONFLICT", "an import may be an effect that has gone", twins[len(twins)-1])
 	}
 	bases, met := m.meetNeeds(r.Needs, nil)

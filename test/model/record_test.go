@@ -132,6 +132,7 @@ type claim struct {
 	notes       []string // Of the people whose findings were recorded.
 	feeIsKnown  bool
 	diedWith    *step
+	settledAt   int // By a person.
 }
 
 func newRecord(tally map[string]int) *record {

@@ -17,7 +17,7 @@ func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, re
 		planned[i] = plannedClaim{slotOf(member.Intent), member.Budget, member.Amount}
 	}
 	var decisions []*v1.Decision
-	met := t.inheritedMetBy(r)
+	met := t.inheritedMetBy(r, planned)
 	needs, calls := 0, 0
 	for i, member := range r.Claims {
 		v := claimVerdict{step: t.findStep(member.Attempt.Step), slot: planned[i].slot, grouped: true}
@@ -46,13 +46,17 @@ func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, re
 }
 
 // inheritedMetBy sorts the effects that a retry's group would be handed, by whether that accounts for them.
-func (t rulebook) inheritedMetBy(r *v1.ClaimAllRequest) (met dryRun) {
+// Their claims reserve nothing, even if an effect has moved to another slot, so it takes their amounts out of planned.
+func (t rulebook) inheritedMetBy(r *v1.ClaimAllRequest, planned []plannedClaim) (met dryRun) {
 	s := t.findStep(r.Claims[0].Attempt.Step)
 	if s == nil || t.owesNothing(s) && (t.graph == nil || len(t.graph.unownedOfKind) == 0) {
 		return met
 	}
-	for _, member := range r.Claims {
+	for i, member := range r.Claims {
 		v := claimVerdict{step: s, slot: slotOf(member.Intent), grouped: true}
+		if t.repeatedCall(member, &v) != nil {
+			planned[i].amount = 0
+		}
 		v.ruling = t.ruleOnClaim(member, &v)
 		switch {
 		case v.ruling != claimExists:

@@ -309,8 +309,15 @@ func (x *call) unlistStep(s *step) {
 		if e.state == amended {
 			c = x.activeAt(x.heir(x.claimOf(&e)).at)
 		}
-		if c != nil && c.ends.has(endStopped) && !x.awaitsOtherStep(c, s) {
+		switch {
+		case c == nil || !c.ends.has(endStopped):
+		case !x.awaitsOtherStep(c, s):
 			x.setEnds(c, c.ends&^endStopped)
+		case c.cancelledBy != 0 && x.env.Level >= wire.MoneyLevel:
+			// A canceller that has been reopened since no longer has this among its cancellations.
+			if by := x.mustFindStep(x.lastToActOn(c)); c.cancelledBy < by.order() {
+				x.note(0, c.at, &wire.Note{StoppedStep: by.name})
+			}
 		}
 	}
 	for _, ch := range x.cancellationsOf(s) {
