@@ -5,7 +5,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 ## Least tested
 
 An independent tester has tried stated money, turns, `salvage` and Stripe for TypeScript, and what it found is fixed (QA1 to QA14).
-One of those fixes brought a new bug, so the latest are the riskiest: RU10 to RU15.
+One of those fixes brought a new bug, so the latest are the riskiest: RU10 to RU16.
 
 Six runs of [the model](model.md) on 100,000 fresh trips had 13, 3, 7, 3, 5 and 0 disagreements. It knows nothing of stated purposes.
 All are settled. The last two ran the same code, so expect a few more in each further run.

@@ -419,6 +419,7 @@ func (x *call) keep(s *step, effect *claim) {
 				x.record(&fact{kind: factAccounted, attempt: s.began, claim: part.at}, s, nil)
 			}
 		}
+		x.accountForAmended(s, effect) // A part that has failed awaits no repeat, but its sale is owed.
 	}
 	x.accountFor(s, effect)
 }
