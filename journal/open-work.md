@@ -21,8 +21,10 @@ All are settled. The last two ran the same code, so expect a few more in each fu
 
 That checker did not know two rules: a payment with no `needs` is listed when an earlier booking goes (KU8), and a release after UNDONE lists its step (N104).
 It also called a Begin lost that was acknowledged after it had read the task. The copy that holds knows all three, and catches three more doctored records.
-Its run of 240 s, at 1f3327a6, had three complaints, which are **not traced**. One booking was listed as LOST though its step had made a successor.
-In another task a keeping close cut a replacement in half, which was listed, and the close's count of what waits was not what the checker expects.
+Its run of 240 s at 1f3327a6 complained of two tasks. They are **not traced**: the record was not kept, and a second run had no complaint. Set `BLACKBOX_KEEP`.
+
+- A booking was listed as LOST though its step had made a successor. The checker lacks two rules that give this, such as a successor that replaces another room.
+- A keeping close cut a replacement in half, which was listed. The checker allows that limit of the README only within 0.5 s, which a frozen worker exceeds.
 
 ## Needless refusals that are left
 
