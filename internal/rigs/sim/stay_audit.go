@@ -157,8 +157,12 @@ func (a *actor) byLedger(s *stay) holds {
 	}
 	h := holdsOf(claims)
 	for _, r := range a.hostel.rooms {
-		cancels := func(e *v1.Entry) bool { return a.hostel.calls[e.Sale] == r && e.Purpose == v1.Purpose_PURPOSE_CANCEL }
-		if slices.ContainsFunc(entries.GetListEntries().Entries, cancels) {
+		// A cancellation whose fee is all that was paid moves no money, and so has no entry of its own.
+		wasMade := slices.ContainsFunc(entries.GetListEntries().Entries, func(e *v1.Entry) bool { return a.hostel.calls[e.Sale] == r })
+		isHeld := slices.ContainsFunc(claims, func(c *v1.Claim) bool {
+			return a.hostel.calls[c.Token] == r && len(holdsOf([]*v1.Claim{c}).nights) > 0
+		})
+		if wasMade && !isHeld {
 			h.amount += r.fee
 		}
 	}
