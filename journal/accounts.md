@@ -38,9 +38,28 @@ The simulator caught 15 of the 17 within 200 seeds. It missed two in about 250 e
 
 An account's settings are a hidden task, so backups, restores and mending needed no new code for them. Compulsory rules spread as a provider's settings do.
 
+## One card at the peak
+
+The target was a p99 within twice that without accounts. **It is missed.** The rate holds, and the audits are clean.
+
+These are `workloads/rack-loss.json` and `one-card.json`, cut to 85 s with a rack killed at 60 s, on three nodes of two cores.
+They ran side by side on a quiet 32-core machine with one disk. Each figure is the median and range of three runs.
+
+| | No accounts | One card, and a slot each |
+| --- | --: | --: |
+| Effects a second | 5,824 | 5,812 |
+| Processor seconds for 1,000 effects | 0.45 | 0.59 |
+| p50 before the loss, ms | 11 (11 to 16) | 26 (24 to 38) |
+| p99 before the loss, ms | 29 (24 to 42) | 73 (66 to 87) |
+| p99 after it, ms | 35 (33 to 39) | 139 (127 to 207) |
+
+A third commit for each effect explains a factor of 1.5. The rest is not explained. On a crowded machine, about 1 mail in 200 was
+answered as late, and took five times as long as the others. Look first at why, and then at the rounds that a claim waits for when it is judged twice.
+
 ## Wrong guesses
 
 - That a follow-up need only count its increase. A capture has none ([QA14](bugs/QA14-follow-up-slips-past-an-account.md)).
+- That mail waited for other mail's reads. With a read for each, the p99 after the loss was 135 ms (118 to 230), so that was dropped.
 - That code which does not run costs nothing. One `slices.Backward` over verdicts moved every claim's verdict to the heap. The test of a lone booking's allocations caught it.
 
 ## Limits
