@@ -26,3 +26,5 @@ The two changes were not timed apart. The second row stands for the first change
 Holding a shard's large writes until the last one had committed was given up on paper. One partition without a majority would hold up those of all the others.
 
 I first touched 16 MiB at a time. That held a core for 115 ms, and a fleet's p99 was about 125 ms for as long as the heap grew. With 2 MiB at a time it was 27.
+
+On a quiet 32-core machine, with pinned nodes, the worst waits were then 52, 39 and 50 ms, at 84 MiB/s. The old build was not run there.

@@ -17,11 +17,11 @@ Folded renewals, fewer partitions and an early answer to Begin each gave under 6
 ## How the options were compared
 
 Wayfarer needs more cores than were free, so a lean generator sent the same mix of requests on 6,000 TLS connections. Variants took turns within one run.
-It has no forwards, chores or new connections, and its waits are about a quarter lower than Wayfarer's. Commit 3a15efa3 has it, and all the switches.
+It has no forwards, chores or new connections. That misled me: with a node down it kept a survivor 1.1 cores busy, and Wayfarer 1.5. Commit 3a15efa3 has it, and all the switches.
 
 A profile put a fifth of a node's time in the kernel's thread switches and wake-ups. That includes 6% for Go's monitor, which polls fast whenever all processors have been idle.
 
-These are medians of three runs on the quiet machine. A cell has µs an effect, and a request's median wait in ms. Rows without the first change were not run.
+These are medians of three runs on the quiet machine. A cell has µs an effect, and a request's median wait in ms.
 
 | | 6,000/s | The same, one node down | 15,000/s |
 | --- | --- | --- | --- |
@@ -61,3 +61,31 @@ until the shard was preempted. One run, with one of two nodes collecting without
 | **And it then writes all answers itself** | 6.9 | 21 | 40 |
 
 A node now also collects 1.5 s after a peer's loss, if a collection might otherwise fall in the rush. That was not timed alone.
+
+## The result
+
+CPU fell by a tenth. The waits did not move beyond their spread. The builds ran side by side, three times, in turn with the floor.
+
+| | Calm p99, ms | p99 after the loss | p99.9 after it | µs an effect | Serving again, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 39, 33, 28 | 128, 118, 99 | 209, 179, 211 | 632, 624, 607 | 112, 94, 110 |
+| 03811fef | 34, 37, 30 | 161, 111, 84 | 247, 159, 122 | 561, 561, 525 | 304, 94, 88 |
+| The floor | 3, 3, 3 | 13, 5, 8 | 96, 66, 86 | | |
+
+That commit also has fewer Marks and the release's new features, so the tenth is not this entry's alone. The failover of 304 ms came 2 s after a collection. Its cause was not traced.
+
+In noisy local pairs against ef811b7, batches of 12,000 tasks gave 71,000 and 72,000 effects/s against 61,000 and 62,000.
+A lone caller did 227, 213, 250 and 273 against 286, 267, 265 and 323. Turning the heap's pacing off did not cure that, and it was not traced further.
+
+## What is left to the floor
+
+| Part | Now | Floor | What is known |
+| --- | --- | --- | --- |
+| The median effect in calm, ms | 12 to 14 | 1.8 | Three or four writes in turn. Each waits for a round, and then for five passes and two wake-ups of a lane, around a sync of 0.4 ms. |
+| The median with a node down | 25 to 31 | 1.8 | A survivor uses about 1.5 of its 2 cores, so every hand-off queues. This alone is the goal for the p99. |
+| The p99 of a second with a collection | 90 to 250 | 3 | About half of the slowest 1%. A survivor marks 330 MiB for 140 to 240 ms, every 13 s. |
+| The p99 of the second of the retries | 114 to 202 | 121 to 151 | A third to a half of the slowest 1% |
+| The p99 of the second of the loss | About 125 | 51 | Under a tenth of the slowest 1% |
+
+Garbage was not cut at its source. A survivor still makes about 60 MB a second, and no site has over 7%. By profile, reusing the messages around the Raft library would save about a sixth.
+Work that the lean generator lacks is the next thing to measure: forwarded calls, renewals that are split by partition, and the handshakes of workers that dial a second node.

@@ -90,15 +90,3 @@ and may miss a short stop of one node among hundreds. It has been tested against
   the slow stop which was once seen is mended.
 - `cancel-close` first passed at the very rate that it was written against, since only its bystanders had limits.
 - The search for the highest rate counted a run that had left an empty report as a pass, and announced 152,443 effects a second.
-
-## Stopping a starved node in a surge
-
-`stop-starved` has 100,000 callers with leases of 2 s. One node runs a tenth of the time, and is stopped after 5 s. These runs shared 8 busy cores with their load.
-
-Two of eight runs fenced healthy attempts: 678, and 2. The stop was not the cause. The expiries began 2 s after the leaders had last seen a backlog, just as leases
-ceased to be allowed to overrun, and the next wave of the surge came half a second later. Callers that are shed return up to 5 s later, so that allowance now lasts 6 s.
-
-Two of five later runs still fenced some, 17 and 567. In the second the load's own process had stalled: it did a fifth of the usual work, while bystanders waited 40 ms.
-
-After the stop, bystanders waited at most 340 ms. Before it they waited 0.3 to 2.2 s, mostly in the first two seconds, while the starved node still led.
-A node that says it is busy is waited for 1.5 s. That is not cured.

@@ -1,0 +1,18 @@
+# RD1: a starved leader holds callers up in a surge
+
+Status: open.
+
+`stop-starved` has 100,000 callers with leases of 2 s. One node runs a tenth of the time, and is stopped after 5 s. These runs shared 8 busy cores with their load.
+
+Two of eight runs fenced healthy attempts: 678, and 2. The stop was not the cause. The expiries began 2 s after the leaders had last seen a backlog, just as leases
+ceased to be allowed to overrun, and the next wave of the surge came half a second later. Callers that are shed return up to 5 s later, so that allowance now lasts 6 s.
+
+Two of five later runs still fenced some, 17 and 567. In the second the load's own process had stalled: it did a fifth of the usual work, while bystanders waited 40 ms.
+
+After the stop, bystanders waited at most 340 ms. Before it they waited 0.3 to 2.2 s, mostly in the first two seconds, while the starved node still led.
+A node that says it is busy is waited for 1.5 s, and one that is only slow hands over after 3 s or more.
+
+On a quiet 32-core machine, where the load had cores to spare, three runs fenced none of 869,347 attempts. Bystanders waited up to 1.5, 3.9 and 2.3 s before the stop, and at most 209 ms after it.
+So the waits are the ledger's. The remaining fences may be those of a starved client, but that is not proven.
+
+**Test.** `test/known/run.py RD1`.
