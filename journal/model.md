@@ -167,7 +167,7 @@ Seed 7016330 already agreed when it was traced. Its trip has a release after an 
 
 The next 100,000 trips had 13 disagreements, each of its own kind. Six were the ledger's mistakes, RU1 to RU6 in [bugs/](bugs/).
 RU1 had been suspected from reading the code. RU5 showed only as one claim more in a refusal, and hid a step that finished untold.
-The five runs after that had 3, 7, 3, 5 and 0. Of those, RU7, RU8, RU10, RU11, RU14 and RU15 were the ledger's, and none moved money.
+The six runs after that had 3, 7, 3, 5, 0 and 2. Of those, RU7, RU8, RU10, RU11, RU14 and RU15 were the ledger's, and none moved money.
 
 | seed | the model was wrong: it | why the ledger is right |
 | --- | --- | --- |
@@ -188,3 +188,5 @@ The five runs after that had 3, 7, 3, 5 and 0. Of those, RU7, RU8, RU10, RU11, R
 | 8572853 | let a step stop counting on its own room after a cancel that the hotel refused | The room stands, so the step must hear of its end. |
 | 8556318 | left a DUPLICATE pending, and so took CONFIRMED after ENDED for a copy | Both keep the law, and the listing is the safer. |
 | 8589677 | named the last claimed of two effects that an import may be | The law allows either. The model now follows the ledger, which names the last changed. |
+| 8775312 | held a retry to a replacement of a charge, though it had cancelled both charges | The retry said that it does without. |
+| 8781995 | excused an unseen dispute once its seat had been amended | Only an effect that has ended may be booked again untold. |

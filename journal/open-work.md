@@ -7,8 +7,8 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 An independent tester has tried stated money, turns, `salvage` and Stripe for TypeScript, and what it found is fixed (QA1 to QA14).
 One of those fixes brought a new bug, so the latest are the riskiest: RU10 to RU16.
 
-Six runs of [the model](model.md) on 100,000 fresh trips had 13, 3, 7, 3, 5 and 0 disagreements. It knows nothing of stated purposes.
-All are settled. The last two ran the same code, so expect a few more in each further run.
+Seven runs of [the model](model.md) on 100,000 fresh trips had 13, 3, 7, 3, 5, 0 and 2 disagreements. It knows nothing of stated purposes.
+All are settled, but seed 3433 is not (RU21). Expect a few more in each further run.
 
 ## Outside checks that do not hold as written
 
@@ -28,12 +28,7 @@ Its run of 240 s at 1f3327a6 complained of two tasks. They are **not traced**: t
 
 ## Needless refusals that are left
 
-None of these moves wrong money.
-
-- A retry is refused for ever if its first call was handed another step's capture or charge, and its step then replaced that or changed the room.
-- The same holds for a step that captures or adds and then cancels that sale, and for one that holds, releases and then charges in one slot.
-- A turn's dry run does not add up follow-ups. Of refunds of 80 and 250 from 300, the first is sent.
-- A late webhook for a capture by hand is CONFLICT once a step has cancelled the hold.
+These are RU17 to RU20 in the README. None moves wrong money.
 
 A retry books again what its step has booked and then cancelled. So it must cancel by the token that it gets, and not by one that it stored in a decision.
 

@@ -38,7 +38,7 @@ func (m *record) stillToDo(a *attempt, r *v1.FinishRequest) string {
 		claimedAgain := m.where(func(o *claim) bool {
 			return o.base == c && o.by == a || o.in(committed) && (overlap(o.intent(), c.intent()) || c.isFollowedUnnamedBy(o))
 		})
-		return c.makesRoom && c.in(compensated) && c.canceller.step == a.step && c.canceller != a && claimedAgain == nil
+		return c.makesRoom && c.in(compensated) && c.canceller.step == a.step && c.canceller != a && c.withdrawnBy != a && claimedAgain == nil
 	})
 	if halfDone != nil {
 		return "a half-done replacement"

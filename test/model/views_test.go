@@ -156,7 +156,7 @@ func (m *record) checkFooting(a *attempt, v view, wanted *v1.Intent) answer {
 		heldAgain := m.where(func(o *claim) bool {
 			return o.claimedAt > ch.at && o.holds() && o.by.step == a.step && o.intent().EqualVT(c.intent())
 		})
-		if !ch.isEnd() || c.holds() || !c.intent().EqualVT(wanted) && heldAgain == nil {
+		if !ch.isEnd() || c.holds() || c.in(amended) || !c.intent().EqualVT(wanted) && heldAgain == nil {
 			unseen = append(unseen, c)
 		}
 	}
