@@ -30,3 +30,14 @@ An offset in a history can be used again after a restore. So an event's name inc
 ## Webhooks come from a command
 
 Nodes could post them, but would then need a cursor in the log, a secret, a retry queue and a way out to the network. `intentledger watch` needs a file.
+
+## Cost
+
+Three nodes of two cores, on a quiet 32-core EPYC, served a client that batches, at their peak. There were three runs of 6 s each way, in turn.
+
+| | Effects a second | Nodes' CPU for an effect |
+| --- | --- | --- |
+| No feed | 68,600 (64,800 to 76,400) | 68 µs (61 to 76) |
+| A feed with one reader, and the [index](search.md) | 67,700 (66,100 to 67,700) | 69 µs (68 to 73) |
+
+The runs are too short to rule out a cost of 10%. `bench/feedlag` was 94 ms behind at the median, and 216 ms at most. The fleet's workload has not been measured with a feed.

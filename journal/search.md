@@ -21,3 +21,15 @@ It is off by default, since a leader must scan each receipt. Without it the same
 Counters for each provider and hour would be quick, but would be a second set of books that a restore or a correction could set at odds with the entries.
 So sums are always made from entries: from the feed's batches if they cover the period, and else from the tasks.
 Whether they cover it is a question of clocks, which was [got wrong](bugs/KY1-sum-misses-entries-after-the-clock-goes-back.md) at first.
+
+## Speed
+
+`bench/find` booked once in each of 13,254,209 tasks, on three nodes of six cores on a quiet 32-core EPYC, with room in memory for their files. The cluster was then idle.
+
+| Through the API | Took |
+| --- | --- |
+| A confirmation number, 11 times | 26 ms (25 to 39) |
+| A traveller's name, 11 times | 51 ms (49 to 61) |
+| The exact sum of all the entries, from the feed, once | 0.86 s |
+
+With no feed to cover the period, one node on two shared cores added up 435,927 tasks in 6.6 s. A cold disk and a browser have not been timed.
