@@ -1,13 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
-	"errors"
 	"fmt"
-	"os"
 	"strconv"
 
+	"intentledger/internal/common/durable"
 	"intentledger/internal/tools/reconcile"
 	"intentledger/internal/tools/sheet"
 )
@@ -86,11 +86,11 @@ func writeFindings(findings []reconcile.Finding, path string) error {
 			amountCell(line.Amount), amountCell(onRecord), sheet.Text(f.Why), string(f.Fix), fixOutcome(f),
 		})
 	}
-	file, err := os.Create(path)
-	if err != nil {
+	var text bytes.Buffer
+	if err := csv.NewWriter(&text).WriteAll(rows); err != nil {
 		return err
 	}
-	return errors.Join(csv.NewWriter(file).WriteAll(rows), file.Close())
+	return durable.WriteFile(path, text.Bytes(), 0o600)
 }
 
 func amountCell(amount *int64) string {
