@@ -37,3 +37,34 @@ A retry books again what its step has booked and then cancelled. So it must canc
 - Totals and budgets read the balances of which entries are the differences. They [do not add entries up](money-as-parts.md).
 - STEP_DIED and OVERDUE are raised and withdrawn by events, not computed.
 - The MCP proxy does not use stored turns, since MCP shows no turn's bounds.
+- QA12 and half of QA6 end in a listing. The amount that is charged is still wrong.
+- A sum whose period begins in a feed's first second can miss an entry (KY1). A tombstone passes 64 bytes if the closing key's name is long.
+
+Nobody but their authors has tried sites, mass reconnects, search, spending, revoked certificates, the feed's webhooks or Go's steps of one call.
+
+## Seen, and not traced
+
+- A node with 20 million tasks took 25 s to be whole after one kill. With 2 million it took under 3 s.
+- A lone caller was 6 to 21% slower than at ef811b7, in four noisy pairs of runs.
+- One failover under the fleet took 304 ms.
+- In one record of ef811b7, a check repeated a call 7.4 s after a close that cancels. Its chore may have gone to a paused worker before the close.
+
+## Goals that are missed or not measured
+
+| Subject | Where it stands | What to try first |
+| --- | --- | --- |
+| [The wait after a rack loss](short-passes.md) | 111 ms for a goal of 30. A survivor uses 1.5 of its 2 cores. | Profile forwards and renewals under Wayfarer itself. Cut garbage at its source, and shorten the collector's mark. |
+| The batched peak; 200,000 live attempts | Not started | |
+| [Upkeep](history-files.md) at 20 million tasks | One run: a backup made 75 MB/s but doubled the p99, and a rebuild 91 MB/s for 150. Erasure had not ended at the run's limit. | Time erasure, incrementals and all jobs together. Then the run of 30 minutes, and 100 million tasks. |
+| [More nodes](more-nodes.md) | No run of 3 or 12 nodes was within 50 ms on one disk. At 300 nodes the generator fell behind. | Separate machines. |
+| [One card at the peak](accounts.md) | The p99 is 2.5 times that without accounts, and 4 times after a rack loss. | Messages to accounts that are rejected as late. |
+| Feed and search | The fleet's p99 with both on is not measured. Search was timed at 13 million tasks, and not in a browser. | |
+| 100,000 fresh seeds | One sweep found LD1. Another, stopped early, found RU16 and AC1. None has run on the mended code. | |
+
+## Tests that cover less than they did
+
+- The model never drops a cancellation.
+- The heap pacer's test no longer checks that a slowly growing heap is left untouched.
+- The erasure benchmark leaves out the compactions of tombstones.
+
+A namespace's retention is in the simulator's scenes, but not in its random seeds or in Wayfarer's audit. The release needs a fixture of format 3.
