@@ -37,6 +37,7 @@ A retry books again what its step has booked and then cancelled. So it must canc
 - Totals and budgets read the balances of which entries are the differences. They [do not add entries up](money-as-parts.md).
 - STEP_DIED and OVERDUE are raised and withdrawn by events, not computed.
 - The MCP proxy does not use stored turns, since MCP shows no turn's bounds.
+- An `add` that names only its new night frees the nights before it. The manual says so, but a refusal or a listing would be safer.
 - QA12 and half of QA6 end in a listing. The amount that is charged is still wrong.
 - A sum whose period begins in a feed's first second can miss an entry (KY1). A tombstone passes 64 bytes if the closing key's name is long.
 
