@@ -3,6 +3,27 @@
 The goals, for [steps of one call](one-call-steps.md) at a fencing provider: 2,000 a second from one Python process, 5,000 from one TypeScript process, and a lone caller within 1.5 times its floor.
 `bench/clients.sh` times every client, and `go run ./bench/bare` the floor.
 
+## Figures
+
+All three goals were missed. These are medians of three runs of 1 to 4 s, in turn with 0.6.0 (67eef9a), which used `ledger.run`. Three nodes shared the disk of a 32-core machine.
+Its host was busy during two of the three new runs. The third had 1,235, 1,417 and 4,822 steps a second, and 5,208 with 256 callers.
+
+| 0.6.0 → now | Python, threads | Python, asyncio | TypeScript | Go | JSON |
+| --- | --- | --- | --- | --- | --- |
+| Steps a second, 64 callers | 648 → 959 | 254 → 1,198 | 3,061 → 3,940 | 10,833 | 6,705 |
+| With 256 callers | | | 2,734 → 4,150 | | |
+| One caller, ms | 6.3 → 3.3 | 6.4 → 3.2 | 5.3 → 3.3 | 2.0 | 2.5 |
+| With a string of 100 KB | 11.1 → 7.0 | 11.9 → 6.8 | 12.9 → 8.4 | 4.9 | 11.2 |
+| With 100 KB of records | 35 → 21 | 35 → 24 | 36 → 17 | | |
+
+The floor is 1.05 ms, taken as two thirds of three bare replicated syncs. So a lone caller waits 1.9 times that in Go, and about 3.1 times in Python and TypeScript.
+
+| Each change below, in µs of CPU a step, with all versions running side by side | Before | After 1 | After 2 |
+| --- | --- | --- | --- |
+| TypeScript. Its change 3 has no figure of its own. | 930 | 639 | 566 |
+| Python, asyncio | 1,053 | 1,001 | 852 |
+| Python, threads | 1,366 | 1,362 | 1,242 |
+
 ## TypeScript
 
 I had suspected the copying between its two threads. The profile showed three habits of V8 in Node 20:
