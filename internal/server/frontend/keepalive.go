@@ -33,13 +33,14 @@ func notifyAll(streams []*exchange, silent string, breather *socket.Breather) {
 	}
 }
 
-// keepAliveDue reports whether the stream must be sent something now. Its client counts silence from the
-// start of a request, so it must also hear the node while a large one is on its way.
-func (x *exchange) keepAliveDue(now time.Duration) bool {
-	if at := x.keepAliveAt.Load(); at != 0 && at <= int64(now) {
-		return true
+// earliestKeepAlive is when the stream must next be sent something, whatever arrives meanwhile. Its client counts
+// silence from the start of a request, so it must also hear the node while a large one is on its way.
+func (x *exchange) earliestKeepAlive(now time.Duration) time.Duration {
+	earliest := now + keepAliveEvery - min(x.arriving.began.elapsed(), now-time.Duration(x.sentAt.Load()))
+	if at := time.Duration(x.keepAliveAt.Load()); at != 0 {
+		return min(earliest, at)
 	}
-	return min(x.arriving.began.elapsed(), now-time.Duration(x.sentAt.Load())) >= keepAliveEvery
+	return earliest
 }
 
 // keepAliveDuring is for the outbox's sender, and for work that keeps it from sending.

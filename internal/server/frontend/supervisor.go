@@ -15,13 +15,15 @@ import (
 type supervisor struct {
 	mu        sync.Mutex
 	exchanges []*exchange
+	// lookAt has the earliest that each may need a keep-alive. So a sweep need not fetch thousands of streams from memory.
+	lookAt []time.Duration
 }
 
 func (s *supervisor) add(x *exchange) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	x.position = len(s.exchanges)
-	s.exchanges = append(s.exchanges, x)
+	s.exchanges, s.lookAt = append(s.exchanges, x), append(s.lookAt, 0)
 }
 
 func (s *supervisor) remove(x *exchange) {
@@ -30,7 +32,8 @@ func (s *supervisor) remove(x *exchange) {
 	last := len(s.exchanges) - 1
 	moved := s.exchanges[last]
 	s.exchanges[x.position], moved.position = moved, x.position
-	s.exchanges = slices.Delete(s.exchanges, last, last+1)
+	s.lookAt[x.position] = s.lookAt[last]
+	s.exchanges, s.lookAt = slices.Delete(s.exchanges, last, last+1), s.lookAt[:last]
 }
 
 func (s *supervisor) count() int {
@@ -51,8 +54,11 @@ func (s *supervisor) shuffled() []*exchange {
 func (s *supervisor) dueBy(now time.Duration, due []*exchange) []*exchange {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, x := range s.exchanges {
-		if x.keepAliveDue(now) {
+	for i, x := range s.exchanges {
+		if s.lookAt[i] > now {
+			continue
+		}
+		if s.lookAt[i] = x.earliestKeepAlive(now); s.lookAt[i] <= now {
 			due = append(due, x)
 		}
 	}

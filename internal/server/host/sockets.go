@@ -1,9 +1,11 @@
 package host
 
 import (
+	"runtime"
 	"time"
 
 	"intentledger/internal/server/socket"
+	"intentledger/internal/server/xp"
 )
 
 const (
@@ -36,11 +38,15 @@ func (s *sockets) sleep(d time.Duration, wantsClients bool, hasWork func() bool)
 	if s.attends && wantsClients {
 		s.waitFor = append(s.waitFor, s.clients)
 	}
-	if s.attends && s.peers != nil {
+	if (s.attends || xp.K('p') > 0) && s.peers != nil {
 		s.waitFor = append(s.waitFor, s.peers)
 	}
 	s.busy += time.Since(s.busySince)
+	if xp.K('r') > 0 && s.clients != nil {
+ s.sleeper.Nap(d, hasWork, s.waitFor...)
+} else {
 	s.sleeper.Sleep(d, hasWork, s.waitFor...)
+}
 	s.busySince = time.Now()
 }
 
@@ -50,12 +56,12 @@ func (s *sockets) read(now time.Time, wantsClients bool) {
 		return
 	}
 	s.weigh(now)
-	if !s.attends {
-		return
-	}
-	if s.peers != nil {
+	if s.peers != nil && (s.attends || xp.K('p') > 0) {
 		s.peers.Attend(s.sleeper)
 		s.peers.Read()
+	}
+	if !s.attends {
+		return
 	}
 	s.clients.Attend(s.sleeper)
 	if wantsClients {
@@ -66,7 +72,7 @@ func (s *sockets) read(now time.Time, wantsClients bool) {
 // write ends a pass.
 func (s *sockets) write() {
 	if s.attends {
-		s.clients.Flush(mostWrites)
+		s.clients.Flush(max(mostWrites, int(xp.K('w'))))
 	}
 }
 
@@ -77,9 +83,19 @@ func (s *sockets) weigh(now time.Time) {
 	if window < busyWindow {
 		return
 	}
+	if m := 3+int(xp.K('m')); runtime.GOMAXPROCS(0) >= 3 && runtime.GOMAXPROCS(0) != m { runtime.GOMAXPROCS(m) }
 	share := float64(s.busy+now.Sub(s.busySince)) / float64(window)
 	s.windowAt, s.busySince, s.busy = now, now, 0
 	switch {
+ case xp.K('l') == 1:
+ s.attends = true
+ case xp.K('l') == 2:
+ s.attends = false
+ s.clients.Leave()
+	case xp.K('l') == 3 && share < .6:
+ s.attends = true
+ case xp.K('l') == 3:
+ if share > .93 { s.attends = false; s.clients.Leave() }
 	case share < returnBelow:
 		s.attends = true
 	case share > leaveAbove:

@@ -16,7 +16,7 @@ const (
 	outsideBytes = 48 * mib
 
 	// A node's rate grows with its cores, and so must the room that saves it work. These are for each core.
-	idleTasksPerCore, roomyHeapPerCore = 24 * mib, 320 * mib
+	idleTasksPerCore, roomyHeapPerCore = 24 * mib, 576 * mib
 	// The room was measured for these counts of cores, and no others.
 	fewestCores, mostCores = 2, 8
 )

@@ -10,7 +10,7 @@ const (
 	leastGarbage = 32 * mib
 	// Requests wait longer during a collection, which takes over 100 ms on a busy node. So more
 	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
-	collectEvery = 15 * time.Second
+	collectEvery = 30 * time.Second
 	// The rate of garbage is measured over this long.
 	measureFor = time.Second
 )

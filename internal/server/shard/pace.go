@@ -6,6 +6,7 @@ import (
 
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/xp"
 )
 
 // A shard's leaders propose in rounds: requests gather for the next one, and then share its packets,
@@ -16,7 +17,8 @@ const roundAtMost = 3 * time.Millisecond
 // Rounds that follow each other at once turn every saving into more and smaller rounds. So they are
 // gapPerCall apart for each call beyond the first that recent rounds had, up to longestGap. A lone
 // caller never waits, and the gap never holds a shard below 5,000 calls a second.
-const gapPerCall, longestGap = 200 * time.Microsecond, time.Millisecond
+const gapPerCall = 200 * time.Microsecond
+func longestGap() time.Duration { return time.Duration(max(xp.K('g'),10))*100*time.Microsecond }
 
 // Callers who do nothing but wait for their answers gain no companions in a gap, and only lose its time.
 // So the gap is at most this part of the usual time between two writes of one attempt.
@@ -44,6 +46,8 @@ func (s *Shard) NextRound(uptime time.Duration) time.Duration {
 		return 0
 	case since < s.roundGap:
 		return s.roundGap - since
+	case xp.K('c') > 0 && s.roundGap == longestGap() && slices.ContainsFunc(s.replicas, proposedLately):
+ return roundAtMost - since
 	case s.disk.Writing() && slices.ContainsFunc(s.replicas, proposedLately):
 		return roundAtMost - since
 	}
@@ -59,13 +63,13 @@ func (s *Shard) tickRounds() {
 		}
 	}
 	thought := time.Duration(attempts) * time.Second / time.Duration(max(s.scheduler.WritesPerS(), 1))
-	s.mostGap = min(thought/gapPerThought, longestGap)
+	s.mostGap = min(thought/gapPerThought, longestGap())
 }
 
 // endPass notes a round, if the pass has begun one.
 func (s *Shard) endPass() {
 	if !s.inRound && s.arrived > 0 {
-		wanted := min(time.Duration(s.arrived-1)*gapPerCall, 2*longestGap)
+		wanted := min(time.Duration(s.arrived-1)*gapPerCall, 2*longestGap())
 		s.roundGap = min((3*s.roundGap+wanted)/4, s.mostGap)
 		s.roundAt, s.arrived = s.clock.Uptime, 0
 	}
@@ -78,7 +82,7 @@ func (s *Shard) endPass() {
 func (s *Shard) pace() {
 	was := s.inRound
 	s.inRound = s.NextRound(s.clock.Uptime) > 0
-	s.disk.Held = s.inRound && s.roundGap == longestGap
+	s.disk.Held = s.inRound && s.roundGap == longestGap() && xp.K('h') == 0
 	if was && !s.inRound {
 		for _, r := range s.replicas {
 			if r.Queued() {
@@ -88,7 +92,7 @@ func (s *Shard) pace() {
 	}
 }
 
-func (s *Shard) roundIsFull() bool { return s.gathered()*s.partitionShards() >= fullRound }
+func (s *Shard) roundIsFull() bool { return s.gathered()*s.partitionShards() >= max(fullRound, int(xp.K('f'))) }
 
 // gathered counts the writes that have yet to be judged.
 func (s *Shard) gathered() (writes int) {

@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"intentledger/internal/server/xp"
 )
 
 const (
 	// maxReady connections are read at a time.
-	maxReady = 64
+	maxReady = 256
 	// A set's own goroutine takes over from a loop that is awake, and has not attended to it for this long.
 	absentAfter = 2 * time.Millisecond
 )
@@ -241,7 +242,7 @@ func (s *Set) serve() {
 			case <-s.nudge:
 				s.callSenders()
 			case <-check.C:
-				if !loop.asleep.Load() && time.Since(started)-time.Duration(s.attendedAt.Load()) > absentAfter {
+				if loop.isAwake() && time.Since(started)-time.Duration(s.attendedAt.Load()) > absentAfter {
 					s.keeper.Store(s.own)
 				}
 			}
@@ -255,14 +256,16 @@ func (s *Set) serve() {
 			s.reading.Lock() // A loop may be held up in the middle of a Read.
 			ready := s.readAndUnlock()
 			if ready > 1 && ready < maxReady {
-				readAt = time.Now().Add(s.pace.Gather)
+				readAt = time.Now().Add(s.pace.Gather*time.Duration(max(xp.K('a'),1)))
 			}
 		}
 		s.callSenders()
 		if s.isClosed() {
 			return
 		}
-		if left := time.Until(readAt); left > 0 {
+		if left := time.Until(readAt); left > 0 && xp.K('r') == 2 {
+			s.own.Nap(left, hasWork)
+		} else if left > 0 {
 			s.own.Sleep(left, hasWork)
 		} else {
 			s.own.Sleep(time.Second, hasWork, s)

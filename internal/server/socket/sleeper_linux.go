@@ -23,6 +23,9 @@ type Sleeper struct {
 	asleep atomic.Bool
 	file   *os.File // Of the epoll. A deadline that has passed ends the sleep.
 
+	napping atomic.Bool // It sleeps in a system call, which the bell ends.
+	bell    int
+
 	// The sleeping goroutine's own.
 	epoll, alarm int
 	poller       syscall.RawConn
@@ -40,7 +43,9 @@ func NewSleeper() (s *Sleeper, err error) {
 	if s.alarm, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(s.epoll))
 	}
+	s.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	err = errors.Join(
+		os.NewSyscallError("eventfd", err),
 		unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, s.alarm, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(s.alarm)}),
 		unix.SetNonblock(s.epoll, true), // Go's poller takes only such files.
 	)
@@ -72,6 +77,34 @@ func (s *Sleeper) Sleep(d time.Duration, hasWork func() bool, sets ...*Set) {
 	_ = s.poller.Read(s.woken)
 }
 
+// Nap is Sleep for a busy loop, and for a few milliseconds. It keeps its thread and one of Go's processors.
+// That spares the scheduler two hand-offs, and the loop need not wait for a processor when it wakes.
+func (s *Sleeper) Nap(d time.Duration, hasWork func() bool, sets ...*Set) {
+	s.napping.Store(true)
+	defer s.napping.Store(false)
+	if d <= 0 || hasWork() {
+		return
+	}
+	files := append(make([]unix.PollFd, 0, 3), unix.PollFd{Fd: int32(s.bell), Events: unix.POLLIN})
+	for _, set := range sets {
+		files = append(files, unix.PollFd{Fd: int32(set.epoll), Events: unix.POLLIN})
+	}
+	// The runtime's signal ends this call, so it holds up no collection.
+	limit := unix.NsecToTimespec(int64(d))
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&files[0])), uintptr(len(files)), uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
+	if files[0].Revents != 0 {
+		s.useBell(unix.SYS_READ)
+	}
+}
+
+// useBell rings it with a write, and silences it with a read. Neither waits.
+func (s *Sleeper) useBell(call uintptr) {
+	rings := uint64(1)
+	_, _, _ = unix.RawSyscall(call, uintptr(s.bell), uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings))
+}
+
+func (s *Sleeper) isAwake() bool { return !s.asleep.Load() && !s.napping.Load() }
+
 // arm can fail only for want of memory. The set is then read when the alarm rings.
 func (s *Sleeper) arm(set *Set) {
 	fd, op := int32(set.epoll), unix.EPOLL_CTL_ADD
@@ -99,6 +132,9 @@ func (s *Sleeper) takeEvents(uintptr) (some bool) {
 
 // Wake ends a Sleep. Any goroutine may call it.
 func (s *Sleeper) Wake() {
+	if s.napping.Load() && s.napping.Swap(false) {
+		_ = s.poller.Control(func(uintptr) { s.useBell(unix.SYS_WRITE) }) // Close waits for this.
+	}
 	if s.asleep.Load() && s.asleep.Swap(false) {
 		_ = s.file.SetReadDeadline(time.Unix(1, 0))
 	}
@@ -108,6 +144,7 @@ func (s *Sleeper) Wake() {
 func (s *Sleeper) Close() {
 	_ = s.file.Close()
 	_ = unix.Close(s.alarm)
+	_ = unix.Close(s.bell)
 }
 
 // readyEvents never waits, and so need not tell Go's scheduler.

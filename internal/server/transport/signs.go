@@ -7,6 +7,7 @@ import (
 
 	"intentledger/internal/server/socket"
 	"intentledger/internal/server/wire"
+	"intentledger/internal/server/xp"
 )
 
 // A route names one of the two connections to a peer. Signs of life have their own. Behind a long transfer
@@ -21,7 +22,7 @@ type route struct {
 func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
 	hasSigns := e.Ping || e.Pong || e.Busy || e.Receiving || len(e.Successions) > 0 ||
 		slices.ContainsFunc(e.Messages, isRaftSign) || slices.ContainsFunc(e.Forwards, isRenewal) || slices.ContainsFunc(e.Answers, answersRenewal)
-	if !hasSigns || e.Cluster == "" {
+	if xp.K('s') > 0 && !e.Ping && !e.Pong || !hasSigns || e.Cluster == "" {
 		return nil, e
 	}
 	signs, data = headerOf(e), headerOf(e)

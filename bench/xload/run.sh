@@ -1,0 +1,2 @@
+V="- r1,l1,w999,h1,g20 r1,l1,h1,g20 r1,l1,h1,g20,s1 r1,l1,h1,g20,s1,m1 r1,l1,h1,g10,s1 r1,l1,h1,g30,s1,f300 l1,h1,g20,s1 r1,l3,p1,h1,g20,s1 r2,l2,p1,h1,g20,a2,s1,m1"
+i=0; for a in "-rate 6000" "-rate 6000 -down" "-rate 15000"; do XP_FILE=/dev/shm/k$i timeout 100 taskset -c $((i*10))-$((i*10+9+i/2)) bin/xload -bin $PWD/bin/intentledger -dir /tmp -d 40s $a $V > o$i 2>&1 & i=$((i+1)); done; wait; for i in 0 1 2; do head -10 o$i | sed 's/ [0-9]*\/s [0-9.]*c//' | cut -c1-70; done
