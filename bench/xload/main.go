@@ -14,7 +14,7 @@ import ("bufio";"context";"crypto/tls";"encoding/binary";"flag";"fmt";"math/rand
 func must[T any](v T, err error) T { if err != nil { panic(err) }; return v }
 type conn struct { c *socket.Conn; wmu sync.Mutex; buf []byte; live []*slot }
 type slot struct { at v1.Attempt; route, steps, effects int; c *conn; token string; wait time.Duration; sent time.Duration; state int; pos int }
-type stat struct { req, eff []time.Duration; cpu, dur time.Duration }
+type stat struct { req, eff, p50, p99 []time.Duration; from int; cpu, dur time.Duration }
 const tick = 100*time.Microsecond
 var ( t0 time.Time; wheel [1<<17][]int32; cursor int64; slots []slot; conns []*conn; routes []*v1.Route; leader []int; cur *stat = &stat{}; errs = map[string]int{}; serial int; frame = make([]byte, 5, 1<<16); payload = make([]byte, 256); mu spin; sec []time.Duration; provs = []string{"card","air","hotel","agency"}; nn int)
 func now() time.Duration { return time.Since(t0) }
@@ -104,12 +104,13 @@ func main() {
  for now() < warm+*d+time.Millisecond {
   for cursor >= int64(now()/tick) {}; mu.Lock()
   for k := 0; cursor < int64(now()/tick) && k < 3; k++ { cursor++; w := &wheel[cursor%int64(len(wheel))]; for _, i := range *w { act(int(i)) }; *w = (*w)[:0] }
-  if now() >= next { c := cpu(); cur.cpu += c-c0; cur.dur += now()-at; c0, at = c, now(); v := turn%len(variants); if turn/len(variants)%2 == 1 { v = len(variants)-1-v }; cur = &stats[v]; xp.Set(variants[v]); turn++; next += time.Second; line = append(line, fmt.Sprintf("%.0f", q(sec, .99))); sec = sec[:0] }
+  if now() >= next { if l := cur.req[cur.from:]; len(variants) > 1 && turn > 0 && len(l) > 50 { l = l[len(l)/8:]; var some []time.Duration; for i := 0; i < len(l); i += 1+len(l)/1500 { some = append(some, l[i]) }; slices.Sort(some); cur.p50 = append(cur.p50, some[len(some)/2]); cur.p99 = append(cur.p99, some[len(some)*99/100]) }; cur.from = len(cur.req); c := cpu(); cur.cpu += c-c0; cur.dur += now()-at; c0, at = c, now(); v := turn%len(variants); if turn/len(variants)%2 == 1 { v = len(variants)-1-v }; cur = &stats[v]; xp.Set(variants[v]); turn++; next += time.Second; if len(variants) > 1 { next -= 750*time.Millisecond; sec = sec[:0] }; line = append(line, fmt.Sprintf("%.0f", q(sec, .99))); sec = sec[:0] }
   mu.Unlock(); flush()
  }
  mu.Lock(); a1 := alloc(); el := d.Seconds()+1
  for i, s := range stats { var sum time.Duration; for _, w := range s.req { sum += min(w, 50*time.Millisecond) }
   fmt.Printf("%s %.0f/s %.2fc %.0fus 50:%.1f m:%.1f 90:%.1f 99:%.0f %.0f", variants[i], float64(len(s.eff))/s.dur.Seconds(), s.cpu.Seconds()/s.dur.Seconds(), s.cpu.Seconds()*1e6/float64(len(s.eff)), q(s.req, .5), sum.Seconds()*1000/float64(len(s.req)), q(s.req, .9), q(s.req, .99), q(s.req, .997))
+  fmt.Printf(" usual %.1f %.1f", q(s.p50,.5), q(s.p99,.5))
   if len(stats) == 1 { fmt.Printf(" | effect p50 %.1f p99 %.1f\n%v", q(s.eff, .5), q(s.eff, .99), line[1:]) }; fmt.Println() }
  fmt.Printf("n0: %.1f MB/s, %.0f k allocs/s, %.0f GCs; errors %v\n", (a1[0]-a0[0])/el/1e6, (a1[1]-a0[1])/el/1e3, a1[2]-a0[2], errs)
  exec.Command("cp", cl.Nodes[0].LogFile, "/tmp/team/scratch/round/n0.log").Run()

@@ -9,6 +9,7 @@ import (
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
+	"intentledger/internal/server/xp"
 )
 
 // A loop that has this many envelopes or bytes waiting loses the next ones, as a network might. If it held
@@ -122,7 +123,9 @@ func (r *runner) Spent() time.Duration { return time.Since(r.passBegan) }
 
 // Run implements loop.Env.
 func (r *runner) Run(which node.Lane, work func() error, done func()) {
+xp.T("add",int(which))
 	r.run.lanes[which].add(func() error {
+xp.T("JOB",int(which))
 		began := time.Now()
 		if err := catchFailure(work); err != nil {
 			r.run.end(err)
@@ -131,6 +134,7 @@ func (r *runner) Run(which node.Lane, work func() error, done func()) {
 		if which == node.LogLane {
 			r.run.synced(time.Since(began))
 		}
+xp.T("END",int(which))
 		r.Post(done)
 		return nil
 	})
@@ -142,20 +146,23 @@ func (r *runner) passes() error {
 	hasWork := func() bool { return r.woken.Load() || r.sockets.owes() }
 	var spare []event
 	for more := true; !r.run.ended.Load(); r.sockets.write() {
-		if !more {
+		if !more && !r.sockets.unread {
 			r.sleep(hasWork)
 		}
 		now := time.Now()
-		r.sockets.read(now, r.loop.NextRound(now.Sub(r.run.began)) == 0)
+ if r.sockets.clients != nil { xp.T("[",0) }
+		r.sockets.read(now, r.loop.NextRound(now.Sub(r.run.began)) == 0, r.woken.Load)
 		taken := r.take(spare)
 		r.passBegan = time.Now()
 		r.looks.Store(0)
 		r.loop.Advance(r.passBegan.Sub(r.run.began), r.passBegan.UnixMilli())
+if r.sockets.clients != nil { xp.T("ev",len(taken)) }
 		r.handle(taken)
 		clear(taken)
 		spare = taken[:0]
 		r.leaveIfAsked()
 		more = r.loop.Flush()
+if r.sockets.clients != nil { xp.T("]",0) }
 	}
 	return nil
 }

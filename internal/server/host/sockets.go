@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 
@@ -25,6 +26,8 @@ type sockets struct {
 	clients *socket.Set // Nil for the control loop.
 	peers   *socket.Set // Nil unless the loop is the node's only shard.
 
+	unread bool
+ readAt time.Time
 	attends   bool
 	windowAt  time.Time
 	busySince time.Time
@@ -51,7 +54,8 @@ func (s *sockets) sleep(d time.Duration, wantsClients bool, hasWork func() bool)
 }
 
 // read begins a pass. What it reads is in the inboxes when it returns.
-func (s *sockets) read(now time.Time, wantsClients bool) {
+func (s *sockets) read(now time.Time, wantsClients bool, urgent func() bool) {
+ s.unread = false
 	if s.clients == nil {
 		return
 	}
@@ -64,7 +68,13 @@ func (s *sockets) read(now time.Time, wantsClients bool) {
 		return
 	}
 	s.clients.Attend(s.sleeper)
-	if wantsClients {
+	if n := int(xp.K('n')); n > 0 {
+		if urgent() && now.Sub(s.readAt) < time.Millisecond {
+			s.unread = true
+		} else {
+			s.unread, s.readAt = s.clients.ReadSome(n) == n, now
+		}
+	} else if wantsClients {
 		s.clients.Read()
 	}
 }
@@ -72,7 +82,7 @@ func (s *sockets) read(now time.Time, wantsClients bool) {
 // write ends a pass.
 func (s *sockets) write() {
 	if s.attends {
-		s.clients.Flush(max(mostWrites, int(xp.K('w'))))
+		s.clients.Flush(cmp.Or(int(xp.K('w')), mostWrites))
 	}
 }
 

@@ -6,9 +6,12 @@ import (
 )
 
 const (
-	pieceBytes = 16 * mib
-	// Touching takes up to a third of a core.
-	restsPerTouch = 2
+	// A piece is one huge page. Its core does nothing else while it is touched.
+	pieceBytes = 2 * mib
+	// No piece is begun after this much of a look.
+	touchFor = 5 * time.Millisecond
+	// A heap that is this much smaller than it was has given memory back.
+	shrunkBy = 16 * mib
 )
 
 // A runway touches memory before the heap grows into it. The kernel clears each page on its first use, and a
@@ -19,22 +22,17 @@ type runway struct {
 	touch     func(start uintptr)
 	held      int64 // the heap's size at the last look
 	touched   int   // pieces
-	restUntil time.Time
 }
 
 // extend takes the heap's size, and the one that it should be free to reach.
 func (r *runway) extend(held, wanted int64) {
-	if reached := int(held / pieceBytes); held < r.held-pieceBytes || r.touched < reached {
+	if reached := int(held / pieceBytes); held < r.held-shrunkBy || r.touched < reached {
 		r.touched, r.held = reached, held // What the runtime gives back must be touched again.
 	}
 	r.held = max(r.held, held)
-	began := time.Now()
-	if r.end() >= wanted || began.Before(r.restUntil) {
-		return
+	for began := time.Now(); r.end() < wanted && time.Since(began) < touchFor; r.touched++ {
+		r.touch(r.starts[r.touched])
 	}
-	r.touch(r.starts[r.touched])
-	r.touched++
-	r.restUntil = time.Now().Add(restsPerTouch * time.Since(began))
 }
 
 // end is the size to which the heap can grow without touching anything. Past the last piece there is nothing to wait for.

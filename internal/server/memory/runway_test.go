@@ -18,6 +18,7 @@ func TestARunwayStartsAtTheHeapAndStopsWhereItIsWanted(t *testing.T) {
 		if !slices.Equal(touched, []uintptr{2, 3}) || r.end() != 4*pieceBytes {
 			t.Errorf("%v were touched, and it ends at %d", touched, r.end())
 		}
+		r.extend(2*shrunkBy, 0)
 		if r.extend(0, 0); r.end() != 0 {
 			t.Error("memory that was given back counts as touched")
 		}
@@ -30,13 +31,10 @@ func TestARunwayStartsAtTheHeapAndStopsWhereItIsWanted(t *testing.T) {
 	})
 }
 
-func TestSlowTouchingTakesAThirdOfTheTime(t *testing.T) {
+func TestALookTouchesLittleIfThatIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := runway{starts: make([]uintptr, 128), touch: func(uintptr) { time.Sleep(100 * time.Millisecond) }}
-		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(lookEvery) {
-			r.extend(0, math.MaxInt64)
-		}
-		if r.touched != 10 {
+		r := runway{starts: make([]uintptr, 128), touch: func(uintptr) { time.Sleep(touchFor / 2) }}
+		if r.extend(0, math.MaxInt64); r.touched != 2 {
 			t.Errorf("%d pieces were touched", r.touched)
 		}
 	})

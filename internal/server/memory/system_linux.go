@@ -24,13 +24,16 @@ func fromAddressSpace() (uint64, error) {
 func adviseHugePages(heapBytes int64) (starts []uintptr) {
 	// The runtime clears the whole of an object that overlaps memory it has used before, which
 	// would make all of one large object resident.
-	pieces := make([][]byte, heapBytes/pieceBytes)
-	for i := range pieces {
-		pieces[i] = make([]byte, pieceBytes)
-		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // A kernel without them refuses.
-		starts = append(starts, uintptr(unsafe.Pointer(unsafe.SliceData(pieces[i]))))
+	const blockBytes = 8 * pieceBytes
+	blocks := make([][]byte, heapBytes/blockBytes)
+	for i := range blocks {
+		blocks[i] = make([]byte, blockBytes)
+		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // A kernel without them refuses.
+		for piece := range slices.Chunk(blocks[i], pieceBytes) {
+			starts = append(starts, uintptr(unsafe.Pointer(unsafe.SliceData(piece))))
+		}
 	}
-	clear(pieces)
+	clear(blocks)
 	debug.FreeOSMemory()
 	slices.Sort(starts)
 	return starts

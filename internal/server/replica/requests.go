@@ -13,6 +13,7 @@ import (
 	"intentledger/internal/server/peers"
 	"intentledger/internal/server/replica/members"
 	"intentledger/internal/server/sched"
+	"intentledger/internal/server/xp"
 	"intentledger/internal/server/storage"
 )
 
@@ -251,6 +252,7 @@ func (r *Replica) commitProposal(size int) {
 	p := r.proposals[0]
 	r.proposals = slices.Delete(r.proposals, 0, 1)
 	r.lastTook = r.host.Now() - p.at
+xp.T("took ",int(r.lastTook/1000))
 	if p.writes > 0 {
 		r.landedAt = r.host.Now()
 		if r.landedAt-p.at > promptCommit {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/xp"
 )
 
 // Clients wait for what leaders apply, and nobody for what followers do. So followers use the
@@ -27,6 +28,7 @@ const appliedPerJudged = 4
 func (s *Shard) runSlices() (more bool) {
 	slice := cmp.Or(s.Replica.MessageBytes, replica.SliceBytes)
 	s.applyTurn++
+ if xp.K('o') > 0 { if xp.K('o') > 1 { s.disk.WriteLog() }; s.sendEnvelopes(); s.applySlice(true, appliedPerJudged*slice) }
 	if !s.roundIsFull() {
 		s.judgeSlice(slice) // So few gain more from sharing this pass's sync and packets.
 	}

@@ -10,6 +10,7 @@ import (
 	"intentledger/internal/server/prefetch"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/sched"
+	"intentledger/internal/server/xp"
 )
 
 // arrivals are the calls that the shard has been given by Submit, until they are answered.
@@ -101,6 +102,7 @@ func (s *Shard) list(c *Call) {
 func (s *Shard) unlist(c *Call, failed *v1.Error) {
 	s.started[c.slot], s.freeSlots = nil, append(s.freeSlots, c.slot)
 	if c.method != 0 {
+if c.Command==nil {xp.T("lat ",int((s.clock.Uptime-c.submittedAt)/1000))}
 		s.counts.Answered(int(c.method), failed, s.clock.Uptime-c.submittedAt)
 	}
 }

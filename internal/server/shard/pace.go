@@ -69,6 +69,7 @@ func (s *Shard) tickRounds() {
 // endPass notes a round, if the pass has begun one.
 func (s *Shard) endPass() {
 	if !s.inRound && s.arrived > 0 {
+xp.T("ROUND",s.arrived)
 		wanted := min(time.Duration(s.arrived-1)*gapPerCall, 2*longestGap())
 		s.roundGap = min((3*s.roundGap+wanted)/4, s.mostGap)
 		s.roundAt, s.arrived = s.clock.Uptime, 0

@@ -117,16 +117,17 @@ func (s *Set) forget(c *Conn) {
 
 // Read gives receivers what has arrived, and returns how many connections had something. It does
 // nothing if another goroutine is at it.
-func (s *Set) Read() (ready int) {
+func (s *Set) Read() (ready int) { return s.ReadSome(maxReady) }
+func (s *Set) ReadSome(most int) (ready int) {
 	if !s.reading.TryLock() {
 		return 0
 	}
-	return s.readAndUnlock()
+	return s.readAndUnlock(most)
 }
 
-func (s *Set) readAndUnlock() (ready int) {
+func (s *Set) readAndUnlock(most int) (ready int) {
 	defer s.reading.Unlock()
-	events := s.events[:readyEvents(s.epoll, s.events[:])]
+	events := s.events[:readyEvents(s.epoll, s.events[:most])]
 	for _, e := range events {
 		s.mu.Lock()
 		c := s.conns[e.Fd]
@@ -165,6 +166,7 @@ func (s *Set) Later(sender Sender) {
 		return
 	}
 	s.senders = append(s.senders, sender)
+	if len(s.senders) == int(xp.K('e')) { s.alert() }
 	if !s.owes.Swap(true) {
 		s.keeper.Load().Wake()
 	}
@@ -196,6 +198,7 @@ func (s *Set) callSenders() {
 	s.senders, s.spare = s.spare, nil
 	s.owes.Store(false)
 	s.mu.Unlock()
+if len(senders)>0 { xp.T("SEND",len(senders)); defer xp.T("SENT",0) }
 	for _, sender := range senders {
 		sender.SendQueued()
 	}
@@ -254,7 +257,7 @@ func (s *Set) serve() {
 		}
 		if time.Until(readAt) <= 0 {
 			s.reading.Lock() // A loop may be held up in the middle of a Read.
-			ready := s.readAndUnlock()
+			ready := s.readAndUnlock(maxReady)
 			if ready > 1 && ready < maxReady {
 				readAt = time.Now().Add(s.pace.Gather*time.Duration(max(xp.K('a'),1)))
 			}

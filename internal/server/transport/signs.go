@@ -20,6 +20,7 @@ type route struct {
 // Split parts an envelope's signs of life from its data. They are pings, heartbeats, votes, and small
 // renewals of leases. Either result may be nil, and e is not changed.
 func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
+xp.T("env",len(e.Messages))
 	hasSigns := e.Ping || e.Pong || e.Busy || e.Receiving || len(e.Successions) > 0 ||
 		slices.ContainsFunc(e.Messages, isRaftSign) || slices.ContainsFunc(e.Forwards, isRenewal) || slices.ContainsFunc(e.Answers, answersRenewal)
 	if xp.K('s') > 0 && !e.Ping && !e.Pong || !hasSigns || e.Cluster == "" {

@@ -3,6 +3,9 @@ package xp
 
 import (
 	"os"
+	"fmt"
+	"sync"
+	"time"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -36,3 +39,11 @@ func Set(s string) {
 }
 
 func K(c byte) int64 { return Knobs[c-'a'].Load() }
+
+var (tmu sync.Mutex; tr []byte; t0 = time.Now())
+func T(what string, n int) {
+	if d := time.Since(t0); d > 16*time.Second && K('t') > 0 {
+		tmu.Lock(); defer tmu.Unlock()
+		if d < 16200*time.Millisecond { tr = fmt.Appendf(tr, "%d %d %s%d\n", time.Now().UnixMicro()%1e8, os.Getpid(), what, n) } else if tr != nil { os.WriteFile(fmt.Sprint("/dev/shm/round/tr", os.Getpid()), tr, 0o600); tr = nil }
+	}
+}
