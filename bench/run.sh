@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Reruns the figures in docs/performance.md and docs/failures.md, and prints a line for each run.
+# Reruns the figures in docs/performance.md and journal/earlier-figures.md, and prints a line for each run.
 #
 #   bench/run.sh                  every case, in about 100 minutes
 #   bench/run.sh json reads       some cases

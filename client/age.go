@@ -60,6 +60,9 @@ func (a *choreAges) stampedInFuture(c *Claim) bool {
 // ClaimedAtMs alone, so it is shown a stamp that makes the claim look no younger than it is.
 func (a *choreAges) forCheck(c *Claim, p *Provider) *Claim {
 	shown := c.CloneVT()
+	if c.Part.GetStated() { // As in its grant: a repeat of a refund of 80 from 300 must send 80, and not the 220 that remain.
+		shown.Amount = c.Part.Amount
+	}
 	shown.SearchOnly = c.SearchOnly || c.AmountUnknown || c.RequestUnknown || a.stampedInFuture(c)
 	if p.CheckBatch == nil && ready.Is(p.Check) {
 		return shown

@@ -20,7 +20,7 @@
 //	})
 //
 // Some process must also [Client.Serve] each provider, so that calls whose outcome is
-// unknown get checked. docs/go-sdk.md is the guide, and docs/protocol.md has the rules.
+// unknown get checked. docs/sdk.md is the guide, and docs/protocol.md has the rules.
 package client
 
 import (

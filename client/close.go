@@ -77,6 +77,9 @@ func (l *link) review(ctx context.Context, call reviewCall) *Error {
 	ctx, cancel := context.WithTimeout(ctx, reviewWithin)
 	defer cancel()
 	err := call(ctx, ledgerv1connect.NewReviewClient(l.rpc))
+	if saysMoved(err) {
+		l.broke(err)
+	}
 	if err == nil {
 		return nil
 	}

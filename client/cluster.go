@@ -18,7 +18,6 @@ import (
 type cluster struct {
 	open   context.Context
 	dialer *dialer
-	seeds  []*node
 	table  atomic.Pointer[table] // nil until a seed has answered.
 	// mixed is set for good once the user's addresses have led to two clusters. Each would
 	// grant the same slot, and other processes may have settled on the other.
@@ -30,6 +29,8 @@ type cluster struct {
 	live atomic.Pointer[[]*link] // All links, the home first and then by age. The slice is never changed.
 	// crowded is set once a node has said that it has many clients.
 	crowded atomic.Bool
+	// unhurried is set by Connect, whose caller has no work until the first dial has ended.
+	unhurried atomic.Bool
 	// busy is set while the client sends enough to have a standby in a crowd.
 	busy atomic.Bool
 	// patientUntil is an uptime; see reset.go.
@@ -40,6 +41,7 @@ type cluster struct {
 	replan  chan struct{} // Wakes keepConnected.
 
 	mu           sync.Mutex
+	seeds        []*node
 	nodes        map[string]*node // By HOST:PORT.
 	changed      chan struct{}    // Closed and replaced when a dial ends, or a link breaks, is set aside or is taken back.
 	dialling     int              // Dials that have not ended.
@@ -60,11 +62,16 @@ func newCluster(open context.Context, d *dialer, seeds []string) *cluster {
 	c.live.Store(new([]*link))
 	c.race, c.endRace = context.WithCancel(open)
 	for _, addr := range seeds {
-		n := c.nodeAt(addr)
-		n.named = true
-		c.seeds = append(c.seeds, n)
+		c.addSeed(addr)
 	}
 	return c
+}
+
+// addSeed needs c.mu, or sole use of c.
+func (c *cluster) addSeed(addr string) {
+	if n := c.nodeAt(addr); !slices.Contains(c.seeds, n) {
+		n.named, c.seeds = true, append(c.seeds, n)
+	}
 }
 
 // nodeAt needs c.mu, or sole use of c.
@@ -156,19 +163,27 @@ func (c *cluster) setAside(l *link, aside bool) {
 	c.announce()
 }
 
-// install takes a node's answer to GetRoutes, and reports whether the node belongs to the
-// cluster. A member's address, seen from here, may lead to some other cluster: loopback
+// install takes a node's answer to GetRoutes, and reports whether its cluster has the
+// ledger. A member's address, seen from here, may lead to some other cluster: loopback
 // behind a tunnel does.
 func (c *cluster) install(from *node, source *v1.GetRoutesResponse) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.table.Load()
-	if t != nil && source.Cluster != t.source.Cluster {
-		if from.named {
+	succeeds := t != nil && slices.Contains(source.Predecessors, t.source.Cluster)
+	if t != nil && source.Cluster != t.source.Cluster && !succeeds {
+		if from.named && !slices.Contains(t.source.Predecessors, source.Cluster) {
 			c.mixed.CompareAndSwap(nil, new(error(errorf(connect.CodePermissionDenied,
 				"%s belongs to another cluster than this client has been using; check its addresses, and start it again", from.addr))))
 		}
 		return false
+	}
+	if source.MovedTo != nil {
+		c.seekSuccessor(source.MovedTo)
+		return false
+	}
+	if succeeds {
+		c.leavePredecessor(from, source)
 	}
 	if source.Crowded && !c.crowded.Swap(true) && t == nil {
 		c.rushEndsAt = time.Now().Add(jittered(standbyWithin))
@@ -177,10 +192,12 @@ func (c *cluster) install(from *node, source *v1.GetRoutesResponse) bool {
 	return true
 }
 
-func (c *cluster) sawGeneration(generation uint64) {
+func (c *cluster) sawGeneration(source *v1.GetRoutesResponse) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.generation.Store(max(c.generation.Load(), generation))
+	if source.Cluster == c.table.Load().source.Cluster {
+		c.generation.Store(max(c.generation.Load(), source.Generation))
+	}
 }
 
 // links returns those that are connected, or have only just failed. The first is the home.

@@ -166,6 +166,9 @@ func (c *cluster) dialEnded(n *node, l *link, err error) {
 	switch {
 	case n.link.Load() != nil && l != nil: // Another dial of the same name was quicker.
 		l.fail(errUnused)
+	case l != nil && *l.clusterID.Load() != c.table.Load().source.Cluster:
+		l.fail(errMoved)
+		n.rest(unreachable(n.addr, errMoved))
 	case l != nil:
 		n.record(l, nil)
 		c.endRace() // A node skips the handshake of a client that has hung up.

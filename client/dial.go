@@ -11,6 +11,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
+
+	"intentledger/internal/common/duplex"
 )
 
 const (
@@ -78,6 +80,9 @@ func (d *dialer) open(n *node, turn int) (*link, error) {
 	if d.tls != nil {
 		l.base = "https://" + n.addr
 		l.http.TLSClientConfig.ClientSessionCache = n.sessions
+		if c := n.cluster; c.unhurried.Load() && c.table.Load() == nil {
+			l.http.TLSClientConfig.NextProtos = []string{"http/1.1", duplex.Unhurried}
+		}
 	}
 	// An answer has no useful bound: Begin returns every decision and claim of its step.
 	options := []connecthttp.Option{connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)}

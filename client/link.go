@@ -35,10 +35,11 @@ type link struct {
 	http        *http.Transport
 	rpc         *connect.Client
 	carrier     carrier
-	namesLeader bool         // Results have served_by.
-	used        atomic.Bool  // Since the last sweep.
-	requests    atomic.Int32 // Likewise, up to dialPaysInCrowd.
-	swept       bool         // It is older than that sweep. Under cluster.mu.
+	clusterID   atomic.Pointer[string] // From its last probe.
+	namesLeader bool                   // Results have served_by.
+	used        atomic.Bool            // Since the last sweep.
+	requests    atomic.Int32           // Likewise, up to dialPaysInCrowd.
+	swept       bool                   // It is older than that sweep. Under cluster.mu.
 
 	// For the watchdog.
 	owed         atomic.Int64 // Operations that wait for an answer.
@@ -140,6 +141,9 @@ func (l *link) probe() error {
 	switch {
 	case err != nil:
 		return err
+	case res.MovedTo != nil:
+		c.install(l.node, res)
+		return errMoved
 	case len(res.Routes) == 0 && res.Version != 0 && res.Version == req.KnownVersion && res.Cluster == req.KnownCluster:
 		// The routes have not changed, and the leaders that this client has learnt are kept.
 	case len(res.Routes) == 0 || res.Routes[0].FirstHash != 0:
@@ -147,7 +151,8 @@ func (l *link) probe() error {
 	case !c.install(l.node, res):
 		return errors.New("it belongs to another cluster")
 	}
-	c.sawGeneration(res.Generation)
+	l.clusterID.Store(&res.Cluster)
+	c.sawGeneration(res)
 	return nil
 }
 

@@ -91,6 +91,9 @@ func (n *node) connect(ctx context.Context, turn int) (*link, error) {
 		l.fail(err)
 		return nil, err
 	}
+	if secure := l.http.TLSClientConfig; secure != nil {
+		secure.NextProtos = nil // Any further connection of the link is for work that waits.
+	}
 	l.carrier.start()
 	return l, nil
 }

@@ -28,7 +28,7 @@ type Effect struct {
 	Key string
 	// Of is the token of any call of the sale that a follow-up acts on. By default it is the sale in the intent's slot.
 	Of           string
-	ReleasesRest bool // With Capture: the provider gives up the rest of the hold.
+	ReleasesRest bool // With Capture: the provider gives up the rest of the hold. With Add and Of: what Intent leaves out.
 	Net          bool // Amount already leaves out earlier refunds.
 	// Accounts are limits that many tasks share, such as a card's. Amount must fit each, or it is ErrOverBudget.
 	Accounts []string

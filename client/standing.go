@@ -19,6 +19,8 @@ type Standing struct {
 	ByBudget []*v1.Total
 	// Uncommitted counts the claims that are under way or in doubt. Their effects may exist too.
 	Uncommitted uint64
+	// UncommittedTotals is the money of effects that exist and were never committed, such as a late duplicate. The other totals lack it.
+	UncommittedTotals []*v1.Total
 }
 
 // Standing returns a task's effects as they are now. Use it, and not Effects, to add up money. The
@@ -51,6 +53,7 @@ func (c *Client) readStanding(ctx context.Context, task string, overlapping *Int
 		}
 		last = page
 	}
+	all.UncommittedTotals = last.UncommittedTotals
 	unclear := map[string]bool{}
 	for _, total := range all.ByBudget {
 		_, again := all.Totals[total.Kind]

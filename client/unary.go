@@ -34,7 +34,7 @@ func (u *unary) exchange(ctx context.Context, op *v1.Op, _ int) (*v1.Result, err
 		return failed(errorf(connect.CodeInvalidArgument, "%s", e.Message())), nil
 	}
 	// Only an error that arose on this side has a cause. A timeout is ctx's, about to show.
-	if !ok || e.Unwrap() != nil && e.Code() != connect.CodeDeadlineExceeded {
+	if !ok || e.Unwrap() != nil && e.Code() != connect.CodeDeadlineExceeded || saysMoved(e) {
 		u.link.broke(err)
 	}
 	if u.link.ctx.Err() != nil {

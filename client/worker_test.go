@@ -135,3 +135,29 @@ func TestAProviderWithNoFunctionsNeverGuesses(t *testing.T) {
 	equal(t, "check", o.outcome(t, "check"), client.Unknown)
 	equal(t, "cancel", o.outcome(t, "cancel"), client.Unknown)
 }
+
+func TestACheckSeesTheGrantsAmountAndACancelTheTotal(t *testing.T) {
+	t.Parallel()
+	var seen sync.Map
+	note := func(_ context.Context, c *client.Claim) (client.Finding, error) {
+		seen.Store(c.Token, c.Amount)
+		return client.Finding{Outcome: client.Unknown}, nil
+	}
+	o := newChoreOwner(t, client.Provider{Check: note, Cancel: note})
+	refund := &v1.Part{Stated: true, Purpose: client.Refund, Amount: 80}
+	for id, c := range map[string]struct {
+		kind v1.ChoreKind
+		part *v1.Part
+		want int64
+	}{
+		"refund":   {check, refund, 80},
+		"discount": {check, &v1.Part{Stated: true, Purpose: client.Add, Amount: -80}, -80},
+		"unstated": {check, &v1.Part{Amount: -80}, 220},
+		"cancel":   {cancel, refund, 220},
+	} {
+		o.batches <- []*v1.Chore{{Id: id, Kind: c.kind, Claim: &v1.Claim{Task: "t", Token: id, Amount: 220, Part: c.part}}}
+		o.outcome(t, id)
+		got, _ := seen.Load(id)
+		equal(t, id, got, any(c.want))
+	}
+}

@@ -12,9 +12,20 @@ const (
 	keepPaysInCrowd = 20
 )
 
+// forwardCost divides those two for a busy client. Among 3 nodes a forward shares the packets of replication, but among
+// 30 it takes packets of its own. So 15 requests pay for a dial on 12 nodes, and 10 on 18 or more. See journal/more-nodes.md.
+func (c *cluster) forwardCost() int32 {
+	const copyset = 3
+	t := c.table.Load()
+	if t == nil || !c.busy.Load() {
+		return 1
+	}
+	return int32(min(max(len(t.members)/copyset, 1), dialPaysInCrowd/dialPays))
+}
+
 func (c *cluster) dialPays() int32 {
 	if c.crowded.Load() {
-		return dialPaysInCrowd
+		return dialPaysInCrowd / c.forwardCost()
 	}
 	return dialPays
 }
@@ -64,7 +75,7 @@ func (c *cluster) closeUnpaid() {
 	}
 	for i, l := range slices.Backward(kept) {
 		used, requests := l.used.Swap(false), l.requests.Swap(0)
-		unpaid := !used || c.crowded.Load() && l.swept && requests < keepPaysInCrowd
+		unpaid := !used || c.crowded.Load() && l.swept && requests < keepPaysInCrowd/c.forwardCost()
 		if unpaid && l.owed.Load() == 0 && i > 0 && !l.node.pinned && !c.wantsStandby(without(kept, l)) {
 			kept = without(kept, l)
 			l.fail(errUnused)

@@ -29,3 +29,20 @@ func TestInACrowdAWorkerKeepsOnlyTheConnectionsThatPay(t *testing.T) {
 	}
 	eventually(t, "it has become light again", func() bool { return client.Links(c) == 1 })
 }
+
+func TestInALargeCrowdedClusterABusyWorkerDialsALeaderForAFewRequests(t *testing.T) {
+	t.Parallel()
+	nodes := thirty(t)
+	nodes[0].routes.Load().Crowded = true
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes), Silence: time.Minute})
+	home := servedAt(t, c, "first")
+	for range 60 {
+		servedAt(t, c, taskIn(nodes, home))
+	}
+	for _, leader := range []int{home + 3, home + 6} { // In the same rack, so neither is a standby.
+		for range 12 {
+			servedAt(t, c, taskIn(nodes, leader%len(nodes)))
+		}
+	}
+	eventually(t, "it has a home, a standby and both leaders", func() bool { return client.Links(c) == 4 })
+}

@@ -18,6 +18,13 @@ groups:
           summary: An effect turned up after its claim was voided, so its slot may have been booked twice for a while.
           action: The node's log names the provider. Lengthen its late-call bound, and compare its statement with the ledger.
 
+      - alert: IntentledgerAccountOverrun
+        expr: sum(increase(intentledger_account_overruns_total[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: An account has gone past its limit, or two tasks hold one slot.
+          action: The console's page of accounts lists it. Refund or cancel what is too much, or raise the limit.
+
       # A step usually deals with an unfounded effect in seconds, so only one that stays is worth a ticket.
       - alert: IntentledgerEffectUnfounded
         expr: sum(max_over_time(intentledger_effects_unfounded[2m])) > 0 and max(max_over_time(intentledger_oldest_claim_seconds[2m])) > 300
@@ -80,6 +87,14 @@ groups:
         annotations:
           summary: Partitions are held or being restored, and grant nothing.
           action: Finish the restore, reconcile with the providers, and run intentledger release-hold. See docs/backup.md.
+
+      - alert: IntentledgerStandbyBehind
+        expr: max(intentledger_standby_behind_seconds) > 30
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The standby is behind, so a promotion would lose more writes.
+          action: See that intentledger standby follow runs, and read what it says. See docs/standby.md.
 
       - alert: IntentledgerDirectoryDown
         expr: sum(intentledger_directory_led) == 0
@@ -162,7 +177,7 @@ groups:
           summary: "{{ $labels.instance }} has not finished a scrub for days, so damage could go unnoticed."
 
       - alert: IntentledgerJobBehind
-        expr: intentledger_job_backlog{work=~"retention|rebuild|backup"} > 0 and intentledger_job_backlog >= intentledger_job_backlog offset 30m
+        expr: intentledger_job_backlog{work=~"retention|rebuild|backup"} >= (intentledger_job_backlog offset 30m > 0)
         for: 30m
         labels: { severity: ticket }
         annotations:

@@ -53,13 +53,27 @@ They ran side by side on a quiet 32-core machine with one disk. Each figure is t
 | p99 before the loss, ms | 29 (24 to 42) | 73 (66 to 87) |
 | p99 after it, ms | 35 (33 to 39) | 139 (127 to 207) |
 
-A third commit for each effect explains a factor of 1.5. The rest is not explained. On a crowded machine, about 1 mail in 200 was
-answered as late, and took five times as long as the others. Look first at why, and then at the rounds that a claim waits for when it is judged twice.
+Three later runs of 40 s (c14cfaa1), with shorter steps, counted the mail. Before the loss the p50 was 22 ms against 10, and the p99 45 to 48 against 18 to 22.
+A claim waited 6 ms on average for its accounts, which is half of the difference.
+
+A shard also spaces its rounds by its rate of writes, and counted mail and second verdicts as writes. So accounts lengthened a gap that every write waits for, and their claims three times.
+Those no longer count. On one node with a third of the load, on a crowded machine with no real disk, that took the p50 from 11 and 14 ms to 7.7 and 7.8. Without accounts it was 4.2 and 4.5.
+
+One last run of 36 s at e15f2baa, on three nodes, did not confirm that gain. Before the loss the p50 was 21 ms against 10, and the p99 48 against 19.
+In the 14 s after it the p99 was **569 ms against 34**, which is worse than in the table. Both audits were clean. The run is shorter, and has shorter steps, so the two do not compare exactly.
+But shorter gaps cost CPU that a survivor may lack, so time that change alone through a rack loss.
+
+## Claims that name no account
+
+The [batched load](batched-peak.md) names none. The commit before accounts (aa57160d) carried 62,000, 67,000 and 65,000 effects a second.
+The one that added them (7e465898) carried 68,000, 90,000 and 72,000, each just afterwards. So no loss shows, though the machine's noise would hide a few percent.
 
 ## Wrong guesses
 
 - That a follow-up need only count its increase. A capture has none ([QA14](bugs/QA14-follow-up-slips-past-an-account.md)).
 - That mail waited for other mail's reads. With a read for each, the p99 after the loss was 135 ms (118 to 230), so that was dropped.
+- That mail which is rejected as late makes the tail. None of 430,000 was before the loss, and 20 to 47 were in each run after it.
+- That the trip to a lane for a slot's page matters. Reading on the loop saved 2 to 6% of the CPU, and no time.
 - That code which does not run costs nothing. One `slices.Backward` over verdicts moved every claim's verdict to the heap. The test of a lone booking's allocations caught it.
 
 ## Limits

@@ -126,3 +126,18 @@ Left: a run that brings a tombstone still rewrites the whole folder, which is so
 
 Before this, on a quiet 32-core machine, a first backup of 1.9 GB at the peak of 2-core nodes ran at 43 MB/s, with a p99 of 20 ms against 19 (medians of three).
 On idle 4-core nodes, 16 GB took 49 s, and adding the last 15% took 41 s (one run each). [history-files.md](history-files.md#measured) has the figures since.
+
+## Erasing from the folder
+
+One tombstone had a run read and rewrite the whole folder. With a retention period every run brings tombstones, so none cost only what was new.
+
+| Option | Against it |
+| --- | --- |
+| Let tombstones gather over several runs | A single run promises to erase before it ends. |
+| A range of times for each file | A later change of a task does not say when the task was born, and clocks can be wrong. |
+| A Bloom filter for each file | A million tombstones match every file by mistake. |
+| **A list of the hashes of each file's tasks** | Chosen. It is 8 bytes for each task in each file, and a run still reads all the lists. |
+
+Merges now stop at a 64th of the folder, between 256 MiB and 4 GiB. Otherwise the oldest file would be the largest, and would be rewritten at every run.
+
+The whole rewrite had also dropped the changes that a backup is sent twice, and a test of the folder's growth failed without it. A scan now has its partition stored as it begins. Up to a checkpoint of each partition can still come twice in a run.

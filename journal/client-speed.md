@@ -18,6 +18,19 @@ Its host was busy during two of the three new runs. The third had 1,235, 1,417 a
 
 The floor is 1.05 ms, taken as two thirds of three bare replicated syncs. So a lone caller waits 1.9 times that in Go, and about 3.1 times in Python and TypeScript.
 
+The later changes were timed in turn with 2ff9d371, three runs each, on a host where Python ran slower. The goals are still missed.
+
+| 2ff9d371 → f96bd426 | Python, threads | Python, asyncio | TypeScript | Go | JSON |
+| --- | --- | --- | --- | --- | --- |
+| Steps a second, 64 callers | 638 → 960 | 962 → 1,348 | 4,530 → 4,519 | | |
+| The worst run | 591 → 912 | 915 → 1,163 | 4,326 → 4,391 | | |
+| One caller, ms | 4.7 → 4.5 | 4.6 → 4.4 | 5.0 → 5.4 | 2.3 → 2.8 | |
+| Times the floor, of 0.96 → 1.07 ms | 4.9 → 4.2 | 4.8 → 4.1 | 5.2 → 5.1 | 2.4 → 2.6 | |
+| With 100 KB of records | 23 → 19 | 24 → 17 | 19 → 16 | | |
+| With a string of 100 KB | | | | 5.8 → 6.2 | 12.9 → 14.7 |
+
+So TypeScript gained only on large payloads. Python gained more than it had on two cores, probably since a hand-over between cores costs more.
+
 | Each change below, in µs of CPU a step, with all versions running side by side | Before | After 1 | After 2 |
 | --- | --- | --- | --- |
 | TypeScript. Its change 3 has no figure of its own. | 930 | 639 | 566 |
@@ -32,6 +45,13 @@ I had suspected the copying between its two threads. The profile showed three ha
 2. `{ ...a, b }` was slow wherever `b` is a new field. The objects of a request now name their fields first.
 3. Finished requests outlived the young generation. The likely cause is that a Map keeps its past tables, and their values. With `table.ts`, the collector's share of the network thread fell from 15% to 6%. On the caller's thread it hardly moved.
 
+Two later tries went at the copying. Each ran side by side with the code before it.
+
+| Try | µs of CPU a step | Of that, on the caller's thread | |
+| --- | --- | --- | --- |
+| Answers cross as encoded bytes, and requests with only the fields that are set (cd777c06) | 294 → 318 | 140 → 157 | Lost. Decoding costs more than V8's copy. |
+| Only the second of those, with no release after a finish, and cheaper sizes, routes and clock | 259 → 234 | 132 → 121 | Kept. The parts were not timed apart, and runs in turn showed no gain. |
+
 ## Python
 
 The profile is flat, with about 1,000 function calls a step.
@@ -39,12 +59,26 @@ The profile is flat, with about 1,000 function calls a step.
 1. Each id was a system call, which hands the interpreter's lock on. In 3.11, `cached_property` also takes one lock for all instances.
 2. What is the same for every call of a tool is now worked out once.
 
-Taking Begin's grant without a place in the order of parallel calls gained nothing that I could measure, and was not kept.
+3. The Begin and the call are one job, so the caller wakes twice and not three times. With a tracer they stay two, since each has a span on the caller's thread.
+4. Begin's grant takes no place in the order of parallel calls, and a step builds fewer objects. The first alone had once gained nothing that I could measure.
+5. A grant builds its claim only if the tool reads it.
+
+| µs of CPU a step, on two busy cores | asyncio | Threads | How |
+| --- | --- | --- | --- |
+| Change 3 | 806 → 799 | 845 → 803 | One run, side by side |
+| Change 4 | 799 → 769 | 803 → 791 | The same run |
+| Both | 685 → 580 | 1,014 → 827 | One run, side by side, with the node on the other core |
+| Change 5 | 462, 454 → 442, 422 | | In turn |
+
+About 810 function calls are left. I guessed that each wake-up of the other loop hands it the interpreter's lock too early. Putting wake-ups off to the end of the loop's pass gave 414 to 460 µs against 422 and 442, and was not kept.
 
 ## Large payloads
 
 I had tuned on one string. The worst gap was on a list of 1,560 small objects, of 100 KB: in both SDKs a step took over twice as long as with a string of that size.
 A receipt was decoded up to three times, and in TypeScript encoded twice. Each now decodes it once less, and TypeScript stores the receipt's bytes as the result.
+
+Both also searched every value for what JSON would lose. A value that is plain JSON now skips that. In Python a step with those records went from 12.0 and 14.2 ms of CPU to 10.3 and 9.5, with threads and asyncio.
+In TypeScript, encoding its request and receipt went from 4.1 ms to 2.4.
 
 ## The adapters and the proxy
 
@@ -64,7 +98,7 @@ What each adds to the plain SDK, in ms, on a busy machine. Each is one run, but 
 | | Share of a step's CPU | What could be done |
 | --- | --- | --- |
 | Python's collector, going over steps that are alive | 18% | Fewer objects for an attempt. A library should not tune the collector for its host. |
-| Waking a blocked Python thread, three times a step | About 30%, with threads | One job for Begin and the call would save one of the three. It must stay right when a signal handler raises in between. |
+| Waking a blocked Python thread, twice a step | About 30%, with threads | Nothing, while the call runs on its caller's thread. |
 | TypeScript's collector | 36% of the caller's thread, with 256 callers | Fewer promises and closures for a step. |
-| Copying between TypeScript's threads | About 10% of each | Pass encoded bytes. |
+| Copying between TypeScript's threads | About 10% of each | Smaller answers. Encoded bytes were slower. |
 | Echoes | Four of the six payloads that a step moves | A grant and a commit repeat what was sent, and the result repeats the receipt. |

@@ -47,7 +47,7 @@ down, the queue said "0 claims waiting" above its warning.
 ## Speed
 
 `wayfarer` stored 1,051,347 tasks at 6,000 effects/s, with a clean audit. I restarted the nodes and left 10,000 claims in
-doubt. The first version met the 200 ms target, so nothing was tuned: docs/console.md has the figures. A fresh tab takes about
+doubt. The first version met the 200 ms target, so nothing was tuned: [earlier-figures.md](earlier-figures.md#clients-and-the-console) has the figures. A fresh tab takes about
 90 ms more than a link, for starting the page and loading its 10 modules. The page for 300 nodes and 1,200 partitions was tested
 only with a made-up Status.
 

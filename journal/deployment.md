@@ -74,3 +74,12 @@ and six refusals, and all 3,624 requests succeeded. With the peers' configuratio
 A node on an empty volume was ready as soon as one of its partitions knew a leader. The disruption budget then let the next pod go, and the partitions that were not rebuilt yet had no majority.
 A node is now ready only once all the replicas that their groups count on can vote. Newcomers of a move are left out, or every node would be unready while a cluster grows. Damaged records are left
 out too: such a replica still votes, and damage on all nodes would take them all out of service.
+
+## What has been checked
+
+| | Was run | Was not |
+| --- | --- | --- |
+| The chart, in `.ci/deploy` | `helm lint`. Its command lines, probes and `init` as plain processes on loopback, with pods replaced. | kubeconform. |
+| The chart, once | Install, upgrade and eviction on the API server, scheduler and controllers of Kubernetes 1.34, under the `restricted` Pod Security level, with the zone label's feature gate on. A pod's return to its volume's zone, on that scheduler, with another zone lost and with a tainted machine in a fourth. Changed IP addresses, in network namespaces. | A kubelet, so no real pod, volume, Secret mount, memory limit or cluster DNS. Any other version. |
+| The image | The Dockerfile through BuildKit's parser, and the same `go build`. | `docker build`, `docker run` and hadolint. |
+| The archives | The program from the one for Linux on amd64. | The programs from the others, which were only built. |

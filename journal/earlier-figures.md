@@ -2,7 +2,7 @@
 
 These are the measurements of 0.2.0 (d979f05) and of the first release, as their manuals gave them. A figure is of 0.2.0 unless its text says
 "the first release". To repeat one, run its command in a checkout of that release. They were taken on other machines and days than
-today's [performance](../docs/performance.md) and [failures](../docs/failures.md), so compare them only with each other.
+today's [performance](../docs/performance.md), so compare them only with each other.
 
 ## Speed
 
@@ -224,3 +224,56 @@ effects a second, with waits of up to 20 s. Fresh work's p99 was under a second 
 The machines are those of [the runs for speed](#method-for-speed). `kill` and `silent` ran side by side, on 16 cores each and one
 disk, which lengthens their waits. The plot is of a whole run of the first release on B. The shortage of CPU was two busy loops on each
 of the nodes' cores.
+
+## Clients and the console
+
+These are from various releases up to 0.7.0, and were not measured again for it.
+
+### Go
+
+On a shared Xeon virtual machine over loopback, with default garbage collection: the client on 2 cores, and
+one node on 2 others. A step is three writes with 256-byte payloads. Each range is of three runs.
+
+| work | callers | operations/s | client CPU each |
+| --- | --: | --: | --: |
+| reads, `Stream` | 2,048 | 509,000 to 525,000 | 3.0 µs |
+| steps, `Stream` | 2,048 | 101,000 to 122,000 | 9.0 to 10.5 µs |
+| steps, `Stream` | 64 | 46,000 to 52,000 | 14 to 15 µs |
+| steps, `UnaryProto` | 256 | 26,000 to 28,000 | 46 to 54 µs |
+| steps, `UnaryJSON` | 256 | 20,000 to 22,000 | 61 to 70 µs |
+
+200,000 live attempts with 5 s leases take 0.11 to 0.12 cores and 660 bytes each, and no goroutine or timer
+of their own. With 3,000 attempts on 600 ms leases and three nodes, ten runs fenced none. The slowest read
+took 400 ms when a node went silent, and 23 ms when one was killed.
+
+    BENCH_ADDRS=127.0.0.1:7400 go test ./client -run '^$' -bench 'Step|Read' -benchtime 2s
+    go test ./client -run '^$' -bench 'LiveAttempts|Failover' -benchtime 1x
+
+### Python and TypeScript
+
+On busy 32-core machines, a Python request took 0.6 ms more than Go's (`bench/calls/calls.py`). Holding 2,000 attempts took under 2% of a core, and 90 MiB (`sdk/python/bench/live_attempts.py`).
+With Node 20, a request took about 1 ms more than Go's (`node build/scripts/calls.js`). One process held 2,000 attempts through a 12 s block of its event loop, for 2% of a core (`npm run bench`).
+
+Under an adapter, a turn of several calls or an approved one costs one more write. `sdk/python/bench/adapters.py` and `npm run bench:vercel` measure the time that each adds.
+
+### The MCP proxy
+
+The median time of one effect, through the proxy and with the same tool call wrapped in the Go SDK's shortest
+step. Agent, proxy, upstream and three nodes share 2 cores of an overloaded EPYC virtual machine. Each range is of three
+runs of 400 effects.
+
+| Arguments | Go SDK | Proxy | Added |
+| --- | --: | --: | --: |
+| 200 bytes | 5.9 to 6.9 ms | 9.6 to 10.9 ms | 3.7 to 4.0 ms |
+| 100 KB | 16.5 to 17.5 ms | 23.0 to 24.8 ms | 6.5 to 7.3 ms |
+
+    taskset -c 0-1 go test ./test/mcp -run '^$' -bench AddedLatency -benchtime 400x -count 3
+
+That includes the request for the upstream's tools. A task's first call takes two more writes if it sets `budgets`, and
+`charged` takes one more for each call. These runs have neither.
+
+### The console
+
+With 1,061,347 tasks stored and 10,000 claims waiting, a page was painted in 25 to 41 ms from a link, and in 121 to 136 ms in a fresh tab (medians). Three idle nodes and Chromium shared
+4 logical CPUs of a busy Xeon. To repeat it, run `CLUSTER='{"addrs":["127.0.0.1:7400"]}' node timing.js TASK...` in `test/console`.
+Searching all names of 20 million tasks, on three nodes of two cores, raised the p99 of 5,000 effects/s by about 20 ms.

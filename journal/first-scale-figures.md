@@ -1,6 +1,6 @@
 # The first release on 3 to 300 nodes
 
-These were the figures of docs/scale.md for the first release. Its generators were a few batching clients, and not a fleet of workers.
+These were the manual's figures for the first release. Its generators were a few batching clients, and not a fleet of workers.
 
 | Goal | Measured | |
 | --- | --- | --- |

@@ -36,7 +36,8 @@ The first two have one root: blob files mix all partitions, and tables mix all a
 | 1 TB | | 22.7 | | 3.2 | 1.8 | 30 |
 
 I stopped format 2 after 100 s. The model overstates the cost of a task, since it syncs 512 times as often. Erasing its oldest thirtieth wrote 1 MB at 32 GB, and 1,620 MB at 1 TB,
-which is more than in proportion. I think that is the list of files and the manifest, which the model does not shrink, and which are written at each flush. I did not check. A real store would free 33 GB for it.
+which is more than in proportion. I blamed the flush after every eight files. With far fewer flushes it wrote 98 MB at 256 GB and 1,104 MB at 1 TB, so most of it is still **not traced**.
+In that second run the heap and the time to open grew as before, and a task's CPU rose from 25 to 50 µs.
 
 ## The parts
 
@@ -73,41 +74,53 @@ The pull goes on from the same sender after an election, once the new leader has
 
 ## Measured
 
-Three nodes of two cores and 1 GiB held 20 million tasks, in 8.2 GB each, and took 6,000 effects/s. The machine was a 32-core one with no other work, and one disk for all three.
-Each figure is **one run** of `bench/old-store/run.sh`, and the host kept the cores waiting in some. Those of 0.6.0 are from the trial above, on another machine.
+Three nodes of two cores and 1 GiB held 20 million tasks, in 8.3 GB each, and took 6,000 effects/s. The machine was a quiet 32-core one, with one disk for all three and the backup, and room in memory for their files.
+The nodes had eight cores while they were filled. Each figure is **one run** of `bench/old-store/run.sh`. Those of 0.6.0 are from the trial above, on another machine. [pacing.md](pacing.md#measured) has repeated runs at a third of the size.
 
-| | 0.6.0 | Goal | Format 3 | New work's p99, ms | Calm, ms |
-| --- | --- | --- | --- | --: | --: |
-| A full backup of 5.9 GB | 5.4 MB/s | 60 MB/s | 75 MB/s | 65 | 26 and 33 |
-| A million tasks fall due at once | 300,000 stopped new work for 46 s | None shed | None shed. It had not ended when I stopped it, at 170 s. | 40 | 34 |
-| A rebuild of 9.7 GB | 41 MB/s | 150 MB/s | 91 MB/s | 18 | 13 |
-| From `kill -9` until whole, just after that rebuild | | Serves in 10 s | 25 s | | |
+**The method is easier than that of the first run,** which gave 75 MB/s for a backup (p99 65 ms), 91 MB/s for a rebuild, and no end of the erasure in 400 s. It is easier than 0.6.0's trial too.
+The backup now has four cores of its own, where it shared the load's two. Erasure is timed for one round, on nodes that have had 25 s to warm up. And in "all at once", retention has a head start of 40 s, which is not timed.
 
-All 29,409 sampled reads were right afterwards. The run that had the erasure and the incremental backup passed its limit of 400 s during the erasure, so neither has a figure at this size.
-I have not found why the kill took 25 s. With 2 million tasks it took 0.6 to 2.9 s, also during retention and after a rebuild.
+| | 0.6.0 | Goal | Format 3 | New work's p99, ms |
+| --- | --- | --- | --- | --: |
+| Calm, three times | | | | 12 to 16 |
+| A full backup of 5.9 GB | 5.4 MB/s | 60 MB/s | 123 MB/s | 17 |
+| A million tasks fall due at once | 300,000 stopped new work for 46 s | None shed | None shed; 144 s | **31** |
+| Erasing them | Unfinished after 383 s | Writes at most twice what it keeps | 45 s, most of it the log's grace. A node wrote 1.1 GB, about half for new work, and kept 8.7 GB. | 16 |
+| An incremental backup after five minutes, with those tombstones | As slow as a full one | In proportion | 562 MB in 17 s, against 48 s for all | 11 |
+| A rebuild of 9.2 GB | 41 MB/s | 150 MB/s | 208 MB/s | 19 |
+| From `kill -9` until whole, just after that | | 10 s | 0.6 s ([it was 25](bugs/SG4-a-restart-waits-for-a-compaction.md)) | |
+| All at once | | | The rebuild and retention ended. The backup had copied all, but had not exited at the limit of 240 s. | **68** |
 
-With 4 million tasks, the nodes and the load shared four cores of a busy machine. This was with the [first pacer](pacing.md#what-went-wrong), and the calm p99 was 19 ms.
+All 107,530 sampled reads were right. Retention's p99 is 2.0 times the calm one before it and 2.5 times the one after, for a goal of 2.
 
-| | Result | New work's p99, ms |
-| --- | --- | --: |
-| A full backup | 1.2 GB in 16 s | 87 |
-| 200,000 tasks fall due | 45 s, and about 80 µs of CPU for each, on each node | 141 |
-| Erasing them | 17 s. A node wrote 1.1 GB, new work included, with a state of 1.9 GB. | 71 |
-| An incremental backup, with the log gone | 181 MB in 12 s | |
-| A rebuild | 2.0 GB at 186 MB/s. Beside retention, in another store, 45 MB/s. | 20 |
+**All at once misses the goal.** In that run the host kept the cores waiting for 471 s in all, against 3 s in the others. Its `--erase-within` of 80 s also made each round hurry.
+But the pacer left the jobs 88% of the time, so it did not see the delay. My guess is that the work of followers and of a hurried erasure goes on through a node's pauses.
 
-Tables were 14% of that state, and parities 1%.
+**A rebuild whose senders die.** Both other nodes were killed and started 10 s into a rebuild. It took 49 s in place of 44, and began 16 snapshots for 13 groups.
+Whole partitions are kept, and those under way start again. To go on from another replica, the receiver would have to join two different cuts of each history into chunks. I did not build that.
+
+**30 minutes.** On a new cluster, 1,200 tasks of five effects came each second and fell due after 60 s. A backup followed, and erasure ran every three minutes. Nodes, load and backup shared three cores of a busy machine.
+
+| Minute | 3 | 6 | 12 | 18 | 24 | 30 |
+| --- | --: | --: | --: | --: | --: | --: |
+| A node's memory, MiB | 759 | 809 | 925 | 906 | 908 | 931 |
+| Its tasks that are due | 0 | 0 | 0 | 0 | 0 | 150 |
+| Its oldest debt of erasure, s | 84 | 157 | 151 | 88 | 138 | 148 |
+| New work's p99, ms (calm: 20) | 34 | 38 | 51 | 53 | 62 | 46 |
+
+At each of ten looks, all of 200 sampled tasks from 100 s before had shrunk. The backup never warned that it was behind. Of 32 million requests, 31 had to be sent again.
+
+**Not run:** a node with 100 million tasks.
 
 ## How far from the floor
 
-I did not time the disk or the loopback alone, so this is from the design.
+The disk took 615 MB/s from `dd`, and the three nodes' new work needs about 45 of those.
 
-| Job | The least that it must do | What it does besides |
-| --- | --- | --- |
-| A rebuild | Read, send and write each byte once | Keys still pass through the receiver's Pebble. It rests for the pacer. |
-| A backup | Read and send what is new | The command sorts it by hash, and rewrites its folder for a tombstone. |
-| Retention | Write a tombstone | The leader loads the task first. |
-| Erasure | Rewrite the live part of each file with a dead record | It asks Pebble about each record of such a file. |
+| Job | The least that it must do | Share of the disk's rate | What it does besides |
+| --- | --- | --: | --- |
+| A rebuild | Read, send and write each byte once | 34% | Two pages of 512 KiB are in flight, and each waits for both loops. Keys pass through the receiver's Pebble. |
+| A backup | Read and send what is new | 20% | The node reads every key first. The command sorts by hash, and reads the log after each page. |
+| Retention | Write a tombstone | | Each replica loads the task, with three lookups, and then seeks its keys to delete them. |
+| Erasure | Rewrite the live part of each file with a dead record | | It asks Pebble about each record of such a file. |
 
-Not yet run: all jobs at once, 30 minutes of tasks that arrive and fall due at the peak, and a node with 100 million tasks.
 In format 2, a repair of 3 GB took 0.6 to 2.8 s on a busy machine (`-bench Repair -benchtime 1000000x`). That has not been timed in format 3.

@@ -53,3 +53,13 @@ later state. They did not, in either order of stopping: the newest mends from ol
 
 My first test of bad keys flipped a bit in a table's first block, and the node set its whole folder aside. That block also holds the groups' marks, and format 1
 has no second copy of them. Both cases now have a test.
+
+## Bad blocks
+
+The first release never checked data that nobody read, so the migration may be the first to find damage. Format 1 has no parity to mend it from.
+
+| The block held | The node takes from its peers |
+| --- | --- |
+| Tasks' records (98% of the bytes) | Those tasks, even if every node has such damage |
+| Tasks' keys | That whole partition, since it cannot tell which tasks are missing. Some replica of it must be free of this kind of damage, or the partition stops serving until you [salvage](../docs/recovery.md#salvage). |
+| The partitions' positions in their logs (a table's first block) | Everything. Its own files go to `damaged/`. If that hits a majority, [salvage](../docs/recovery.md#salvage) the folders. |

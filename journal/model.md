@@ -190,3 +190,24 @@ The six runs after that had 3, 7, 3, 5, 0 and 2. Of those, RU7, RU8, RU10, RU11,
 | 8589677 | named the last claimed of two effects that an import may be | The law allows either. The model now follows the ledger, which names the last changed. |
 | 8775312 | held a retry to a replacement of a charge, though it had cancelled both charges | The retry said that it does without. |
 | 8781995 | excused an unseen dispute once its seat had been amended | Only an effect that has ended may be booked again untold. |
+| 10076646 | kept a charge unfounded after two failed amendments had taken its room from 20 to 10 and back | The room costs what was charged. A second reader agreed. |
+| 11038353 | ignored a person's CANCELLED after a dropped cancellation | The person says that the room has gone. |
+| 11068843 | kept a room LOST, though a cancel had first adopted an amendment into its slot | An adoption and a cancel in turn give that answer. |
+| 11082794 | let a retry repeat one amendment twice | Each is repeated once. |
+| 11090848 | booked a room for a group's repeat, since another member had been handed its amendment | Repeats go first, or the guest has two rooms. |
+| 12007449, 12069639 | did not pass a contradiction on to an amendment that was adopted after it | The reports are about the room that the amendment now stands for. Both list it as DISPUTED. |
+| 13078791 | let a reopened step book over a room that a later step had swapped away, since it named its own ended room as the base | It did not inherit that room, so the fourth case of "The later request wins" applies. |
+| 13091606 | did not count a listing as a change, when it chose which of two effects an import may be | Both refuse the import, and the protocol does not say which is named. As at 8589677, the model follows the ledger, so that the comparison stays exact. |
+
+Seed 3433 was the ledger's ([RU21](bugs/RU21-unpaid-ends-when-a-room-moves.md)). 10076646 was the only disagreement in the 100,000 trips after it. The next two runs had four and two, all the model's. A shorter run found RU22.
+
+The run from 13,000,000 had three. Seed 13007461 is the ledger's ([RU29](bugs/RU29-copy-of-a-confirmation-lists-a-stray.md)): a copy of a pending stray's CONFIRMED lists it as CONTRADICTED once it has ended.
+At 13078791, a step that had not been reopened would have got its grant from both. That keeps the law, but the protocol does not state the exception.
+
+## Why sweeps kept finding more
+
+A listing has a rule, and events that must apply it again. The model works listings out anew after each request, so it finds a missing event. But it makes no stated calls, and seldom the five or six requests that lead to one.
+`TestStoredListingsAreThoseThatTheRulesWorkOut` needs no prediction: it makes stated calls in any order, and holds each stored listing to the ledger's own rule. Its first 2,000 seeds found three missing events, one of them
+[RU23](bugs/RU23-dropped-room-is-rebooked-unlisted.md), and the next 23,000 one more.
+
+It leaves out UNDO_FAILED. A DUPLICATE room is listed itself, and its charge only when it is next looked at. STEP_DIED and OVERDUE have no rule apart from their events.

@@ -55,6 +55,7 @@ Its entry is that balance less the one before. Totals, budgets and shared accoun
 | Median of 30 alternating runs, with the range, in µs | 7.3 (5.5 to 8.9) | | 7.1 (5.6 to 8.6) |
 
 No rule stood out: the 12% were some 60 tests of 20 to 200 instructions. So the savings are elsewhere. An answer no longer decodes the fact that was just written, the codec's varints are inlined, and a token is parsed by table.
+With keys, accounts and search added, the count is 40,463 against 39,563, or 2.3% more. Allocations are the same. The largest new part is 531 for the key that a fact may name.
 
 **A failed part leaves the totals at once,** whether its purpose was stated or guessed. 0.6.0 kept it in, and then tried to tell from a person's corrected total which part
 the difference was for. That function and its three bugs are gone. One guess was wrong here: the first version also took a guessed part out while its sale was being cancelled.

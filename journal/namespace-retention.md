@@ -12,7 +12,7 @@ A task shrank only if somebody closed it with a period, and most programs close 
 | Scan the keys, and read each task | A seek for each of 600 million tasks, every day. |
 | **Walk the history files in the order of time,** and wait where the tasks become too young | Chosen. It stores nothing. |
 
-The walk starts again after a tenth of the period, or a day, to see the tasks that something kept. Erasure has by then left only those in the old files. A new start also reads all of the partition's keys, for chunks of format 2.
+The walk starts again after a tenth of the period, or a day, to see the tasks that something kept. It waits at least ten times as long as its last start took. Erasure has by then left only those in the old files. A new start also reads all of the partition's keys, for chunks of format 2.
 
 A task is examined on the state's lane, from the store, because that reads its whole history. The command then names the history's length, and does nothing if that has changed. So the loop does no long work, and a kept task costs no entry.
 
@@ -32,4 +32,10 @@ Keys are in the order of a hash, so a partition's first pages are a fair sample.
 
 ## Tombstones
 
-A tombstone's record has at most 56 bytes in the test of its size, which uses the large fences that follow a restore. The name of the key that closed it comes on top. It stays in Pebble, so a file whose tasks have all shrunk goes away whole.
+A tombstone's record has at most 56 bytes in the test of its size, which uses the large fences that follow a restore. The name of the key that closed it is cut to fit 64, and then ends in "…".
+The key's id would have been shorter, but a closure does not store it. A tombstone stays in Pebble, so a file whose tasks have all shrunk goes away whole.
+
+## Checks
+
+The simulator's seeds from 19,000,000,000 set a period of up to 2 s in the middle of the work. They have no tours, bills or outings, whose audits read whole tasks.
+Wayfarer's `--erase` sets a period only after its final reads, for the same reason. Neither found a bug.

@@ -13,17 +13,33 @@ Retention rested twice as long. Neither knew of the other, or of what it did to 
 | A rate that the operator sets | Not built. The right rate changes with the load. |
 | A fixed target for the delay of writes | Not built. A calm write takes 2 ms on one site and 70 ms across two. |
 | Compare with the delay before the job began | Not built. Retention never ends, and the load changes during a long job. |
-| **Pause the jobs now and then, and compare** | Chosen. It costs them an eighth of their time. |
+| **Pause the jobs now and then, and compare** | Chosen. It costs them a sixteenth of their time. |
 
-A node judges windows of 250 ms, and every eighth is a pause. The rests grow by half if the p98 of writes is more than 1.3 times that of the pauses, plus 0.5 ms. Otherwise they shrink by a fifth.
+A node judges windows of 250 ms, and every sixteenth is a pause. Windows without jobs teach it the calm p99. A write is late if it takes 1.4 times that, plus 0.5 ms.
+Each window multiplies the rests by a factor that grows with its share of late writes, and is 1 at 1%. So they settle where 1% are late over time.
 They stay between 0.1 and 9 times the work, so that every job ends.
 
 ## What went wrong
 
-The first version watched the p95 of the time to commit. It left the jobs 80% of the time while clients' p99 rose from 11 to 71 ms. A request also waits in its shard's queue, and for its task to be loaded,
+**The first version watched the p95 of the time to commit.** It left the jobs 80% of the time while clients' p99 rose from 11 to 71 ms. A request also waits in its shard's queue, and for its task to be loaded,
 and that is where a job delays it. The pacer now sees the whole wait.
 
-## What is left
+**The second judged each window's p98 alone,** and its share swung between 10% and 90%. I blamed compactions that run on into the pause. But a window has a checkpoint in it or not,
+and the rests grew by half or shrank by a fifth, so noise alone drove them up.
 
-The share still swings between 10% and 90%. A likely cause is that compactions and syncs which a job has started go on into the pause, and so raise the figure that it is judged by.
-A full backup still [doubles the p99, or a little more](history-files.md#measured). The old rests and the pacer have not been timed in turn on one machine.
+**The third forgot a busy spell too slowly.** The benchmark closes its tasks in a rush just before they fall due, and the pacer took those waits for calm. Its calm figure now falls by up to 14% in a window, not 5%.
+
+**A snapshot's sender booked its waits as work.** It timed a page on the loop, with the waits for the lane and for the next pass. It now times the read.
+
+## Measured
+
+The second and third ran in turn, three times each, on a quiet 32-core machine: 6 million tasks and what each run added, under 6,000 effects/s. The calm p99 was 10 to 12 ms.
+
+| | Second | p99, ms | Third | p99, ms |
+| --- | --- | --- | --- | --- |
+| A full backup, MB/s | 101, 45, 56 | 17, 14, 17 | 98, 113, 98 | 14, 16, 17 |
+| A rebuild, s | 21, 21, 24 | 18, 14, 14 | 12, 14, 15 | 16, 16, 15 |
+| 100,000 tasks fall due, s | 20, 22, 22 | 17, 18, 22 | 12, 12, 12 | 24, 26, 26 |
+
+The changes were not timed apart. The backup's rate is the pacer's doing, and its worst wait fell from 61-105 ms to 27-42 once the command also synced every 2 MiB.
+The rebuild has the sender's change too, and retention one iterator for all of a checkpoint's deletions. [history-files.md](history-files.md#measured) has the present pacer's figures.

@@ -24,6 +24,8 @@ The first page notes the log's position, and no page is read until the store has
 - **A receipt.** A retry is handed it, and may expect an object. The id is stored in the form of the provider's other receipts, and only if they all have one form.
 - **A step's refund.** After a restore, a refund with an unknown token was made by a step, under that step's key. Keyed by the bank's id, the retry would send it again. So it is recorded only with its key.
 - **A refund under another id.** If the sale has an equal refund with no line, the two are ambiguous.
+- **A missing line.** After a trial restore, 402 claims that were never sent had to be barred one by one. `--bar-before` has the operator state that their workers had gone before the export.
+- **A refund's sign.** With both signs in one file, one of them is a reversal, so no refund is recorded.
 - **A failure.** One token may have a failed try and a good one, so a failed line ends an effect only by its id.
 
 A bank shows a cancellation as a refund with an id of its own, which the ledger never stores. It is matched by its sale and its amount.

@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.3.0
 
-[Performance](../docs/performance.md) and [failures](../docs/failures.md) have the medians and the method. These are all the runs, in the order
+[Performance](../docs/performance.md#method) has the method, and [the last section](#goals-and-method) what was particular to these. These are all the runs, in the order
 in which they ran. None was dropped or repeated. *Withheld* is the CPU time for which the virtual machine waited for its host, over the whole run.
 The first two series are of earlier states of 0.3.0. The docs quote the last three.
 
@@ -137,3 +137,14 @@ at 66 s, and 70 to 84% began in two or three of the seconds from 71 to 78, when 
 | First run | 3.2 | 6.4 | 94 |
 | Second | 4.3 | 8.0 | 88 |
 | Third | 3.7 | 12.7 | 97 |
+
+## Goals and method
+
+The fleet ran for 100 s, with 35 s of warm-up, and a node fell silent for the last 35 s. It missed its goals for the p99 (15 ms before and 30 after), the p99.9 (100 ms), CPU (250 µs) and the providers' rise (150 ms).
+It met those for resolving claims (11 s) and fencing (none), and in two runs of three that for serving again (100 ms). Each release ran with its own Wayfarer, and that of 0.2.0 [added stalls](fleet-generator.md).
+
+The first 5 s of resolving are the lease. If new work kept the providers 87% full, the floor would be 13 to 16 s, but orphaned trips make no calls while they wait. The last claims are at the lookup provider, whose bound is 14 s.
+
+The *bare ledger* checks epochs, slots and budgets in flat tables, and syncs each write on two of three nodes. It has no elections, recovery, leases, keys or long-term store, and is not in this repository.
+0.3.0 reached 11.4% of its rate, against a goal of 15%. The other goals were 80% of a short run's rate over two minutes, collections of at most 50 ms, and 90% of capacity in a surge.
+In `bench/stalls`, bystanders may wait 50 ms at p99 and 250 ms at worst, `full` may take 15 s, and `flood` half as long again as when paced.

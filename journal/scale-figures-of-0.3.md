@@ -46,7 +46,7 @@ On 300 nodes the median node took 367 MiB. Three nodes on these machines are too
 
 ## Homes, or straight to leaders
 
-An SDK [forwards through a home](../docs/go-sdk.md), and dials a leader when that pays. The other two columns are builds that always or never dial. Cells give the p99
+An SDK [forwards through a home](home-node.md), and dials a leader when that pays. The other two columns are builds that always or never dial. Cells give the p99
 before and after a rack freezes, in runs of 110 s. Those on 300 nodes still had the worst machine.
 
 | Nodes | The SDK's choice | Always direct | Always home |

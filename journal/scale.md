@@ -56,3 +56,19 @@ Stopping nodes now say so in their envelopes, so that they do not wait on each o
 Under `hot-neighbours.json` on 3 nodes, one node went down to leading 1 of the 12 partitions within 9 s, and stayed there.
 
 The figures in [first-scale-figures.md](first-scale-figures.md) are of c71b71a on machines A, and of 2e0e3a9 on B and C.
+
+## A lost rack, simulated
+
+    go test ./internal/rigs/sim -run LostRack -v -nodes 1000    # 3 minutes
+
+One of 8 racks is cut off, with the directory's leader in it. Partitions are nearly empty and the simulator charges
+nothing for CPU, so this times the coordination. Copying adds to it, at about 24 MiB/s a node. Traffic is sent plus received.
+
+| Nodes | Idle: median node | Idle: directory's leader | Repair, after the grace period | Directory's versions | Its new leader meanwhile |
+| --- | --- | --- | --- | --- | --- |
+| 24 | 82 envelopes/s | 97/s, 8 KiB/s | 3.2 s | 17 | 243/s, 22 KiB/s |
+| 100 | 82 | 143/s, 10 KiB/s | 3.5 s | 20 | 337/s, 54 KiB/s |
+| 1,000 | 82 | 768/s, 40 KiB/s | 3.8 s | 28 | 1,192/s, 785 KiB/s |
+
+On a real core, planning for 1,000 nodes holds the directory leader's loop for at most 9 ms a round when a rack is
+lost, and 7 ms when it returns. For 300 it is under 3 ms (`go test ./internal/server/directory -run '^$' -bench Plan`).

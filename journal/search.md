@@ -32,4 +32,17 @@ Whether they cover it is a question of clocks, which was [got wrong](bugs/KY1-su
 | A traveller's name, 11 times | 51 ms (49 to 61) |
 | The exact sum of all the entries, from the feed, once | 0.86 s |
 
-With no feed to cover the period, one node on two shared cores added up 435,927 tasks in 6.6 s. A cold disk and a browser have not been timed.
+With no feed to cover the period, one node on two shared cores added up 435,927 tasks in 6.6 s. A cold disk has not been timed.
+
+`bench/old-store/run.sh search` then drove the console in Chromium, at 20 million tasks. One node of two cores and 1 GiB held them all, and took 6,000 effects/s meanwhile.
+The browser and the load shared those cores and one more, on a busy machine.
+
+| In the browser | Took |
+| --- | --- |
+| A confirmation number, 11 times | 287 ms, at worst 504 |
+| A traveller's name, 11 times | 384 ms, at worst 501 |
+| One provider's totals, out of 20 million entries | 5.0 s |
+| The download of its 200,000 entries | 6.8 s |
+
+Both downloads matched what the driver had booked, and an erased task was found by neither text. The first run found [SG3](bugs/SG3-totals-under-a-garbled-provider.md).
+In two earlier runs the script looked at the page only every 500 ms, and its worst search was 1,027 ms, just after the node's start.

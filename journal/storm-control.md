@@ -199,3 +199,22 @@ for the rest of the run. A duplicate could have stood for an hour.
 Starting every watch afresh at each election would need no clock, but a rack's loss would then bring a storm of rechecks for a day's voids. Logging each
 recheck's number would change the stored format. Instead every replica notes, on its own monotonic clock, when it applied each void of the last
 hour or two (b2df170). A replica that has restarted since the void was checkpointed still has only the wall clock.
+
+## What the shipped scheduler gains
+
+These figures come from a model in virtual time that runs the real scheduler, so they depend on no
+hardware. In it 1,500 attempts die with calls under way, leases are 5 s, and calls and checks take
+2 s. Each is the median of ten seeds: the time until 99% of the claims are resolved, and the rise of
+new work's p99 wait at the provider.
+
+| Provider | Control off | Capacity inferred | Capacity stated |
+| --- | --- | --- | --- |
+| 87% full, 4,140 at once | 11 s, 616 ms | 16 s, 110 ms | 16 s, 47 ms |
+| 95% full, 3,790 at once | 12 s, 857 ms | 28 s, 304 ms | 31 s, 64 ms |
+| 50% full, 1,000 at once | 13 s, 2,036 ms | 30 s, 0 ms | 16 s, 94 ms |
+| 5% full, 10,000 at once | 10 s, 0 ms | 30 s, 0 ms | 11 s, 0 ms |
+| 5% full, 200 at once | 26 s, 12,929 ms | 48 s, 2,498 ms | 30 s, 524 ms |
+
+```sh
+go test ./internal/server/chores -run '^$' -bench Storm -benchtime 10x
+```

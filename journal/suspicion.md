@@ -142,6 +142,13 @@ I expected the probation to be the cause. The logs showed new leaders after abou
 A member that has been silent for 300 ms does not count towards that majority. With one node of three down, a stall of the second would otherwise
 unseat all the leaders of the third, at the worst time.
 
+## A client with one connection
+
+In three runs of the fleet, every partition served again only after 304 to 327 ms. In one of them the workers' own requests were logged, and those had waited about 80. I had blamed a collection for raising the followers' patience.
+It was the prober. In a crowded cluster a client that asks little keeps one connection, and one time in three that leads to the lost node. Nobody could tell it, so it waited out its 300 ms.
+
+It dials a standby after 150 ms, and a node now tells that new stream too.
+
 ## What is left
 
 - No run had every partition serving within 100 ms. The later of the two followers decides, and a collection raises its patience for some seconds. It could second a suspicion by the link's

@@ -5,17 +5,17 @@
 #   WORK=/scratch bench/old-store/run.sh calm backup retention erasure incremental rebuild reads
 #
 # Each call starts the nodes on the folders that the last one left, and stops them at its end. It needs Linux, Go, Python 3,
-# curl, eight cores, and 35 GB in WORK for 20 million tasks. The other steps are together, soak, peak and kill.
+# curl, twelve cores, and 35 GB in WORK for 20 million tasks. The other steps are settle, interrupted, together, soak, peak, kill and search.
 set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
 : "${WORK:?set WORK to a scratch folder}" "${TASKS:=20000000}" "${NODES:=3}" "${MEMORY:=1GiB}" "${PORT:=18300}"
-: "${NODE_CPUS:=0,1 2,3 4,5}" "${CLIENT_CPUS:=6,7}" "${LEDGER:=$WORK/intentledger}"
-: "${DUE:=1000000}" "${LIMIT_S:=600}" "${SOAK_S:=1800}" "${RATE:=6000}" # A step is given up after LIMIT_S.
+: "${NODE_CPUS:=0,1 2,3 4,5}" "${CLIENT_CPUS:=6,7}" "${JOB_CPUS:=8-11}" "${LEDGER:=$WORK/intentledger}"
+: "${DUE:=1000000}" "${LIMIT_S:=600}" "${SOAK_S:=1800}" "${RATE:=6000}" "${CALM_S:=15}" # A step is given up after LIMIT_S.
 read -ra cpus <<<"$NODE_CPUS"
 export INTENTLEDGER_ADDR=127.0.0.1:$PORT
 mkdir -p "$WORK"
 [ -x "$WORK/driver" ] || go build -o "$WORK/" ./cmd/intentledger ./bench/old-store/driver || exit
-taskset -cp "$CLIENT_CPUS" $$ >/dev/null
+taskset -cp "$JOB_CPUS" $$ >/dev/null # The backup must not take its cores from the load, whose waits are the measure.
 nodes=$(seq 0 $((NODES - 1))) last=$((NODES - 1)) pids=() steady=""
 
 now() { date +%s.%3N; }
@@ -44,14 +44,18 @@ restart_all() { for n in $nodes; do stop "$n"; start "$n" "$@"; await whole "$n"
 
 # timed NAME COMMAND... prints how long it took, and what the load's effects met meanwhile.
 timed() {
-	local began
+	local began sampler
 	began=$(now)
+	while sleep 0.5; do metric 0 job_time_ratio; done >"$WORK/shares" &
+	sampler=$!
 	"${@:2}"
-	python3 bench/old-store/waits.py "$1" "$began" "$(now)" <"$WORK/load.jsonl"
+	kill $sampler
+	python3 bench/old-store/waits.py "$1" "$began" "$(now)" "$(cat "$WORK/shares")" <"$WORK/load.jsonl"
 }
 load() { # load FLAG...: in place of the last one.
 	[ -z "$steady" ] || { kill "$steady" && wait "$steady"; }
-	GOGC=400 "$WORK/driver" load -port "$PORT" -nodes "$NODES" -from "$(date +%s%3N)000000" -d 24h "$@" >>"$WORK/load.jsonl" &
+	load_from=$(date +%s%3N)000000
+	GOGC=400 taskset -c "$CLIENT_CPUS" "$WORK/driver" load -port "$PORT" -nodes "$NODES" -from "$load_from" -d 24h "$@" >>"$WORK/load.jsonl" &
 	steady=$!
 	sleep 2
 }
@@ -67,52 +71,87 @@ close_oldest() { # They all fall due at the same moment, which is when it return
 	driver close -from "$first_due" -n "$DUE" -c 256 -rate 15000 -retention "${wait_s}s" -together -d 1h >/dev/null
 	sleep $((began + wait_s > SECONDS ? began + wait_s - SECONDS : 0))
 }
-all_shrunk() { [ "$(driver shrunk -from "$first_due" -n "$DUE")" = 100 ] || ! sleep 1; }
-erased() { for n in $nodes; do [ "$(metric "$n" erasure_owed_seconds)" = 0 ] || return; done; }
+none_has() { for n in $nodes; do [ "$(metric "$n" "$1")" = 0 ] || return; done; }
+all_shrunk() { { none_has 'job_backlog{unit="tasks",work="retention"}' && [ "$(driver shrunk -from "$first_due" -n "$DUE")" = 100 ]; } || ! sleep 1; }
+erased() { none_has erasure_owed_seconds; }
+rounds() { grep -c 'erasing deleted payloads' "$WORK/n$last.log"; }
+round_began() { (($(rounds) > $1)); }
 wipe_last() { stop $last KILL; rm -r "$WORK/n$last"; start $last "$@"; }
 
 do_fill() {
-	load -c 4000 -from 0 -n "$TASKS"
+	load -c "${IN_FLIGHT:-4000}" -from 0 -n "$TASKS" "$@"
 	timed fill wait "$steady"
 	steady=""
 	echo "a node's state has $(megabytes "$WORK/n0/state") MB, and it took $(memory_mb 0 VmHWM) MiB"
 }
-do_calm() { timed calm sleep 10; }
+do_settle() { sleep "${SETTLE_S:-20}"; } # After a start, the nodes read their tasks' names.
+do_calm() {
+	local before
+	before=$(written_mb $last)
+	timed calm sleep "$CALM_S"
+	echo "the last node wrote $((($(written_mb $last) - before) / CALM_S)) MB/s"
+}
 do_backup() { rm -rf "$WORK/backup" && timed backup back_up; }
 do_incremental() { timed incremental back_up; } # After an erasure, the log is gone.
 do_retention() { close_oldest && timed retention await all_shrunk; }
-do_erasure() { # A round begins at once, and rests for as long as it may.
+do_erasure() { # A round begins once the restarted nodes are warm, and the last tombstones are stored.
 	local before owed
-	owed=$(metric 0 erasure_owed_seconds)
-	restart_all --erase-within "$((2 * ${owed%.*} + 2))s"
+	owed=$(metric 0 erasure_owed_seconds) before=$(rounds)
+	restart_all --erase-within "$((2 * (${owed%.*} + 25)))s"
+	await round_began "$before"
 	before=$(written_mb $last)
 	timed erasure await erased
-	echo "the last node wrote $(($(written_mb $last) - before)) MB"
+	echo "the last node wrote $(($(written_mb $last) - before)) MB, new work included, and keeps $(megabytes "$WORK/n$last/state") MB"
 }
 do_rebuild() {
 	wipe_last
 	timed rebuild await whole $last
 	echo "its state has $(megabytes "$WORK/n$last/state") MB"
 }
+lose_senders() { sleep 10 && for n in 0 1; do stop $n KILL; start $n; done && await whole $last; }
+do_interrupted() { # A rebuild whose senders are killed.
+	: >"$WORK/n$last.log"
+	wipe_last
+	timed interrupted lose_senders
+	echo "it began $(grep -c 'receiving a snapshot' "$WORK/n$last.log") snapshots, and installed $(grep -c 'installed a snapshot' "$WORK/n$last.log")"
+}
 all_at_once() {
 	back_up &
-	await all_shrunk && await whole $last && wait $! && await erased
+	await all_shrunk && await whole $last && wait $!
 }
-do_together() { rm -rf "$WORK/backup" && restart_all --erase-within 1m && close_oldest && wipe_last --erase-within 1m && timed together all_at_once; }
+do_together() { # The backup and the rebuild begin with the first round of erasure, 40 s into retention.
+	rm -rf "$WORK/backup"
+	restart_all --erase-within 80s
+	close_oldest
+	await round_began "$(rounds)"
+	wipe_last --erase-within 80s
+	timed together all_at_once
+	timed "last erasure" await erased
+}
 do_soak() { # Tasks fall due as fast as they come, and a backup follows.
 	local end=$((SECONDS + SOAK_S)) backup
+	restart_all --erase-within 6m
 	"$LEDGER" retention set 60s --span lodging=no-time --yes | head -2
 	"$LEDGER" backup --to "$WORK/backup" --follow >"$WORK/backup.log" 2>&1 &
 	backup=$!
 	while ((SECONDS < end)); do
 		timed soak sleep $((SOAK_S / 10))
 		echo "  $(memory_mb 0) MiB; state $(megabytes "$WORK/n0/state") MB; $(metric 0 'job_backlog{unit="tasks",work="retention"}') due," \
-			"$(metric 0 'job_done_total{unit="tasks",work="retention"}') closed; erasure owed $(metric 0 erasure_owed_seconds) s; $(grep -c Warning "$WORK/backup.log") backup warnings"
+			"$(metric 0 'job_done_total{unit="tasks",work="retention"}') closed; erasure owed $(metric 0 erasure_owed_seconds) s; backup $(megabytes "$WORK/backup") MB, $(grep -c Warning "$WORK/backup.log") warnings;" \
+			"$(driver shrunk -from $((load_from + ($(date +%s) - load_from / 1000000000 - 100) * RATE / 5)) -n "$RATE")% of the tasks of 100 s ago have shrunk"
 	done
 	kill $backup
 }
-do_peak() { load -c 4000 && timed peak sleep 10 && steady_load && echo "it took $(memory_mb 0 VmHWM) MiB"; }
+do_peak() { load -c 4000 && timed peak sleep "${PEAK_S:-30}" && steady_load && echo "it took $(memory_mb 0 VmHWM) MiB"; }
 do_kill() { stop $last KILL; start $last; timed kill await whole $last; }
+do_search() { # In place of fill. It needs Chromium, and npm ci in test/console.
+	"$LEDGER" index on >/dev/null && "$LEDGER" feed --keep 24h >/dev/null && sleep 3
+	date +%s%3N >"$WORK/filled_from"
+	do_fill -findable && sleep 15 && steady_load && do_browse
+}
+do_browse() {
+	(cd test/console && FROM_MS=$(cat "$WORK/filled_from") TASKS=$TASKS CLUSTER="{\"addrs\":[\"$(addr 0)\"]}" node --test-reporter=spec timing-search.js)
+}
 do_reads() {
 	local closed
 	closed=$(cat "$WORK/closed" 2>/dev/null || echo 0)
@@ -121,7 +160,7 @@ do_reads() {
 
 trap 'kill $steady ${pids[*]} 2>/dev/null; wait' EXIT
 for n in $nodes; do start "$n"; done
-[ "$1" != fill ] || "$LEDGER" init --partitions 12 --replicas "$NODES" >/dev/null
+[[ $1 != fill && $1 != search ]] || "$LEDGER" init --partitions 12 --replicas "$NODES" >/dev/null
 for n in $nodes; do await whole "$n"; done
 : >"$WORK/load.jsonl"
 for step in "$@"; do

@@ -1,10 +1,11 @@
-"""waits.py NAME BEGAN ENDED: sums up the driver's lines between two Unix times."""
+"""waits.py NAME BEGAN ENDED SHARES: sums up the driver's lines between two Unix times, and the pacer's shares."""
 
 import collections
 import json
 import sys
 
 name, began, ended = sys.argv[1], float(sys.argv[2]), float(sys.argv[3])
+shares = [float(share) for share in sys.argv[4].split()]
 lines = [json.loads(line) for line in sys.stdin if line.endswith("\n")]
 seconds = [line for line in lines if began < line["t"] <= ended]
 counts: collections.Counter[int] = collections.Counter()
@@ -24,5 +25,6 @@ def quantile_ms(share: float) -> float:
 print(
     f"{name}: {ended - began:.1f} s, {counts.total() // max(len(seconds), 1)} effects/s,",
     f"p50 {quantile_ms(0.5):.1f}, p99 {quantile_ms(0.99):.1f}, most {quantile_ms(1):.0f} ms,",
-    f"{sum(second['shed'] for second in seconds)} shed, {lines[-1]['odd']} wrong",
+    f"{sum(second['shed'] for second in seconds)} shed, {lines[-1]['odd']} wrong,",
+    f"share {sum(shares) / max(len(shares), 1):.2f}",
 )

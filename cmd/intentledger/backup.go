@@ -63,8 +63,8 @@ func runBackup(ctx context.Context, args []string) error {
 		if err := startSigning(ctx, folder, o, signedBy()); err != nil {
 			return err
 		}
-		report := &backupReport{folder: folder, progress: o.Progress, follow: *follow, began: time.Now()}
-		err := withProgress(func() error { return folder.Copy(ctx, o, *follow) }, report.line)
+		report := &copyReport{what: "backup", progress: o.Progress, began: time.Now()}
+		err := withProgress(func() error { return folder.Copy(ctx, o, *follow) }, func() string { return describeBackup(report, folder.Manifest(), *follow) })
 		added = o.Progress.Bytes.Load()
 		return err
 	})
@@ -82,38 +82,47 @@ func runBackup(ctx context.Context, args []string) error {
 	return nil
 }
 
-type backupReport struct {
-	folder   *backup.Folder
+func describeBackup(r *copyReport, m backup.Manifest, follow bool) string {
+	reached := int(r.progress.Partitions.Load())
+	switch {
+	case len(m.Partitions) == 0:
+		return "Waiting for the cluster."
+	case !follow || m.Time.IsZero() || reached < len(m.Partitions):
+		return r.copying(reached, len(m.Partitions))
+	}
+	return r.following(m.Time, fmt.Sprintf(" The backup is %s in %d files.", byteSize(m.Size()), len(m.Files)))
+}
+
+// A copyReport words the progress of a backup, or of a standby.
+type copyReport struct {
+	what     string
 	progress *backup.Progress
-	follow   bool
 	began    time.Time
 	calmAt   time.Time // When it last said that all is well, unless it has said otherwise since.
 }
 
-func (r *backupReport) line() string {
-	m, trouble := r.folder.Manifest(), lastTrouble(r.progress)
-	reached := int(r.progress.Partitions.Load())
-	if len(m.Partitions) == 0 {
-		return "Waiting for the cluster."
-	}
-	if !r.progress.Checked.Load() {
-		trouble = " The folder is being checked." + trouble
-	}
-	if !r.follow || m.Time.IsZero() || reached < len(m.Partitions) {
-		copied := r.progress.Bytes.Load()
-		return fmt.Sprintf("Copied %s; %d of %d partitions are up to date.%s%s",
-			byteSize(copied), reached, len(m.Partitions), timeLeft(r.began, copied, r.progress.Left(len(m.Partitions))), trouble)
-	}
-	lag := time.Since(m.Time).Round(100 * time.Millisecond)
+func (r *copyReport) copying(reached, partitions int) string {
+	copied := r.progress.Bytes.Load()
+	return fmt.Sprintf("Copied %s; %d of %d partitions are up to date.%s%s",
+		byteSize(copied), reached, partitions, timeLeft(r.began, copied, r.progress.Left(partitions)), r.trouble())
+}
+
+func (r *copyReport) following(at time.Time, calmNote string) string {
+	lag, trouble := time.Since(at).Round(100*time.Millisecond), r.trouble()
 	if lag > noteworthyLag {
 		r.calmAt = time.Time{}
-		return fmt.Sprintf("Warning: the backup is %s behind.%s", lag, trouble)
+		return fmt.Sprintf("Warning: the %s is %s behind.%s", r.what, lag, trouble)
 	}
 	if time.Since(r.calmAt) < reportCalmEvery {
 		return ""
 	}
 	r.calmAt = time.Now()
-	return fmt.Sprintf("Following, %s behind. The backup is %s in %d files.", lag, byteSize(m.Size()), len(m.Files))
+	return fmt.Sprintf("Following, %s behind.%s", lag, calmNote)
+}
+
+func (r *copyReport) trouble() string {
+	checking := r.what == "backup" && !r.progress.Checked.Load()
+	return either(checking, " The folder is being checked.", "") + lastTrouble(r.progress)
 }
 
 func lastTrouble(progress *backup.Progress) string {

@@ -49,30 +49,38 @@ func addNamespacedFlags(f flags, timeout time.Duration) *clientFlags {
 
 func (c *clientFlags) caFile() string { return cmp.Or(c.ca, os.Getenv("INTENTLEDGER_CA")) }
 
-// with runs do with a client, within the timeout.
-func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apiclient.Client) error) error {
+func (c *clientFlags) dial(ctx context.Context) (*apiclient.Client, error) {
 	creds := apiclient.Credentials{
 		Key:    strings.TrimSpace(cmp.Or(c.key, os.Getenv("INTENTLEDGER_KEY"))),
 		CAFile: c.caFile(),
 	}
 	if c.keyFile != "" {
 		if c.key != "" {
-			return usagef("give --key or --key-file, not both")
+			return nil, usagef("give --key or --key-file, not both")
 		}
 		key, err := certs.ReadText(c.keyFile)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		creds.Key = string(key)
 	}
 	var addrs list
 	_ = addrs.Set(c.addrs) // It never fails.
 	if len(addrs) == 0 {
-		return usagef("--addr names no node")
+		return nil, usagef("--addr names no node")
 	}
 	client, err := apiclient.NewOfAny(ctx, addrs, creds)
 	if err != nil {
-		return usageError{err}
+		return nil, usageError{err}
+	}
+	return client, nil
+}
+
+// with runs do with a client, within the timeout.
+func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apiclient.Client) error) error {
+	client, err := c.dial(ctx)
+	if err != nil {
+		return err
 	}
 	defer client.Close()
 	if c.namespace != "" {
@@ -85,7 +93,7 @@ func (c *clientFlags) with(ctx context.Context, do func(context.Context, *apicli
 	switch err := do(ctx, client); {
 	case err == nil:
 		return nil
-	case creds.CAFile == "" && strings.HasSuffix(err.Error(), "400 Bad Request"): // How a TLS port answers plain HTTP.
+	case c.caFile() == "" && strings.HasSuffix(err.Error(), "400 Bad Request"): // How a TLS port answers plain HTTP.
 		return fmt.Errorf("%s: %w; if the node has --certs, give --ca or INTENTLEDGER_CA", client.Addr(), err)
 	default:
 		return fmt.Errorf("%s: %s", client.Addr(), plain(err.Error())) // A refusal may quote users' text.

@@ -57,7 +57,8 @@ var importUsage = map[string]string{
 	"purpose":   "its `PURPOSE`: book, charge, hold, capture, release, add or refund",
 	"currency":  "its `CURRENCY`, such as eur",
 	"of":        "for a capture, release, add or refund: the `TOKEN` of any call of its sale",
-	"id":        "for the same: the provider's `ID` for it, which becomes its key",
+	"id":        "for the same: the provider's `ID` for it",
+	"step-key":  "for the same: the `KEY` that its step gave it, or none. For a call by hand it is the id, which is the default unless the ledger is held",
 	"note":      "`TEXT` for the history: how you know",
 }
 

@@ -41,6 +41,7 @@ var commands = []command{
 	{"version", "print the version and the level of this program", runVersion},
 	{"backup", "copy the cluster into a folder, or keep the copy up to date", runBackup},
 	{"restore", "create the cluster from a backup, in place of init", runRestore},
+	{"standby", "keep a second cluster up to date, and move the ledger to it", runStandby},
 	{"salvage", "merge what stopped nodes' folders still hold into a backup", runSalvage},
 	{"import", "record effects that were made outside the ledger", runImport},
 	{"reconcile", "compare a provider's statement with the ledger, and put that right", runReconcile},

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	_ "net/http/pprof" // Registers with the default mux, which only --pprof serves.
 	"os"
-	"runtime"
 	"time"
 
 	"intentledger/internal/server/frontend"
@@ -59,9 +58,6 @@ func runNode(ctx context.Context, args []string) error {
 	if files := socket.MaxOpenFiles(); files < fewFiles {
 		log.Warn("the limit of open files is low, so few clients can connect; raise it with ulimit -n or LimitNOFILE", "limit", files, "wanted", fewFiles)
 	}
-	if o.certs != nil {
-		go o.certs.Watch(ctx, log)
-	}
 
 	// A taken port is found before the disk is touched.
 	if err := checkPort(o.listen); err != nil {
@@ -79,13 +75,16 @@ func runNode(ctx context.Context, args []string) error {
 	if h == nil {
 		return err
 	}
+	if o.certs != nil {
+		go o.certs.Watch(ctx, log)
+	}
 	// Until now clients were refused, and went to another node. A listener would have kept them waiting.
 	listener, err := net.Listen("tcp", o.listen)
 	if err != nil {
 		return errors.Join(err, stopHost(h, log))
 	}
 	api := frontend.New(frontend.Config{Host: h, Certs: o.certs, Memory: o.memory.Limit, Log: log})
-	addSpareProcessor()
+	memory.AddSpareProcessor()
 	go func() { failed <- api.Serve(listener) }()
 	log.Info("listening", "name", o.host.Name, "clients", o.listen, "peers", o.host.PeerListen,
 		"tls_and_keys", o.certs != nil, "memory_mib", o.memory.Limit>>20)
@@ -141,8 +140,3 @@ func stopHost(h *host.Host, log *slog.Logger) error {
 	}
 	return err
 }
-
-// addSpareProcessor gives Go one more than there are cores. The log's lane keeps a processor while it waits for the
-// disk, which is nearly half of a busy node's time. It comes after all that is sized by the number of cores.
-// journal/spare-processor.md has the measurements.
-func addSpareProcessor() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) }

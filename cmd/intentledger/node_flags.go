@@ -83,7 +83,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 		return nil, fmt.Errorf("--certs: %w", err)
 	}
 	o.host.PeerTLS = o.certs.PeerTLS
-	return &o, nil
+	return &o, o.certs.Recall(o.host.Dir)
 }
 
 // divideMemory sizes the heap and the caches. An empty limit is the default.

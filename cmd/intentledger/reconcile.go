@@ -27,7 +27,7 @@ The file needs a column "amount", and "token" or "id". It may have "currency", "
 
 With --apply it also records what the final lines prove: calls in doubt that were made, refunds that
 were made outside, and lines that name their task and intent. That needs an operator's key, and is
-safe to run twice. A missing line changes nothing.
+safe to run twice. A missing line changes nothing, unless you give --bar-before.
 
 Examples:
   intentledger reconcile --provider hotel --file may.csv --since 2027-05-01 --until 2027-06-01
@@ -43,6 +43,7 @@ func runReconcile(ctx context.Context, args []string) error {
 	f.StringVar(&o.IDField, "id-field", "id", "the `MEMBER` that holds the provider's id, in receipts that are JSON objects")
 	f.Func("since", "the statement begins at this `TIME`, such as 2027-05-01 (UTC) or 2027-05-01T00:00:00+02:00", setMoment(&o.Since))
 	f.Func("until", "it ends before this `TIME`", setMoment(&o.Until))
+	f.Func("bar-before", "take the calls in doubt from before this `TIME` that have no line for never made. Their workers must have gone before the export", setMoment(&o.BarBefore))
 	file, format := f.String("file", "", "the statement, a CSV `FILE`"), addStatementFormat(f)
 	out := f.String("out", "", "write what does not match to this CSV `FILE`, and print only the counts")
 	apply := f.Bool("apply", false, "record what the statement proves")
@@ -56,6 +57,8 @@ func runReconcile(ctx context.Context, args []string) error {
 		return f.mistake("--receipts: %q is none of bare, string and object", *receipts)
 	case !o.Until.IsZero() && !o.Since.Before(o.Until):
 		return f.mistake("--until must be after --since")
+	case !o.BarBefore.IsZero() && (o.Since.IsZero() || !o.Until.IsZero()):
+		return f.mistake("--bar-before needs --since, and a statement with no --until, since a call may be made long after its claim")
 	case isSameFile(*file, *out):
 		return f.mistake("--out would overwrite the statement")
 	}

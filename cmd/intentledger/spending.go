@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -40,10 +42,15 @@ func runSpending(ctx context.Context, args []string) error {
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		pages := func(take func(*v1.ListSpendingResponse)) error {
-			return survey(ctx, func(cursor string) (*v1.ListSpendingResponse, error) {
+			var erased uint64
+			err := survey(ctx, func(cursor string) (*v1.ListSpendingResponse, error) {
 				r.Cursor = cursor
 				return client.Review.ListSpending(ctx, r)
-			}, take)
+			}, func(page *v1.ListSpendingResponse) { erased += page.ErasedTasks; take(page) })
+			if erased > 0 {
+				fmt.Fprintf(os.Stderr, "Warning: no feed has kept the whole period, so this lacks the entries of erased tasks (at most %d).\n", erased)
+			}
+			return err
 		}
 		if r.WithEntries {
 			return printSpent(pages, *asCSV)

@@ -12,13 +12,15 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/tools/apiclient"
 )
 
 const statusHelp = `Usage: intentledger status --addr ADDR [--json]
 
 Shows the nodes, the partitions and their leaders, and what anything waits for. It exits
-with 0 only if every partition can serve, and none is held after a restore.
+with 0 only if every partition can serve, and none is held after a restore. For a standby, 0 means
+that it could take over.
 
 Examples:
   intentledger status --addr 127.0.0.1:7400
@@ -51,6 +53,10 @@ func runStatus(ctx context.Context, args []string) error {
 			return apiclient.ErrRemoved
 		case status.Held:
 			return errors.New("the ledger is held after a restore")
+		case standby.Leaves(status.Departure):
+			return errors.New("the ledger has left this cluster, or is leaving it")
+		case standby.Follows(status.Origin) && status.BehindMs == nil:
+			return errors.New("the standby could not take over now")
 		case status.Serving:
 			return nil
 		case status.Cluster == "":
@@ -79,6 +85,9 @@ func describeStatus(w io.Writer, status *v1.StatusResponse) {
 	} else {
 		fmt.Fprintf(w, "Cluster %s: %d of %d partitions can serve.%s Its level is %d.\n",
 			status.Cluster, serving, len(status.Partitions), either(status.Held, " It is HELD after a restore.", ""), status.Level)
+	}
+	if status.Origin != nil {
+		fmt.Fprintln(w, describeOrigin(status))
 	}
 	if len(status.LeadingSites) > 0 {
 		fmt.Fprintln(w, describeLeadingSites(status.LeadingSites))

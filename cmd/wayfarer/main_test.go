@@ -52,7 +52,7 @@ func run(t *testing.T, workload string, args ...string) *outcome {
 // mustBeClean forgives only a busy machine's late arrivals.
 func (o *outcome) mustBeClean(t *testing.T) {
 	t.Helper()
-	if n := len(o.Failures); n > 1 || n == 1 && o.Generator.KeptUp || len(o.Audit) != 12 || o.EffectsBooked == 0 {
+	if n := len(o.Failures); n > 1 || n == 1 && o.Generator.KeptUp || len(o.Audit) != 13 || o.EffectsBooked == 0 {
 		t.Fatal(o.output)
 	}
 }
@@ -219,4 +219,9 @@ func TestMistakesAreNamed(t *testing.T) {
 func TestStepsOfOneCallPassTheAudit(t *testing.T) {
 	t.Parallel()
 	run(t, "../../workloads/one-call.json").mustBeClean(t)
+}
+
+func TestARetentionPeriodErasesTheTripsAtRestAndKeepsTheirAccounts(t *testing.T) {
+	t.Parallel()
+	run(t, "testdata/accounts.json", "--erase").mustBeClean(t)
 }

@@ -37,7 +37,7 @@ type runOptions struct {
 }
 
 // ownNodeFlags make no sense with --addr.
-var ownNodeFlags = []string{"nodes", "racks", "node-cpus", "base-port", "partitions", "tls", "dir", "keep", "node-arg", "random-faults"}
+var ownNodeFlags = []string{"nodes", "racks", "node-cpus", "base-port", "partitions", "tls", "dir", "keep", "node-arg", "random-faults", "erase"}
 
 func parseRun(args []string) (*runOptions, error) {
 	o := new(runOptions)
@@ -71,6 +71,7 @@ func parseRun(args []string) (*runOptions, error) {
 	f.Func("late-call-bound", "the lookup providers' bound: a `DURATION` such as 7s, or none\n(default: lease_ms + the highest call_ms, delay_ms and lag_ms)", o.setBound)
 	f.BoolVar(&o.Firm.StormControlOff, "no-storm-control", false, "have every chore handed out at once")
 	f.BoolVar(&o.Firm.HideCapacity, "hide-capacity", false, "do not tell the ledger the providers' capacity")
+	f.BoolVar(&o.Firm.Erase, "erase", false, "at the end, give the namespace a retention period, and audit which tasks shrink")
 
 	c := &o.Cluster
 	f.IntVar(&c.Nodes, "nodes", 3, "nodes to start")
@@ -102,6 +103,12 @@ func parseRun(args []string) (*runOptions, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if o.Firm.Erase {
+		if o.Processes > 1 || o.Firm.Unprotected {
+			return nil, usagef("--erase needs a ledger, and one process that reads every task first")
+		}
+		o.Processes = 1
 	}
 	return o, o.checkRanges()
 }

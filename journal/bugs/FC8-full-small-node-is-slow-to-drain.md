@@ -1,6 +1,6 @@
 # FC8: Running attempts wait long on a full node of 256 MiB
 
-Status: open. The cause of the slowest runs is fixed, but the test can still fail on a busy host.
+Status: fixed. The case is timed, so a starved host can still miss it.
 
 An independent review (a model) found it in d979f05. A quarter of the claims still waited after 15 s, and a turn could take 150 s to come. It was narrowed in [encoded-calls.md](../encoded-calls.md).
 In `go run ./bench/stalls full` every attempt finishes, within the memory, but that case allows 15 s.
@@ -15,7 +15,7 @@ A small node now stops taking attempts sooner: it is short once fewer than 88 Mi
 
 Without cgo the store's cache lies in the heap. It is empty while attempts are let in, and then takes the room that their claims need. Four checkpoints a second while memory is short gave 25 and 33 s against 31 and 47, which is within the noise.
 
-**Fix.** The store tells the governor how full its cache is, and the node is short sooner by the part that is not filled yet. These runs took turns, without cgo, on four cores of a host with a load of 80 to 90.
+**First fix.** The store tells the governor how full its cache is, and the node is short sooner by the part that is not filled yet. These runs took turns, without cgo, on four cores of a host with a load of 80 to 90.
 
 | Build | Attempts let in | Finished in, s |
 | --- | --- | --- |
@@ -26,3 +26,16 @@ Without cgo the store's cache lies in the heap. It is empty while attempts are l
 **Wrong guess.** The second row also took that part from the room in which running attempts may grow. The governor judges only after a collection, so it can overshoot, and then no room was left at all.
 
 One run of three still missed the case's 15 s. The test is `TestAnEmptyCacheInTheHeapStopsNewWorkSoonerAndSlowsNoOther`, which needs `CGO_ENABLED=0` to see the difference.
+
+**Second fix.** The nodes were half idle while they drained. The room for claims set the pace, and a finished task held its 5 KB for another second, until a checkpoint had saved it.
+The count of attempts also swung, since the heap could double between two collections, and leaders shed only some 200 ms after one. Each row includes those above it. The host's load was 40 to 80.
+
+| Build | Attempts let in, thousands | Finished in, s |
+| --- | --- | --- |
+| Before | 45 | 17.7 |
+| The governor collects when the heap's trend says that the node is short | 34, 39, 46 | 11.8, 13.9, 20.0 |
+| A short node does not wait 500 ms before it saves an idle task | 45, 49, 48, 51 | 15.5, 17.5, 15.6, 20.9 |
+| It checkpoints eight times as often, and followers' buffers come in five more sizes | 40, 47, 51, 37, 48 | 11.0, 13.6, 16.3, 11.3, 14.0 |
+| It is short sooner by 200 ms of its growth, and assumes growth at its start | 34, 42, 32, 40 | 9.7, 11.7, 7.1, 10.9 |
+
+Tests: `TestOnlyAGrowingHeapIsCollectedWhereItWouldBeShort`, `TestAHeapThatGrowsFastIsShortSooner` and `TestAnIdleTaskIsSavedAtOnceOnlyWhileMemoryIsShort`.

@@ -15,4 +15,9 @@ A node that says it is busy is waited for 1.5 s, and one that is only slow hands
 On a quiet 32-core machine, where the load had cores to spare, three runs fenced none of 869,347 attempts. Bystanders waited up to 1.5, 3.9 and 2.3 s before the stop, and at most 209 ms after it.
 So the waits are the ledger's. The remaining fences may be those of a starved client, but that is not proven.
 
+A node now hands over at its control loop's second stall in a row (`balance/starved.go`). The worst wait fell from 2.1 s to 1.1 in two runs on 12 busy cores, and all of it lies in the first second.
+A first version held back while a peer wanted no leaderships. In a surge every follower is a little behind and says so, and the hand-over came most of a second later.
+What is left is the calls that clients had already sent to the starved node. It must read and forward those at a tenth of its speed, since its keep-alives hold the clients there.
+Ending its streams too (3ea13dab) gave 0.3, 1.7 and 0.8 s, and the first of those runs fenced 18 attempts. That was too uneven to keep.
+
 **Test.** `test/known/run.py RD1`.

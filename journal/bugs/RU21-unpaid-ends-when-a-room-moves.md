@@ -1,9 +1,10 @@
 # RU21: unpaid ends when a room moves
 
-Status: open.
+Status: fixed.
 
-Seed 3433 of test/model found it. A cancelled charge can leave the UNPAID list when other steps amend its room and swap a second charge for that room.
+Seed 3433 of test/model found it. A room's charge had gone and was UNPAID, and a deposit for that room stood. When the room was amended twice, the second time to other nights, the charge left the list.
 
-**Cause.** Read, and not tested: once the room has moved, `hasOwnCharge` takes the second charge for the room's own, though that was made for the old dates.
+**Cause.** `hasOwnCharge` took the deposit for the moved room's own charge, since it was younger than the room's first part. It also counted a charge for the old nights, which had yet to be told of the move.
+For an amended room, only a charge that begins after the amendment now counts. The model had the first mistake too, and showed only the second.
 
-Test: `test/known/run.py RU21`.
+Test: `wanted.txt` among the ledger's scenarios.

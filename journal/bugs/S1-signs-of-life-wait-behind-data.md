@@ -31,4 +31,4 @@ Two had [causes of their own](S5-abandoned-claim-keeps-its-slot.md).
 
 **Cost.** Twice the connections between nodes, and a second packet in a pass that has both heartbeats and data. A worker that dies just after a
 large `Begin` holds its step 2 s longer for each MiB. A stuck shard is replaced after up to 10 s on a host that stalls.
-[The manual](../../docs/slow-machines.md#limits) has the limits that remain.
+[The manual](../../docs/recovery.md#slow-machines) has the limits that remain.

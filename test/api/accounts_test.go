@@ -322,6 +322,27 @@ func TestAFollowUpCannotSlipPastAnAccountThatItNames(t *testing.T) {
 	g.awaitUsed(500)
 }
 
+func TestAnAdditionFreesNoNightUnlessItSaysSo(t *testing.T) {
+	g := newBureau(t, 1)
+	sale := g.try("porto", room("ann", 1, 3, 200), nil)
+	add := func(key string, e client.Effect) client.Effect {
+		e.Purpose, e.Key, e.Of = client.Add, key, sale
+		return e
+	}
+	for _, partial := range []client.Effect{room("ann", 3, 4, 100), room("ann", 2, 3, 10), room("ann", 1, 2, -10), room("bo", 1, 3, 50)} {
+		g.try("porto", add("partial", partial), client.ErrConflict, "leaves out", "releases_rest")
+	}
+	g.try("porto", add("longer", room("ann", 1, 4, 100)), nil)
+	g.try("porto", add("longer still", room("ann", 1, 5, 100)), nil)
+	g.try("porto", add("longer", room("ann", 1, 4, 100)), nil) // A repeat is handed the first call.
+	g.try("paris", room("ann", 1, 2, 1), client.ErrConflict, "porto")
+	g.try("paris", room("ann", 4, 5, 1), client.ErrConflict, "porto")
+
+	g.try("porto", with(add("later", room("ann", 2, 5, -100)), func(e *client.Effect) { e.ReleasesRest = true }), nil)
+	g.try("porto", room("ann", 1, 2, 7), nil)
+	g.awaitUsed(307)
+}
+
 func TestASumOfYenIsNotCountedInDollars(t *testing.T) {
 	g := newBureau(t, 1)
 	g.try("tokyo", with(room("ann", 1, 2, 600), func(e *client.Effect) { e.Accounts, e.Currency = nil, "jpy" }), nil)

@@ -16,6 +16,12 @@ func (a *agency) sell(task, subject string, amount int) {
 	a.payer.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"receipt":%q,"finish":true}`, attempt, token, receipt)
 }
 
+// onceTheFeedCovers returns the time after a new feed's first second.
+func onceTheFeedCovers() string {
+	time.Sleep(1100 * time.Millisecond)
+	return time.Now().UTC().Format(time.RFC3339Nano)
+}
+
 func finds(k caller, text string) (claims int) {
 	for cursor := ""; ; {
 		page := k.ok("Review/SearchClaims", `{"text":%q,"cursor":%q}`, text, cursor)
@@ -33,7 +39,7 @@ func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
 	a.want(0, "The index is on.", "index on")
 	a.want(0, "", "feed --keep 1h")
 	a.want(0, "44719", "watch --once")
-	covered := time.Now().UTC().Format(time.RFC3339Nano)
+	covered := onceTheFeedCovers()
 	a.sell("late", "Zoë Park", 10000)
 
 	eventually(t, "both are found", func() bool { return finds(a.root, "zoe") == 2 })
@@ -54,6 +60,7 @@ func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
 		t.Errorf("the erased task is found %d times", claims)
 	}
 	a.want(0, "bank,eur,44719,0,0,1,0\n", "spending --from 1h --csv")
+	a.want(0, "erased tasks (at most 1)", "spending --from 1h")
 	a.want(0, "bank,eur,10000,0,0,1,0\n", "spending --from %s --csv", covered) // The feed still has its entry.
 	a.want(0, "The index is off.", "index off")
 	a.want(0, "=early", "find neil")
@@ -63,7 +70,7 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 	a := newAgency(t)
 	a.want(0, "", "feed --keep 1h")
 	a.want(0, "", "watch --once")
-	covered := time.Now().UTC().Format(time.RFC3339Nano)
+	covered := onceTheFeedCovers()
 	attempt, token := a.charge("trip")
 	a.payer.ok("Ledger/Commit", `{"attempt":%s,"token":%q}`, attempt, token)
 	a.payer.ok("Ledger/Release", `{"attempt":%s}`, attempt)

@@ -145,6 +145,78 @@ func TestReconcileRecordsAnOutsideRefundOnceAndNoBadRow(t *testing.T) {
 	s.wantPaid("busy", 30000)
 }
 
+func TestACancellationComesAfterItsSalesOtherFixes(t *testing.T) {
+	t.Parallel()
+	old, dir, room := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir(), client.Effect{Amount: 300, Purpose: client.Book}
+	old.sell("doubted", "book", room, `"H-1"`)
+	old.sell("by-hand", "book", room, `"H-2"`)
+	chat := read(t, old.api.Ledger.Begin, &v1.BeginRequest{Task: "doubted", Step: "chat", AttemptId: "a", LeaseMs: 600_000}).Attempt
+	refund := read(t, old.api.Ledger.Claim, &v1.ClaimRequest{
+		Attempt: chat, ClaimId: "c", Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}, Amount: 80, Terms: &v1.Terms{Purpose: client.Refund, Key: "noise"},
+	}).Claim.Token
+	statement := "token,id,purpose,of,amount,key\n,H-1,book,,300,\n" + refund + ",R-1,refund,H-1,80,\n,C-1,cancel,H-1,220,\n" +
+		",H-2,book,,300,\n,R-2,refund,H-2,80,R-2\n,C-2,cancel,H-2,200,\n" +
+		fmt.Sprintf("%s,H-3,book,,320,\n,C-3,cancel,%[1]s,320,\n", old.claimRoom("dearer"))
+	old.backUp(dir)
+
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(statement, "--apply").want(0, "Put right: 6.")
+	s.reconcile(statement).want(0, "8 match")
+	s.wantPaid("doubted", 0)
+	s.wantPaid("dearer", 0)
+	s.wantPaid("by-hand", 20)
+}
+
+func TestAForgottenFollowUpIsRecordedOnlyWithItsStepsKey(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	room := old.sell("refunded", "book", client.Effect{Amount: 300, Purpose: client.Book}, `"H-1"`).Token
+	old.sell("captured", "book", client.Effect{Amount: 500, Purpose: client.Hold}, `"H-2"`)
+	old.backUp(dir)
+
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	refund := strings.Fields("--task refunded --kind lodging --provider hotel --purpose refund --amount 80 --of " + room)
+	s.start("import", append(refund, "--id", "R-1")...).want(1, "would make it again")
+	s.start("import", append(refund, "--id", "R-1", "--step-key", "noise")...).want(0, "Imported")
+	s.start("import", append(refund, "--id", "R-1", "--step-key", "noise")...).want(0, "already")
+	s.start("import", append(refund, "--id", "R-1")...).want(0, "already")
+	s.start("import", append(refund, "--id", "R-1", "--step-key", "towel")...).want(1, "under another key")
+	s.start("import", append(refund, "--id", "R-2", "--step-key", "noise")...).want(1, "with another id")
+	capture, fromNowOn := "id,purpose,of,amount,key\nC-1,capture,H-2,200,", []string{"--apply", "--since", "2100-01-01"}
+	s.reconcile(capture, fromNowOn...).want(1, "would make it again")
+	s.reconcile(capture+"none", fromNowOn...).want(0, "Put right: 1.")
+	s.releaseHold()
+
+	s.sell("refunded", "chat", client.Effect{Amount: 80, Purpose: client.Refund, Key: "noise"}, "")
+	s.sell("captured", "pay", client.Effect{Amount: 200, Purpose: client.Capture}, "")
+	s.wantPaid("refunded", 220)
+	s.wantPaid("captured", 200)
+}
+
+func TestOneRunRebuildsWholeSalesAndBarsWhatWasNeverSent(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.claimRoom("unsent")
+	statement := "token,id,purpose,of,amount,key,task,kind\n" + old.claimRoom("doubted") + ",H-1,book,,300,,,\n,R-1,refund,H-1,80,R-1,,\n" +
+		"L,L-2,release,H-2,,none,,\nC,C-2,capture,H-2,300,none,,\nAAAAAAAAAAAAAAAAAAAA,H-2,hold,,500,,held,lodging\n"
+	old.backUp(dir)
+
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	flags := strings.Fields("--apply --receipts string --since 2020-01-01 --bar-before 2100-01-01")
+	s.reconcile(statement+",H-9,book,,300,,,\n", flags...).want(1, "Put right: 5.", "line 7 may be its own")
+	s.reconcile(statement, flags...).want(0, "[bar: done]", "Put right: 1.")
+	s.wantPaid("doubted", 220)
+	s.wantPaid("held", 300)
+}
+
+func TestARoundedIDIsNotRecorded(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	s.sell("trip", "book", client.Effect{Amount: 300, Purpose: client.Book}, `"H-1"`)
+	s.reconcile("id,purpose,of,amount\nH-1,book,,300\n8835511210681140000,refund,H-1,80\n", "--apply").want(1, "may have been rounded")
+	s.wantPaid("trip", 300)
+}
+
 // planted books so many rooms, in tasks of perTask. It returns their statement, of which one line in a thousand
 // is wrong, one missing and one extra, and what reconcile must say of it.
 func (s *site) planted(rooms, perTask int) (statement, counts string) {

@@ -122,6 +122,15 @@ func (s *scenario) complete(args fields) fields {
 		}
 	}
 	args["provider"] = s.task + "." + args.text("provider")
+	if trip := args.text("trip"); trip != "" {
+		args["task"] = s.task + "." + trip
+	}
+	if account := args.text("account"); account != "" {
+		args["accounts"] = []string{s.task + "." + account}
+	}
+	if args["exclusive"] == true {
+		args["subject"] = s.task // The scenarios share a namespace.
+	}
 	if args["request_bytes"] != nil {
 		args["request"] = strings.Repeat("x", args.number("request_bytes"))
 	}
@@ -179,6 +188,8 @@ func (s *scenario) do(l line) (problem string) {
 		return eventually(func() string { return s.settings(s.complete(l.args).text("provider")).mismatch(l.want) })
 	case "listed":
 		return s.listed(s.complete(l.args).text("provider"), l.args.number("at_least_ms"))
+	case "account":
+		return s.account(s.task+"."+l.args.text("name"), l)
 	case "fail_at_provider":
 		s.world.end(s.complete(l.args).text("token"))
 	case "close":

@@ -33,3 +33,20 @@ func (s *scenario) listed(provider string, atLeastMs int) (problem string) {
 	}
 	return ""
 }
+
+// account opens a limit in dollars, or else waits until as much of it is used as a line says.
+func (s *scenario) account(name string, l line) (problem string) {
+	if l.args["limit"] != nil {
+		if _, err := s.review.SetAccount(s.t.Context(), &v1.SetAccountRequest{Name: name, Limit: int64(l.args.number("limit")), Currency: "usd"}); err != nil {
+			return err.Error()
+		}
+		return ""
+	}
+	return eventually(func() string {
+		got, err := s.review.GetAccount(s.t.Context(), &v1.GetAccountRequest{Name: name})
+		if err != nil {
+			return err.Error()
+		}
+		return fields{"used": got.Account.Used}.mismatch(l.want)
+	})
+}

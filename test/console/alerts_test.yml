@@ -94,6 +94,15 @@ tests:
       - { expr: *firing, eval_time: 4m }
       - { expr: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="IntentledgerPartitionsOnHold"}', value: 1 }] }
 
+  - name: a standby falls behind
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'intentledger_standby_behind_seconds{instance="a"}', values: 0.3x4 60+60x5 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m }
+      - { expr: *firing, eval_time: 7m, exp_samples: [{ labels: '{alertname="IntentledgerStandbyBehind"}', value: 1 }] }
+
   - name: of two unnamed providers that are busy, one loses its worker
     interval: 1m
     input_series:
@@ -113,3 +122,15 @@ tests:
     promql_expr_test:
       - { expr: *firing, eval_time: 2m, exp_samples: [{ labels: '{alertname="IntentledgerDamageFound"}', value: 1 }] }
       - { expr: *firing, eval_time: 7h }
+
+  - name: a backlog of retention grows, while a long rebuild gets on
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'intentledger_job_backlog{instance="a", unit="tasks", work="retention"}', values: 0x39 1000+1000x80 0x30 }
+      - { series: 'intentledger_job_backlog{instance="a", unit="bytes", work="rebuild"}', values: 0x39 9000-10x120 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 70m }
+      - { expr: *firing, eval_time: 95m }
+      - { expr: *firing, eval_time: 105m, exp_samples: [{ labels: '{alertname="IntentledgerJobBehind"}', value: 1 }] }
+      - { expr: *firing, eval_time: 130m }

@@ -31,7 +31,9 @@ test("racks, nodes and partitions are shown, with a link for each", async (t) =>
   await shoot(page, "cluster");
   await page.locator(".nodes a").first().click();
   await page.getByRole("heading", { name: /^Node / }).waitFor();
-  assert.equal(await page.locator("tbody tr").count(), 13);
+  assert.equal(await page.locator("tbody").first().locator("tr").count(), 13);
+  // A new cluster may still be evening out its leaders.
+  await page.getByRole("heading", { name: "Needs attention" }).waitFor({ state: "detached" });
 });
 
 test("in a large cluster the worst comes first", async (t) => {

@@ -51,6 +51,7 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 	case s.live != nil && !r.Takeover:
 		return m.refuse("BUSY", "no takeover")
 	case lost != nil && !reopens:
+		m.listRefusedRetry(s, lost)
 		return m.refuseUndone(lost, "a retry of a step that lost an effect")
 	}
 	if s.live != nil {
@@ -117,8 +118,7 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 		return m.refuse("FENCED", "a late Release")
 	}
 	m.fence(a)
-	wasRefused := func(o *attempt) bool { return o.refusedAsUndone && o.beganAt >= a.step.rank }
-	overtaken := slices.ContainsFunc(a.step.attempts, wasRefused) || m.undoing(a.step) != nil || slices.ContainsFunc(m.changes, func(ch *change) bool {
+	overtaken := a.step.wasRefusedAsUndone() || m.undoing(a.step) != nil || slices.ContainsFunc(m.changes, func(ch *change) bool {
 		return ch.by != nil && !ch.isByStep(ch.effect.by.step) && ch.rank > a.step.rank
 	})
 	m.listUndoneBy(a.step)

@@ -85,10 +85,12 @@ func (m *record) grantGroup(group grantedGroup) answer {
 	texts := make([]string, len(group))
 	s := m.steps[group[0].Attempt.Step]
 	before, after := s.counts, maps.Clone(s.counts)
-	for _, repeatsOnly := range []bool{true, false} {
+	repeats := func(p *plea) bool { return m.repeatedBy(p) != nil }
+	isFilled := func(p *plea) bool { return m.filling(p.Intent) != nil }
+	for _, goesNow := range []func(*plea) bool{repeats, isFilled, func(*plea) bool { return true }} {
 		for i, member := range group {
 			p := &plea{ClaimRequest: member, group: group, by: m.running(member.Attempt)}
-			if texts[i] == "" && (!repeatsOnly || m.repeatedBy(p) != nil || m.filling(member.Intent) != nil) {
+			if texts[i] == "" && goesNow(p) {
 				s.counts = maps.Clone(before) // The caller has not seen what the others are handed.
 				texts[i] = m.claim(p).text
 				for c, counts := range s.counts {

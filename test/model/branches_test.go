@@ -80,6 +80,7 @@ var rareBranches = []string{
 	"UNRESOLVED: the gate",
 	"UNRESOLVED: what the step counts on is being cancelled",
 	"a close adopted an effect",
+	"a close stopped a replacement",
 	"a close came back to a charge",
 	"a close cancelled a FOUND effect",
 	"a close cancelled a commit",

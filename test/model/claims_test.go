@@ -196,7 +196,7 @@ func (m *record) checkOrder(p *plea) answer {
 		if b.holds() && m.isLatersWork(b, s) && (p.how != amend || b.by.step == s || b.by.step.rank > s.rank) {
 			return m.refuseAsLaters(b, b, s, p.how != amend, "a claim would change a later step's effect")
 		}
-		if b.by.step == s {
+		if b.by.step == s && !b.leftBehind { // A reopened step inherits only what held a slot.
 			return answer{}
 		}
 	}

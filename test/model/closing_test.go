@@ -23,6 +23,15 @@ func (m *record) closeTask(r *v1.CloseTaskRequest) answer {
 	return say("ok")
 }
 
+// stopReplacement takes the leader's word that no worker has had a cancellation. After a close that keeps, nobody could make the replacement.
+func (m *record) stopReplacement(c *claim) {
+	if m.closed == nil || m.closed.Cancel || !c.in(cancelling) || !c.makesRoom {
+		return
+	}
+	m.saw("a close stopped a replacement")
+	c.state, c.makesRoom, c.canceller, c.cancelDropped = c.stateBefore, false, nil, true
+}
+
 // unwind follows each request, and does all that the close can do by then.
 func (m *record) unwind() {
 	if m.closed == nil {

@@ -25,6 +25,8 @@ const (
 func (m *record) settle(s *wire.Settlement) {
 	f, c := s.Finding, m.byToken(s.Finding.Token)
 	switch {
+	case s.NeverHandedOut:
+		m.stopReplacement(c)
 	case f.Manual && slices.Contains(c.notes, f.Note):
 		m.saw("a person's finding came again")
 	case f.Outcome == exists && c.in(inDoubt, void):
@@ -82,7 +84,18 @@ func (m *record) turnsUp(c *claim, amount *int64, pending bool) {
 	}
 }
 
+// goesAfterAll is no news to a maker who had asked for that, and has not taken the effect back.
+func (c *claim) goesAfterAll() {
+	maker := c.by.step
+	if tookItBack := maker.finishedAt != 0 || maker.live != nil && (maker.live == c.by || maker.live.accounted[c]); !tookItBack && slices.Contains(maker.rivalries, c) {
+		maker.counts[c] = false
+	}
+}
+
 func (m *record) compensate(c *claim) {
+	if stands(c) {
+		c.goesAfterAll()
+	}
 	if !c.in(cancelling) {
 		delete(c.loose, stepDied)
 	}
@@ -118,7 +131,7 @@ func (m *record) cancelIsRefused(c *claim) {
 
 func (m *record) personCancels(c *claim) {
 	switch {
-	case c.in(committed) && (m.looseEnds(c) != nil || c.kept || m.passed(c)):
+	case c.in(committed) && (m.looseEnds(c) != nil || c.kept || c.cancelDropped || m.passed(c)):
 		m.saw("a person cancelled an effect")
 		m.noteChange(c, nil, true)
 		endedUnasked := c.ended && (!c.loose[cancelRefused] || c.cancelDropped || c.needs != nil)
@@ -158,7 +171,7 @@ func (m *record) report(r *v1.ReportRequest) answer {
 		c.loose[contradicted] = true
 	case c.in(inDoubt, void):
 		m.turnsUp(c, nil, false)
-	case c.in(claimed) || c.pending:
+	case c.in(claimed, stray) || c.pending:
 		c.learn(nil, false)
 	default:
 		return say("ok") // It brings no news, and leaves no record.

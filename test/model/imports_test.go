@@ -18,7 +18,8 @@ func (m *record) importEffect(r *v1.ImportRequest) answer {
 		return c.in(compensated, amended) && !c.hasReceipt && c.intent().EqualVT(r.Intent)
 	})
 	if twins != nil {
-		slices.SortStableFunc(twins, func(a, b *claim) int { return max(a.goneAt, a.settledAt) - max(b.goneAt, b.settledAt) })
+		changedAt := func(c *claim) int { return max(c.goneAt, c.settledAt, c.diedAt) }
+		slices.SortStableFunc(twins, func(a, b *claim) int { return changedAt(a) - changedAt(b) })
 		return m.refuse("CONFLICT", "an import may be an effect that has gone", twins[len(twins)-1])
 	}
 	bases, met := m.meetNeeds(r.Needs, nil)

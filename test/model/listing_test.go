@@ -42,7 +42,7 @@ func (m *record) listDeath(s *step, died bool) {
 			return ch.effect == c && ch.isByStep(s) && ch.at > s.rank
 		})
 		if died && (made || cancelled) || made && c.in(inDoubt, found) {
-			c.loose[stepDied], c.diedWith = true, s
+			m.listAsDied([]*claim{c}, s)
 		}
 	}
 }

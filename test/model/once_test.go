@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"slices"
 )
 
@@ -55,7 +56,8 @@ func (m *record) isPricedOnLaterWork(p *plea, c *claim) bool {
 
 // mayRepeat reports whether an attempt's next equal amendment would repeat a part.
 func (a *attempt) mayRepeat(c *claim) bool {
-	return c.by.step == a.step && c.by != a && c.wasCommitted() && !c.ended && !c.leftBehind && (!a.repeated[c] || a.keptUnasked[c])
+	repeated := a.repeated[c] || slices.Contains(slices.Collect(maps.Values(a.repeats)), c)
+	return c.by.step == a.step && c.by != a && c.wasCommitted() && !c.ended && !c.leftBehind && (!repeated || a.keptUnasked[c])
 }
 
 func (m *record) repeatedAmendment(p *plea) *claim {

@@ -93,7 +93,7 @@ func (m *record) makeEffect(c *claim) {
 		m.beginCancel(b, c.by)
 		b.stateBefore, b.swappedBy = duplicate, c.by.step
 	case c.how == amend && !b.in(committed):
-		c.disputed = true
+		c.disputed, c.loose[contradicted] = true, c.loose[contradicted] || b.loose[contradicted]
 		if wasFound { // Otherwise it has never stood undisputed, so its own attempt has nothing to unlearn.
 			m.noteChange(c, nil, false)
 		}
@@ -251,6 +251,7 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 		a.seq[unadopted[0]] = max(a.seq[unadopted[0]], a.seq[c])
 		c = unadopted[0]
 		m.makeEffect(c)
+		m.forgetReplaced()
 	}
 	switch {
 	case m.followers(c) != nil:
@@ -286,6 +287,7 @@ func (m *record) ownAnew(c *claim, by *attempt) {
 }
 
 func (m *record) beginCancel(c *claim, by *attempt) {
+	c.goesAfterAll()
 	c.state, c.stateBefore, c.canceller, c.cancelledAt = cancelling, c.state, by, m.clock
 	c.withdrawnBy, c.leftAt = nil, m.clock
 	delete(c.loose, stepDied)

@@ -18,8 +18,30 @@ func (m *record) listUndoneBy(s *step) {
 	}
 }
 
+// listRefusedRetry covers a stopped step that listUndoneBy has passed over.
+func (m *record) listRefusedRetry(s *step, undoing []*claim) {
+	lost := filter(undoing, func(c *claim) bool { return !c.in(cancelling) })
+	takenByStep := func(ch *change) bool {
+		return ch.by != nil && ch.effect.by.step == s && slices.Contains(lost, ch.effect)
+	}
+	unlisted := m.where(func(c *claim) bool {
+		return c.by.step == s && !c.leftBehind && m.unaccompanied(c) && !c.loose[stepDied]
+	})
+	if lost != nil && unlisted != nil && s.live == nil && !s.wasRefusedAsUndone() && !slices.ContainsFunc(m.changes, takenByStep) {
+		s.attempts[len(s.attempts)-1].refusedAsUndone = true
+		m.listAsDied(unlisted, s)
+	}
+}
+
+func (s *step) wasRefusedAsUndone() bool {
+	return slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.refusedAsUndone && a.beganAt >= s.rank })
+}
+
 func (m *record) listAsDied(claims []*claim, s *step) {
 	for _, c := range claims {
+		if !c.loose[stepDied] {
+			c.diedAt = m.clock
+		}
 		c.loose[stepDied], c.diedWith = true, s
 	}
 }

@@ -88,20 +88,20 @@ type claim struct {
 	amount             int64
 	claimedAt          int
 	goneAt             int
-	amendedTo          *v1.Intent // The slot of the amendment that altered it.
-	unfoundedAt        int        // When it last became so, or lost a base.
-	wasUnfounded       bool       // After the last request.
-	basesGone          int        // The same.
-	finishedOnBy       int        // The rank of the latest other step that has finished on it.
-	answeredAt         int        // When it stopped being CLAIMED.
-	refund             int64      // What this amendment gave back, while its needs stood.
-	refunded           int64      // That, and all the refunds before it.
-	countRefund        func()     // Works both out, for an amendment.
-	repricedAt         int        // When a failed part changed its effect's amount.
-	fittedAt           int        // When its bases were last named, if that was not at its grant.
-	hadAltered         bool       // It changed its base's amount, until it failed.
-	unclearFall        bool       // Its base was above the price of its needs.
-	leftBehind         bool       // It had gone when its finished step was reopened.
+	amendedTo          *v1.Intent    // The slot of the amendment that altered it.
+	unfoundedAt        int           // When it last became so, or lost a base.
+	wasUnfounded       bool          // After the last request.
+	basesGone          int           // The same.
+	finishedOnBy       int           // The rank of the latest other step that has finished on it.
+	answeredAt         int           // When it stopped being CLAIMED.
+	refund             int64         // What this amendment gave back, while its needs stood.
+	refunded           int64         // That, and all the refunds before it.
+	countRefund        func()        // Works both out, for an amendment.
+	repricings         map[int]int64 // By the clock: what a failed part changed its effect's amount by.
+	fittedAt           int           // When its bases were last named, if that was not at its grant.
+	hadAltered         bool          // It changed its base's amount, until it failed.
+	unclearFall        bool          // Its base was above the price of its needs.
+	leftBehind         bool          // It had gone when its finished step was reopened.
 	committedAt        int
 	imported           bool
 	hasReceipt         bool // Only a Commit or an import gives one.
@@ -113,7 +113,7 @@ type claim struct {
 	committedPending   bool
 	confirmed          bool // By a report.
 	ended, disputed    bool
-	cancelDropped      bool // A close has stopped its cancellation, which a worker may have had.
+	cancelDropped      bool // A close has stopped its cancellation.
 	kept               bool // Its provider has answered KEPT.
 
 	needs []*v1.Need
@@ -132,6 +132,7 @@ type claim struct {
 	notes       []string // Of the people whose findings were recorded.
 	feeIsKnown  bool
 	diedWith    *step
+	diedAt      int // When it was last listed as STEP_DIED.
 	settledAt   int // By a person.
 }
 

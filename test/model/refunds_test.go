@@ -116,10 +116,11 @@ func (m *record) takeOut(failed *claim) {
 	change, refund := failed.amount-failed.base.amount, failed.refund
 	failed.refund, failed.hadAltered = 0, change != 0
 	for _, part := range m.where(func(c *claim) bool { return c.n >= failed.n && c.wasCommitted() && m.latest(c) == m.latest(failed) }) {
-		part.amount, part.refunded = max(part.amount-change, 0), part.refunded-refund
-		if change != 0 {
-			part.repricedAt = m.clock
+		if part.repricings == nil {
+			part.repricings = map[int]int64{}
 		}
+		part.repricings[m.clock] = -min(change, part.amount)
+		part.amount, part.refunded = max(part.amount-change, 0), part.refunded-refund
 	}
 }
 
@@ -154,5 +155,13 @@ func (m *record) risesToPrice(p *plea) bool {
 
 // repricedBases returns the bases whose amounts have changed since a claim was made to fit them.
 func (m *record) repricedBases(c *claim) []*claim {
-	return filter(m.standingBases(c), func(b *claim) bool { return b.repricedAt > cmp.Or(c.fittedAt, c.claimedAt) })
+	return filter(m.standingBases(c), func(b *claim) bool {
+		var change int64
+		for at, by := range b.repricings {
+			if at > cmp.Or(c.fittedAt, c.claimedAt) {
+				change += by
+			}
+		}
+		return change != 0
+	})
 }

@@ -77,6 +77,11 @@ func (g *traffic) personResolves() {
 func (g *traffic) closeAndSettle(requests int) {
 	closeTask := func() { g.ask(&v1.CloseTaskRequest{Task: key.Name, Cancel: g.chance(75), Note: "over"}) }
 	closeTask()
+	for _, c := range g.model.where(func(c *claim) bool { return c.in(cancelling) }) {
+		if g.chance(50) {
+			g.ask(&wire.Settlement{Finding: &v1.Finding{Task: key.Name, Token: g.model.token(c), Outcome: kept}, NeverHandedOut: true})
+		}
+	}
 	for range requests {
 		if g.model.settled() && g.chance(50) {
 			return

@@ -38,8 +38,12 @@ func (m *record) laterBases(c *claim) []*claim {
 }
 
 func (m *record) hasOwnCharge(effect, old *claim) bool {
+	came := effect.original()
+	if came.n < old.n {
+		came = effect
+	}
 	return slices.ContainsFunc(m.claims, func(o *claim) bool {
-		return o.in(committed) && o.intent().Kind == old.intent().Kind && o.first().n > effect.original().n && slices.Contains(m.basesOf(o), effect)
+		return o.in(committed) && o.intent().Kind == old.intent().Kind && o.first().n > came.n && slices.Contains(m.basesOf(o), effect)
 	})
 }
 

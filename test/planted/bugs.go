@@ -74,10 +74,6 @@ var bugs = append([]bug{
 	{"a stale leader's read", []edit{
 		{"partition/serve.go", "== ledger.Reads {\n\t\tp.read(q)", "== ledger.Reads {\n\t\tp.Read(q)"},
 	}},
-	{"a read that joins a round of confirmation under way", []edit{
-		{"replica/reads.go", "if len(r.newReads) == 0 || roundIsOut {", "if roundIsOut {\nlast := &r.readRounds[len(r.readRounds)-1]\n" +
-			"last.requests, r.newReads = append(last.requests, r.newReads...), nil\n}\nif len(r.newReads) == 0 {"},
-	}},
 	{"an unknown outcome reported as a refusal", []edit{
 		{"shard/router.go", "default:\n\t\tc.Fail(connect.CodeUnavailable, \"no majority of", "default:\n\t\tc.Fail(connect.CodeFailedPrecondition, \"no majority of"},
 	}},
@@ -135,7 +131,7 @@ var bugs = append([]bug{
 		{"partition/hold.go", "left -= e.Task.FenceSome(j.unixMs, left)", ""},
 	}},
 	{"epochs that are issued again after a restore", []edit{
-		{"ledger/hold.go", "max(s.epoch, t.env.Floor) + 1", "s.epoch + 1"},
+		{"ledger/hold.go", "max(s.epoch, t.floor()) + 1", "s.epoch + 1"},
 	}},
 	{"a cancellation that goes out during a hold", []edit{
 		{"partition/events.go", "if cancels && l.committedHold", "if false && cancels && l.committedHold"},

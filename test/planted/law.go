@@ -76,7 +76,7 @@ func (s suite) failsWith(b bug) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	out, err := exec.Command("go", "test", "-overlay", edits, "-vet=off", "intentledger/"+s.folder).CombinedOutput()
+	out, err := exec.Command("go", "test", "-overlay", edits, "-vet=off", "-run", "^"+s.prefix, "intentledger/"+s.folder).CombinedOutput()
 	if err != nil && !bytes.Contains(out, []byte("--- FAIL: "+s.prefix)) {
 		return false, fmt.Errorf("%s did not get to a verdict: %w\n%s", s.folder, err, out)
 	}

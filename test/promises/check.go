@@ -10,7 +10,27 @@ import (
 	"slices"
 )
 
-// check returns everything in a history that breaks a promise.
+// check returns everything in a history that breaks a promise. The violations are:
+//
+//   - not linearizable: Porcupine found no order of a task's requests in which a model of protocol.md gives the answers that
+//     were seen, refusals included. A request with no answer may act at any later time, or never. One that was shed may not.
+//   - not linearizable, unless the cluster served a request more often than it was sent: The same, but an extra copy of the
+//     request that it names would explain the answers.
+//   - double booking: Two effects stood in one slot at the providers, and neither was a late call at the lookup provider.
+//   - unwanted call: A provider acted for a tool that never read its token.
+//   - bad token: Claims, tokens and fences do not match one to one.
+//   - wrong at the end: The last reads differ from what stands at the providers.
+//   - no room: A booking was cancelled unasked before its swap was final.
+//   - unfounded: A claim was granted on a pending base, or a charge that lost its base stands unlisted.
+//   - half a cancellation, half a group: A cancel lacked a part of the chain; only some members were granted.
+//   - dropped report: A report was refused, or a later answer does not show it.
+//   - wrong money: What stands, its totals or the budget differ from the vendor's books.
+//   - forgotten finish: A tour's step had finished, and a later Begin did not get its result.
+//   - falsely done: A step was answered done after an effect that it made had been seen to go.
+//   - refused for no cause: A tour was told STALE or UNDONE over effects that nobody had changed or ended.
+//   - unlisted loss: The vendor ended a committed effect, and it is neither replaced, given up nor listed.
+//   - never ended: A task could not be finished in the two minutes.
+//   - undecided: The search for an order took over 20 s. That is no pass.
 func check(history []event) (violations []error) {
 	byTask := map[string][]event{}
 	for _, e := range history {

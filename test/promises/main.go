@@ -2,6 +2,12 @@
 //
 // Its clients call random nodes, with JSON or on a stream, fight over a few steps and slots, and record all that
 // they send and get. It then checks the record. It causes no faults: those are the caller's part.
+//
+// It does not cover Renew, gRPC, tombstones, the claims listed in most refusals, clocks, provider versions, saved views,
+// if_differs, turns and approvals, stated money, deadlines, which loose end a listed claim has, cannot_cancel, UNDO_FAILED,
+// pending or ended amendments, or the Admin and Review services except CloseTask. It shows that no lease ends early, but not
+// that one ends. wayfarer covers that and the Go SDK. Its model counts epochs from 1, so it cannot check a cluster that has
+// ever been held.
 package main
 
 import (

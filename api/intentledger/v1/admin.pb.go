@@ -29,6 +29,7 @@ const (
 	HoldState_HOLD_STATE_UNSPECIFIED HoldState = 0 // Not held.
 	HoldState_HOLD_STATE_RESTORING   HoldState = 1 // A backup is being loaded into it.
 	HoldState_HOLD_STATE_HELD        HoldState = 2 // It may have forgotten effects that exist, so it grants nothing.
+	HoldState_HOLD_STATE_STANDBY     HoldState = 3 // It takes in the writes of another cluster.
 )
 
 // Enum value maps for HoldState.
@@ -37,11 +38,13 @@ var (
 		0: "HOLD_STATE_UNSPECIFIED",
 		1: "HOLD_STATE_RESTORING",
 		2: "HOLD_STATE_HELD",
+		3: "HOLD_STATE_STANDBY",
 	}
 	HoldState_value = map[string]int32{
 		"HOLD_STATE_UNSPECIFIED": 0,
 		"HOLD_STATE_RESTORING":   1,
 		"HOLD_STATE_HELD":        2,
+		"HOLD_STATE_STANDBY":     3,
 	}
 )
 
@@ -129,9 +132,11 @@ type InitRequest struct {
 	Partitions uint32                 `protobuf:"varint,1,opt,name=partitions,proto3" json:"partitions,omitempty"` // Default: 4 for each node.
 	Replicas   uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`     // 1, 3 or 5. Default 3.
 	// Names a backup. The partitions then serve nothing until it has been loaded into them.
-	Restore       string `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restore               string   `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	Predecessors          []string `protobuf:"bytes,170,rep,name=predecessors,proto3" json:"predecessors,omitempty"`                                                        // With restore: makes a standby of the last of these clusters. See Origin.
+	PredecessorPartitions []uint32 `protobuf:"varint,215,rep,packed,name=predecessor_partitions,json=predecessorPartitions,proto3" json:"predecessor_partitions,omitempty"` // As in Origin.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *InitRequest) Reset() {
@@ -183,6 +188,20 @@ func (x *InitRequest) GetRestore() string {
 		return x.Restore
 	}
 	return ""
+}
+
+func (x *InitRequest) GetPredecessors() []string {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+func (x *InitRequest) GetPredecessorPartitions() []uint32 {
+	if x != nil {
+		return x.PredecessorPartitions
+	}
+	return nil
 }
 
 type InitResponse struct {
@@ -290,17 +309,21 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type StatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`  // Empty before Init.
-	Serving       bool                   `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"` // Every partition can serve.
-	Nodes         []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`      // Before Init: the nodes met so far.
-	Partitions    []*PartitionStatus     `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Directory     *PartitionStatus       `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
-	Providers     []*ProviderStatus      `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"` // Those with chores.
-	Warnings      []string               `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Level         uint32                 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"` // The cluster's. It rises once every member knows a higher one.
-	Held          bool                   `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`   // Some partition is held, or is being restored.
-	LeadingSites  []string               `protobuf:"bytes,150,rep,name=leading_sites,json=leadingSites,proto3" json:"leading_sites,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Cluster      string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`  // Empty before Init.
+	Serving      bool                   `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"` // Every partition can serve.
+	Nodes        []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`      // Before Init: the nodes met so far.
+	Partitions   []*PartitionStatus     `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Directory    *PartitionStatus       `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	Providers    []*ProviderStatus      `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"` // Those with chores.
+	Warnings     []string               `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Level        uint32                 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"` // The cluster's. It rises once every member knows a higher one.
+	Held         bool                   `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`   // Some partition is held, or is being restored.
+	LeadingSites []string               `protobuf:"bytes,150,rep,name=leading_sites,json=leadingSites,proto3" json:"leading_sites,omitempty"`
+	Origin       *Origin                `protobuf:"bytes,170,opt,name=origin,proto3" json:"origin,omitempty"` // Absent unless the cluster began as a standby.
+	Departure    *Departure             `protobuf:"bytes,171,opt,name=departure,proto3" json:"departure,omitempty"`
+	// A standby has every write that is older. Absent until its first copy is whole, and while a partition is down.
+	BehindMs      *uint64 `protobuf:"varint,172,opt,name=behind_ms,json=behindMs,proto3,oneof" json:"behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +426,27 @@ func (x *StatusResponse) GetLeadingSites() []string {
 		return x.LeadingSites
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetDeparture() *Departure {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetBehindMs() uint64 {
+	if x != nil && x.BehindMs != nil {
+		return *x.BehindMs
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -1962,13 +2006,15 @@ var File_intentledger_v1_admin_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\"c\n" +
+	"\x1bintentledger/v1/admin.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\"\xc0\x01\n" +
 	"\vInitRequest\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x18\n" +
-	"\arestore\x18\x03 \x01(\tR\arestore\"\x97\x01\n" +
+	"\arestore\x18\x03 \x01(\tR\arestore\x12#\n" +
+	"\fpredecessors\x18\xaa\x01 \x03(\tR\fpredecessors\x126\n" +
+	"\x16predecessor_partitions\x18\xd7\x01 \x03(\rR\x15predecessorPartitions\"\x97\x01\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12\x1e\n" +
@@ -1976,7 +2022,7 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"partitions\x18\x03 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\x0f\n" +
-	"\rStatusRequest\"\xa4\x03\n" +
+	"\rStatusRequest\"\xc2\x04\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x121\n" +
@@ -1989,7 +2035,12 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x12\x14\n" +
 	"\x05level\x18\b \x01(\rR\x05level\x12\x12\n" +
 	"\x04held\x18\t \x01(\bR\x04held\x12$\n" +
-	"\rleading_sites\x18\x96\x01 \x03(\tR\fleadingSites\"\xf8\x01\n" +
+	"\rleading_sites\x18\x96\x01 \x03(\tR\fleadingSites\x120\n" +
+	"\x06origin\x18\xaa\x01 \x01(\v2\x17.intentledger.v1.OriginR\x06origin\x129\n" +
+	"\tdeparture\x18\xab\x01 \x01(\v2\x1a.intentledger.v1.DepartureR\tdeparture\x12!\n" +
+	"\tbehind_ms\x18\xac\x01 \x01(\x04H\x00R\bbehindMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_behind_ms\"\xf8\x01\n" +
 	"\n" +
 	"NodeStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.intentledger.v1.MemberR\x06member\x12\x0e\n" +
@@ -2100,11 +2151,12 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x12ConfirmKeyResponse\"\x11\n" +
 	"\x0fListKeysRequest\"<\n" +
 	"\x10ListKeysResponse\x12(\n" +
-	"\x04keys\x18\x01 \x03(\v2\x14.intentledger.v1.KeyR\x04keys*V\n" +
+	"\x04keys\x18\x01 \x03(\v2\x14.intentledger.v1.KeyR\x04keys*n\n" +
 	"\tHoldState\x12\x1a\n" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLD_STATE_RESTORING\x10\x01\x12\x13\n" +
-	"\x0fHOLD_STATE_HELD\x10\x02*P\n" +
+	"\x0fHOLD_STATE_HELD\x10\x02\x12\x16\n" +
+	"\x12HOLD_STATE_STANDBY\x10\x03*P\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0e\n" +
@@ -2175,11 +2227,13 @@ var file_intentledger_v1_admin_proto_goTypes = []any{
 	(*ListKeysRequest)(nil),         // 30: intentledger.v1.ListKeysRequest
 	(*ListKeysResponse)(nil),        // 31: intentledger.v1.ListKeysResponse
 	(*Member)(nil),                  // 32: intentledger.v1.Member
-	(*Scope)(nil),                   // 33: intentledger.v1.Scope
-	(*SetLeadingSitesRequest)(nil),  // 34: intentledger.v1.SetLeadingSitesRequest
-	(*ListAuditRequest)(nil),        // 35: intentledger.v1.ListAuditRequest
-	(*SetLeadingSitesResponse)(nil), // 36: intentledger.v1.SetLeadingSitesResponse
-	(*ListAuditResponse)(nil),       // 37: intentledger.v1.ListAuditResponse
+	(*Origin)(nil),                  // 33: intentledger.v1.Origin
+	(*Departure)(nil),               // 34: intentledger.v1.Departure
+	(*Scope)(nil),                   // 35: intentledger.v1.Scope
+	(*SetLeadingSitesRequest)(nil),  // 36: intentledger.v1.SetLeadingSitesRequest
+	(*ListAuditRequest)(nil),        // 37: intentledger.v1.ListAuditRequest
+	(*SetLeadingSitesResponse)(nil), // 38: intentledger.v1.SetLeadingSitesResponse
+	(*ListAuditResponse)(nil),       // 39: intentledger.v1.ListAuditResponse
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
 	32, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
@@ -2187,53 +2241,55 @@ var file_intentledger_v1_admin_proto_depIdxs = []int32{
 	9,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
 	9,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
 	11, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	32, // 5: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
-	8,  // 6: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
-	7,  // 7: intentledger.v1.NodeStatus.jobs:type_name -> intentledger.v1.JobStatus
-	10, // 8: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
-	0,  // 9: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
-	16, // 10: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
-	16, // 11: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
-	1,  // 12: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
-	33, // 13: intentledger.v1.Key.scope:type_name -> intentledger.v1.Scope
-	1,  // 14: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
-	33, // 15: intentledger.v1.CreateKeyRequest.scope:type_name -> intentledger.v1.Scope
-	21, // 16: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	33, // 17: intentledger.v1.NarrowKeyRequest.scope:type_name -> intentledger.v1.Scope
-	21, // 18: intentledger.v1.NarrowKeyResponse.key:type_name -> intentledger.v1.Key
-	21, // 19: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
-	21, // 20: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
-	2,  // 21: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
-	4,  // 22: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
-	12, // 23: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	14, // 24: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
-	17, // 25: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
-	19, // 26: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	34, // 27: intentledger.v1.Admin.SetLeadingSites:input_type -> intentledger.v1.SetLeadingSitesRequest
-	22, // 28: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	24, // 29: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
-	26, // 30: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	28, // 31: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
-	30, // 32: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	35, // 33: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
-	3,  // 34: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	5,  // 35: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	13, // 36: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	15, // 37: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
-	18, // 38: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	20, // 39: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	36, // 40: intentledger.v1.Admin.SetLeadingSites:output_type -> intentledger.v1.SetLeadingSitesResponse
-	23, // 41: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	25, // 42: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
-	27, // 43: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	29, // 44: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
-	31, // 45: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	37, // 46: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	33, // 5: intentledger.v1.StatusResponse.origin:type_name -> intentledger.v1.Origin
+	34, // 6: intentledger.v1.StatusResponse.departure:type_name -> intentledger.v1.Departure
+	32, // 7: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	8,  // 8: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
+	7,  // 9: intentledger.v1.NodeStatus.jobs:type_name -> intentledger.v1.JobStatus
+	10, // 10: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
+	0,  // 11: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
+	16, // 12: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
+	16, // 13: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
+	1,  // 14: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
+	35, // 15: intentledger.v1.Key.scope:type_name -> intentledger.v1.Scope
+	1,  // 16: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
+	35, // 17: intentledger.v1.CreateKeyRequest.scope:type_name -> intentledger.v1.Scope
+	21, // 18: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
+	35, // 19: intentledger.v1.NarrowKeyRequest.scope:type_name -> intentledger.v1.Scope
+	21, // 20: intentledger.v1.NarrowKeyResponse.key:type_name -> intentledger.v1.Key
+	21, // 21: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
+	21, // 22: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	2,  // 23: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
+	4,  // 24: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
+	12, // 25: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
+	14, // 26: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
+	17, // 27: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	19, // 28: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	36, // 29: intentledger.v1.Admin.SetLeadingSites:input_type -> intentledger.v1.SetLeadingSitesRequest
+	22, // 30: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	24, // 31: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
+	26, // 32: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	28, // 33: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
+	30, // 34: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	37, // 35: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
+	3,  // 36: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 37: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	13, // 38: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	15, // 39: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	18, // 40: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	20, // 41: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	38, // 42: intentledger.v1.Admin.SetLeadingSites:output_type -> intentledger.v1.SetLeadingSitesResponse
+	23, // 43: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	25, // 44: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
+	27, // 45: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	29, // 46: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
+	31, // 47: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	39, // 48: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_admin_proto_init() }
@@ -2244,6 +2300,8 @@ func file_intentledger_v1_admin_proto_init() {
 	file_intentledger_v1_rights_proto_init()
 	file_intentledger_v1_sites_proto_init()
 	file_intentledger_v1_stream_proto_init()
+	file_intentledger_v1_switch_proto_init()
+	file_intentledger_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
 	file_intentledger_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	file_intentledger_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}

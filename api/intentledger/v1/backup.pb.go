@@ -111,6 +111,7 @@ type CatalogProvider struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Settings      *SetProviderRequest    `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	CanCancel     *bool                  `protobuf:"varint,170,opt,name=can_cancel,json=canCancel,proto3,oneof" json:"can_cancel,omitempty"` // Whether its workers have a cancel function. Only a standby takes this over.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *CatalogProvider) GetSettings() *SetProviderRequest {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *CatalogProvider) GetCanCancel() bool {
+	if x != nil && x.CanCancel != nil {
+		return *x.CanCancel
+	}
+	return false
 }
 
 type CatalogKey struct {
@@ -271,6 +279,8 @@ type ReadCatalogResponse struct {
 	Routes        *GetRoutesResponse `protobuf:"bytes,3,opt,name=routes,proto3" json:"routes,omitempty"`
 	Level         uint32             `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
 	RestoredFrom  string             `protobuf:"bytes,5,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The restore of its InitRequest.
+	Origin        *Origin            `protobuf:"bytes,170,opt,name=origin,proto3" json:"origin,omitempty"`
+	Departure     *Departure         `protobuf:"bytes,171,opt,name=departure,proto3" json:"departure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +348,20 @@ func (x *ReadCatalogResponse) GetRestoredFrom() string {
 		return x.RestoredFrom
 	}
 	return ""
+}
+
+func (x *ReadCatalogResponse) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *ReadCatalogResponse) GetDeparture() *Departure {
+	if x != nil {
+		return x.Departure
+	}
+	return nil
 }
 
 // An entry of a partition's log.
@@ -567,7 +591,9 @@ type ReadTasksRequest struct {
 	MoreCopied bool                   `protobuf:"varint,6,opt,name=more_copied,json=moreCopied,proto3" json:"more_copied,omitempty"` // The list is not whole, so the page ends after its last task at the latest.
 	// Asks for chunks in the order in which they were stored, in place of from and copied. A node that cannot
 	// give them leaves by_time out of its answer.
-	ByTime        *ChunksWanted `protobuf:"bytes,140,opt,name=by_time,json=byTime,proto3" json:"by_time,omitempty"`
+	ByTime *ChunksWanted `protobuf:"bytes,140,opt,name=by_time,json=byTime,proto3" json:"by_time,omitempty"`
+	// Asks for no page, but only whether the partition continues the log that had this entry.
+	Continues     *LogPosition `protobuf:"bytes,170,opt,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +673,13 @@ func (x *ReadTasksRequest) GetMoreCopied() bool {
 func (x *ReadTasksRequest) GetByTime() *ChunksWanted {
 	if x != nil {
 		return x.ByTime
+	}
+	return nil
+}
+
+func (x *ReadTasksRequest) GetContinues() *LogPosition {
+	if x != nil {
+		return x.Continues
 	}
 	return nil
 }
@@ -877,6 +910,7 @@ type ReadLogRequest struct {
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Partition     uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	After         *LogPosition           `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	ForStandby    bool                   `protobuf:"varint,170,opt,name=for_standby,json=forStandby,proto3" json:"for_standby,omitempty"` // If after has no stamp, the leader soon writes an entry that has one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +966,13 @@ func (x *ReadLogRequest) GetAfter() *LogPosition {
 	return nil
 }
 
+func (x *ReadLogRequest) GetForStandby() bool {
+	if x != nil {
+		return x.ForStandby
+	}
+	return false
+}
+
 type ReadLogResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Entries    [][]byte               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -943,7 +984,10 @@ type ReadLogResponse struct {
 	Stamp      uint64                 `protobuf:"fixed64,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The entry at after has a stamp in it and the given checksum, so the log up to there is the one that was copied.
 	// If not, and after came with another stamp than this answer's, only ReadTasks can show that nothing was lost.
-	SamePast      bool `protobuf:"varint,8,opt,name=same_past,json=samePast,proto3" json:"same_past,omitempty"`
+	SamePast bool `protobuf:"varint,8,opt,name=same_past,json=samePast,proto3" json:"same_past,omitempty"`
+	// These two come only for a standby.
+	Floors        []*RangeFloor `protobuf:"bytes,170,rep,name=floors,proto3" json:"floors,omitempty"`
+	SealedFor     uint64        `protobuf:"varint,171,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"` // With current: no write follows, unless the Departure of this number is called off.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1076,20 @@ func (x *ReadLogResponse) GetSamePast() bool {
 		return x.SamePast
 	}
 	return false
+}
+
+func (x *ReadLogResponse) GetFloors() []*RangeFloor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *ReadLogResponse) GetSealedFor() uint64 {
+	if x != nil {
+		return x.SealedFor
+	}
+	return 0
 }
 
 // A partition begins no second hold for one loss, nor any if it has had a recovery since the backup copied it.
@@ -1480,7 +1538,7 @@ var File_intentledger_v1_backup_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\xa4\x02\n" +
+	"\x1cintentledger/v1/backup.proto\x12\x0fintentledger.v1\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\"\xa4\x02\n" +
 	"\aCatalog\x12A\n" +
 	"\n" +
 	"retentions\x18\x8c\x01 \x03(\v2 .intentledger.v1.StoredRetentionR\n" +
@@ -1488,23 +1546,28 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\tproviders\x18\x01 \x03(\v2 .intentledger.v1.CatalogProviderR\tproviders\x12/\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.v1.CatalogKeyR\x04keys\x122\n" +
 	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\x121\n" +
-	"\x05feeds\x18~ \x03(\v2\x1b.intentledger.v1.StoredFeedR\x05feeds\"p\n" +
+	"\x05feeds\x18~ \x03(\v2\x1b.intentledger.v1.StoredFeedR\x05feeds\"\xa4\x01\n" +
 	"\x0fCatalogProvider\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12?\n" +
-	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\"H\n" +
+	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\x12#\n" +
+	"\n" +
+	"can_cancel\x18\xaa\x01 \x01(\bH\x00R\tcanCancel\x88\x01\x01B\r\n" +
+	"\v_can_cancel\"H\n" +
 	"\n" +
 	"CatalogKey\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +
 	"\x12ReadCatalogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12#\n" +
-	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xda\x01\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xc7\x02\n" +
 	"\x13ReadCatalogResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\x12:\n" +
 	"\x06routes\x18\x03 \x01(\v2\".intentledger.v1.GetRoutesResponseR\x06routes\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\rR\x05level\x12#\n" +
-	"\rrestored_from\x18\x05 \x01(\tR\frestoredFrom\"j\n" +
+	"\rrestored_from\x18\x05 \x01(\tR\frestoredFrom\x120\n" +
+	"\x06origin\x18\xaa\x01 \x01(\v2\x17.intentledger.v1.OriginR\x06origin\x129\n" +
+	"\tdeparture\x18\xab\x01 \x01(\v2\x1a.intentledger.v1.DepartureR\tdeparture\"j\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1521,7 +1584,7 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\ttombstone\x18\x03 \x01(\bR\ttombstone\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12!\n" +
 	"\fchecked_from\x18\x05 \x01(\x04R\vcheckedFrom\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"\xac\x02\n" +
+	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"\xe9\x02\n" +
 	"\x10ReadTasksRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1b\n" +
@@ -1530,7 +1593,8 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\x06copied\x18\x05 \x03(\v2\x1b.intentledger.v1.CopiedTaskR\x06copied\x12\x1f\n" +
 	"\vmore_copied\x18\x06 \x01(\bR\n" +
 	"moreCopied\x127\n" +
-	"\aby_time\x18\x8c\x01 \x01(\v2\x1d.intentledger.v1.ChunksWantedR\x06byTime\"Z\n" +
+	"\aby_time\x18\x8c\x01 \x01(\v2\x1d.intentledger.v1.ChunksWantedR\x06byTime\x12;\n" +
+	"\tcontinues\x18\xaa\x01 \x01(\v2\x1c.intentledger.v1.LogPositionR\tcontinues\"Z\n" +
 	"\fChunksWanted\x122\n" +
 	"\x05after\x18\x01 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"r\n" +
@@ -1551,11 +1615,13 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\aby_time\x18\x8c\x01 \x01(\v2\x1a.intentledger.v1.ChunkPageR\x06byTime\x12\x1d\n" +
 	"\arest_us\x18\x8d\x01 \x01(\x04H\x00R\x06restUs\x88\x01\x01B\n" +
 	"\n" +
-	"\b_rest_us\"|\n" +
+	"\b_rest_us\"\x9e\x01\n" +
 	"\x0eReadLogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x122\n" +
-	"\x05after\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\"\x87\x02\n" +
+	"\x05after\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\x12 \n" +
+	"\vfor_standby\x18\xaa\x01 \x01(\bR\n" +
+	"forStandby\"\xdd\x02\n" +
 	"\x0fReadLogResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x120\n" +
 	"\x04last\x18\x02 \x01(\v2\x1c.intentledger.v1.LogPositionR\x04last\x12\x18\n" +
@@ -1565,7 +1631,10 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\fwrites_per_s\x18\x06 \x01(\x04R\n" +
 	"writesPerS\x12\x14\n" +
 	"\x05stamp\x18\a \x01(\x06R\x05stamp\x12\x1b\n" +
-	"\tsame_past\x18\b \x01(\bR\bsamePast\"\x9c\x01\n" +
+	"\tsame_past\x18\b \x01(\bR\bsamePast\x124\n" +
+	"\x06floors\x18\xaa\x01 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x06floors\x12\x1e\n" +
+	"\n" +
+	"sealed_for\x18\xab\x01 \x01(\x04R\tsealedFor\"\x9c\x01\n" +
 	"\x11ReportLossRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x124\n" +
@@ -1645,6 +1714,9 @@ var file_intentledger_v1_backup_proto_goTypes = []any{
 	(*SetProviderRequest)(nil),     // 25: intentledger.v1.SetProviderRequest
 	(*Key)(nil),                    // 26: intentledger.v1.Key
 	(*GetRoutesResponse)(nil),      // 27: intentledger.v1.GetRoutesResponse
+	(*Origin)(nil),                 // 28: intentledger.v1.Origin
+	(*Departure)(nil),              // 29: intentledger.v1.Departure
+	(*RangeFloor)(nil),             // 30: intentledger.v1.RangeFloor
 }
 var file_intentledger_v1_backup_proto_depIdxs = []int32{
 	22, // 0: intentledger.v1.Catalog.retentions:type_name -> intentledger.v1.StoredRetention
@@ -1656,36 +1728,40 @@ var file_intentledger_v1_backup_proto_depIdxs = []int32{
 	26, // 6: intentledger.v1.CatalogKey.key:type_name -> intentledger.v1.Key
 	0,  // 7: intentledger.v1.ReadCatalogResponse.catalog:type_name -> intentledger.v1.Catalog
 	27, // 8: intentledger.v1.ReadCatalogResponse.routes:type_name -> intentledger.v1.GetRoutesResponse
-	6,  // 9: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
-	7,  // 10: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
-	9,  // 11: intentledger.v1.ReadTasksRequest.by_time:type_name -> intentledger.v1.ChunksWanted
-	5,  // 12: intentledger.v1.ChunksWanted.after:type_name -> intentledger.v1.LogPosition
-	6,  // 13: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
-	5,  // 14: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
-	10, // 15: intentledger.v1.ReadTasksResponse.by_time:type_name -> intentledger.v1.ChunkPage
-	5,  // 16: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
-	5,  // 17: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
-	5,  // 18: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
-	0,  // 19: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
-	3,  // 20: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
-	8,  // 21: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
-	12, // 22: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
-	14, // 23: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
-	16, // 24: intentledger.v1.Backup.EndorseSigner:input_type -> intentledger.v1.EndorseSignerRequest
-	18, // 25: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
-	20, // 26: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
-	4,  // 27: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
-	11, // 28: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
-	13, // 29: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
-	15, // 30: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
-	17, // 31: intentledger.v1.Backup.EndorseSigner:output_type -> intentledger.v1.EndorseSignerResponse
-	19, // 32: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
-	21, // 33: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 9: intentledger.v1.ReadCatalogResponse.origin:type_name -> intentledger.v1.Origin
+	29, // 10: intentledger.v1.ReadCatalogResponse.departure:type_name -> intentledger.v1.Departure
+	6,  // 11: intentledger.v1.ReadTasksRequest.from:type_name -> intentledger.v1.HistoryPosition
+	7,  // 12: intentledger.v1.ReadTasksRequest.copied:type_name -> intentledger.v1.CopiedTask
+	9,  // 13: intentledger.v1.ReadTasksRequest.by_time:type_name -> intentledger.v1.ChunksWanted
+	5,  // 14: intentledger.v1.ReadTasksRequest.continues:type_name -> intentledger.v1.LogPosition
+	5,  // 15: intentledger.v1.ChunksWanted.after:type_name -> intentledger.v1.LogPosition
+	6,  // 16: intentledger.v1.ReadTasksResponse.next:type_name -> intentledger.v1.HistoryPosition
+	5,  // 17: intentledger.v1.ReadTasksResponse.stored:type_name -> intentledger.v1.LogPosition
+	10, // 18: intentledger.v1.ReadTasksResponse.by_time:type_name -> intentledger.v1.ChunkPage
+	5,  // 19: intentledger.v1.ReadLogRequest.after:type_name -> intentledger.v1.LogPosition
+	5,  // 20: intentledger.v1.ReadLogResponse.last:type_name -> intentledger.v1.LogPosition
+	30, // 21: intentledger.v1.ReadLogResponse.floors:type_name -> intentledger.v1.RangeFloor
+	5,  // 22: intentledger.v1.ReportLossRequest.copied:type_name -> intentledger.v1.LogPosition
+	0,  // 23: intentledger.v1.RestoreCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
+	3,  // 24: intentledger.v1.Backup.ReadCatalog:input_type -> intentledger.v1.ReadCatalogRequest
+	8,  // 25: intentledger.v1.Backup.ReadTasks:input_type -> intentledger.v1.ReadTasksRequest
+	12, // 26: intentledger.v1.Backup.ReadLog:input_type -> intentledger.v1.ReadLogRequest
+	14, // 27: intentledger.v1.Backup.ReportLoss:input_type -> intentledger.v1.ReportLossRequest
+	16, // 28: intentledger.v1.Backup.EndorseSigner:input_type -> intentledger.v1.EndorseSignerRequest
+	18, // 29: intentledger.v1.Backup.RestoreCatalog:input_type -> intentledger.v1.RestoreCatalogRequest
+	20, // 30: intentledger.v1.Backup.RestoreTasks:input_type -> intentledger.v1.RestoreTasksRequest
+	4,  // 31: intentledger.v1.Backup.ReadCatalog:output_type -> intentledger.v1.ReadCatalogResponse
+	11, // 32: intentledger.v1.Backup.ReadTasks:output_type -> intentledger.v1.ReadTasksResponse
+	13, // 33: intentledger.v1.Backup.ReadLog:output_type -> intentledger.v1.ReadLogResponse
+	15, // 34: intentledger.v1.Backup.ReportLoss:output_type -> intentledger.v1.ReportLossResponse
+	17, // 35: intentledger.v1.Backup.EndorseSigner:output_type -> intentledger.v1.EndorseSignerResponse
+	19, // 36: intentledger.v1.Backup.RestoreCatalog:output_type -> intentledger.v1.RestoreCatalogResponse
+	21, // 37: intentledger.v1.Backup.RestoreTasks:output_type -> intentledger.v1.RestoreTasksResponse
+	31, // [31:38] is the sub-list for method output_type
+	24, // [24:31] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_backup_proto_init() }
@@ -1699,6 +1775,8 @@ func file_intentledger_v1_backup_proto_init() {
 	file_intentledger_v1_retention_proto_init()
 	file_intentledger_v1_rights_proto_init()
 	file_intentledger_v1_stream_proto_init()
+	file_intentledger_v1_switch_proto_init()
+	file_intentledger_v1_backup_proto_msgTypes[1].OneofWrappers = []any{}
 	file_intentledger_v1_backup_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -5358,8 +5358,11 @@ type GetStandingResponse struct {
 	Version        uint64           `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`                                      // Pages with equal versions show one moment.
 	Uncommitted    uint64           `protobuf:"varint,5,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`                              // Claims that hold a slot and were never committed. Their effects may exist too.
 	TotalsByBudget []*Total         `protobuf:"bytes,6,rep,name=totals_by_budget,json=totalsByBudget,proto3" json:"totals_by_budget,omitempty"` // Of this page.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the whole task's effects have moved that are known to exist and were never committed, such as a DUPLICATE that
+	// turned up late, written off or not. The entries add up to these, the pages' totals and the fees. A late refund is negative.
+	UncommittedTotals []*Total `protobuf:"bytes,205,rep,name=uncommitted_totals,json=uncommittedTotals,proto3" json:"uncommitted_totals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStandingResponse) Reset() {
@@ -5430,6 +5433,13 @@ func (x *GetStandingResponse) GetUncommitted() uint64 {
 func (x *GetStandingResponse) GetTotalsByBudget() []*Total {
 	if x != nil {
 		return x.TotalsByBudget
+	}
+	return nil
+}
+
+func (x *GetStandingResponse) GetUncommittedTotals() []*Total {
+	if x != nil {
+		return x.UncommittedTotals
 	}
 	return nil
 }
@@ -6795,14 +6805,15 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x12GetStandingRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x129\n" +
-	"\voverlapping\x18\x03 \x01(\v2\x17.intentledger.v1.IntentR\voverlapping\"\xee\x02\n" +
+	"\voverlapping\x18\x03 \x01(\v2\x17.intentledger.v1.IntentR\voverlapping\"\xb6\x03\n" +
 	"\x13GetStandingResponse\x129\n" +
 	"\aeffects\x18\x01 \x03(\v2\x1f.intentledger.v1.StandingEffectR\aeffects\x12H\n" +
 	"\x06totals\x18\x02 \x03(\v20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n" +
 	"\bnext_seq\x18\x03 \x01(\x04R\anextSeq\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12 \n" +
 	"\vuncommitted\x18\x05 \x01(\x04R\vuncommitted\x12@\n" +
-	"\x10totals_by_budget\x18\x06 \x03(\v2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x1a9\n" +
+	"\x10totals_by_budget\x18\x06 \x03(\v2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x12F\n" +
+	"\x12uncommitted_totals\x18\xcd\x01 \x03(\v2\x16.intentledger.v1.TotalR\x11uncommittedTotals\x1a9\n" +
 	"\vTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb1\x01\n" +
@@ -7241,75 +7252,76 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	75,  // 95: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
 	87,  // 96: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
 	74,  // 97: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	17,  // 98: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	90,  // 99: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
-	80,  // 100: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	11,  // 101: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	17,  // 102: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	12,  // 103: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	81,  // 104: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	17,  // 105: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	13,  // 106: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	17,  // 107: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	17,  // 108: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	15,  // 109: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	17,  // 110: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	91,  // 111: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
-	92,  // 112: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
-	0,   // 113: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
-	21,  // 114: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	23,  // 115: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	26,  // 116: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	28,  // 117: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	31,  // 118: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	33,  // 119: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	47,  // 120: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	35,  // 121: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	52,  // 122: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	54,  // 123: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	56,  // 124: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	58,  // 125: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	61,  // 126: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	38,  // 127: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	40,  // 128: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	42,  // 129: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	64,  // 130: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	67,  // 131: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	69,  // 132: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	93,  // 133: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	72,  // 134: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	76,  // 135: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	78,  // 136: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	82,  // 137: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	22,  // 138: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	24,  // 139: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	27,  // 140: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	30,  // 141: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	32,  // 142: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	51,  // 143: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	48,  // 144: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	45,  // 145: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	53,  // 146: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	55,  // 147: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	57,  // 148: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	60,  // 149: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	62,  // 150: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	39,  // 151: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	41,  // 152: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	43,  // 153: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	66,  // 154: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	68,  // 155: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	70,  // 156: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	94,  // 157: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	73,  // 158: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	77,  // 159: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	79,  // 160: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	83,  // 161: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	138, // [138:162] is the sub-list for method output_type
-	114, // [114:138] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	74,  // 98: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
+	17,  // 99: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	90,  // 100: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
+	80,  // 101: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	11,  // 102: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	17,  // 103: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	12,  // 104: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	81,  // 105: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	17,  // 106: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	13,  // 107: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	17,  // 108: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	17,  // 109: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	15,  // 110: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	17,  // 111: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	91,  // 112: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
+	92,  // 113: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
+	0,   // 114: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
+	21,  // 115: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	23,  // 116: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	26,  // 117: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	28,  // 118: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	31,  // 119: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	33,  // 120: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	47,  // 121: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	35,  // 122: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	52,  // 123: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	54,  // 124: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	56,  // 125: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	58,  // 126: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	61,  // 127: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	38,  // 128: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	40,  // 129: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	42,  // 130: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	64,  // 131: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	67,  // 132: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	69,  // 133: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	93,  // 134: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	72,  // 135: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	76,  // 136: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	78,  // 137: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	82,  // 138: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	22,  // 139: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	24,  // 140: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	27,  // 141: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	30,  // 142: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	32,  // 143: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	51,  // 144: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	48,  // 145: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	45,  // 146: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	53,  // 147: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	55,  // 148: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	57,  // 149: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	60,  // 150: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	62,  // 151: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	39,  // 152: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	41,  // 153: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	43,  // 154: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	66,  // 155: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	68,  // 156: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	70,  // 157: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	94,  // 158: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	73,  // 159: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	77,  // 160: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	79,  // 161: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	83,  // 162: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	139, // [139:163] is the sub-list for method output_type
+	115, // [115:139] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }

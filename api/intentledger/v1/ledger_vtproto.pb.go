@@ -1584,6 +1584,13 @@ func (m *GetStandingResponse) CloneVT() *GetStandingResponse {
 		}
 		r.TotalsByBudget = tmpContainer
 	}
+	if rhs := m.UncommittedTotals; rhs != nil {
+		tmpContainer := make([]*Total, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UncommittedTotals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4272,6 +4279,23 @@ func (this *GetStandingResponse) EqualVT(that *GetStandingResponse) bool {
 	}
 	for i, vx := range this.TotalsByBudget {
 		vy := that.TotalsByBudget[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Total{}
+			}
+			if q == nil {
+				q = &Total{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.UncommittedTotals) != len(that.UncommittedTotals) {
+		return false
+	}
+	for i, vx := range this.UncommittedTotals {
+		vy := that.UncommittedTotals[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Total{}
@@ -9266,6 +9290,20 @@ func (m *GetStandingResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UncommittedTotals) > 0 {
+		for iNdEx := len(m.UncommittedTotals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UncommittedTotals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if len(m.TotalsByBudget) > 0 {
 		for iNdEx := len(m.TotalsByBudget) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.TotalsByBudget[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -11971,6 +12009,12 @@ func (m *GetStandingResponse) SizeVT() (n int) {
 		for _, e := range m.TotalsByBudget {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UncommittedTotals) > 0 {
+		for _, e := range m.UncommittedTotals {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -23859,6 +23903,40 @@ func (m *GetStandingResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TotalsByBudget = append(m.TotalsByBudget, &Total{})
 			if err := m.TotalsByBudget[len(m.TotalsByBudget)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 205:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedTotals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncommittedTotals = append(m.UncommittedTotals, &Total{})
+			if err := m.UncommittedTotals[len(m.UncommittedTotals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -37999,6 +38077,40 @@ func (m *GetStandingResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TotalsByBudget = append(m.TotalsByBudget, &Total{})
 			if err := m.TotalsByBudget[len(m.TotalsByBudget)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 205:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedTotals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncommittedTotals = append(m.UncommittedTotals, &Total{})
+			if err := m.UncommittedTotals[len(m.UncommittedTotals)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -159,12 +159,16 @@ type Terms struct {
 	Currency string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	// Names a follow-up among those of its purpose, such as the id of a return. Whichever step asks again is handed
 	// the first call, or is DIFFERS with another amount. REFUND and ADD need one. If that call has failed, it is granted anew.
-	Key          string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Of           string `protobuf:"bytes,4,opt,name=of,proto3" json:"of,omitempty"`                                          // For a follow-up: the token of any part of its sale. Empty: the sale that stands in the intent's slot.
-	ReleasesRest bool   `protobuf:"varint,5,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"` // With CAPTURE: the provider gives up the rest of the hold.
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Of  string `protobuf:"bytes,4,opt,name=of,proto3" json:"of,omitempty"` // For a follow-up: the token of any part of its sale. Empty: the sale that stands in the intent's slot.
+	// With CAPTURE: the provider gives up the rest of the hold. With ADD and of: the sale gives up what the intent leaves out.
+	ReleasesRest bool `protobuf:"varint,5,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"`
 	// The amount already leaves out earlier refunds. Otherwise the ledger takes them off a CHARGE
 	// that has needs, and off a hold's captures.
-	Net           bool `protobuf:"varint,6,opt,name=net,proto3" json:"net,omitempty"`
+	Net bool `protobuf:"varint,6,opt,name=net,proto3" json:"net,omitempty"`
+	// Only in a Report, where key is the provider's id: the key that a step gave the call, if a restore has forgotten
+	// that. It is empty if the step gave none, and equal to key if no step made the call. A held ledger needs it.
+	StepKey       *string `protobuf:"bytes,195,opt,name=step_key,json=stepKey,proto3,oneof" json:"step_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +243,13 @@ func (x *Terms) GetNet() bool {
 		return x.Net
 	}
 	return false
+}
+
+func (x *Terms) GetStepKey() string {
+	if x != nil && x.StepKey != nil {
+		return *x.StepKey
+	}
+	return ""
 }
 
 // One provider call of a sale, and the sale's totals after it.
@@ -642,14 +653,16 @@ var File_intentledger_v1_money_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1bintentledger/v1/money.proto\x12\x0fintentledger.v1\"\xb0\x01\n" +
+	"\x1bintentledger/v1/money.proto\x12\x0fintentledger.v1\"\xde\x01\n" +
 	"\x05Terms\x122\n" +
 	"\apurpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\apurpose\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x0e\n" +
 	"\x02of\x18\x04 \x01(\tR\x02of\x12#\n" +
 	"\rreleases_rest\x18\x05 \x01(\bR\freleasesRest\x12\x10\n" +
-	"\x03net\x18\x06 \x01(\bR\x03net\"\xb8\x02\n" +
+	"\x03net\x18\x06 \x01(\bR\x03net\x12\x1f\n" +
+	"\bstep_key\x18\xc3\x01 \x01(\tH\x00R\astepKey\x88\x01\x01B\v\n" +
+	"\t_step_key\"\xb8\x02\n" +
 	"\x04Part\x122\n" +
 	"\apurpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\apurpose\x12\x16\n" +
 	"\x06stated\x18\x02 \x01(\bR\x06stated\x12\x16\n" +
@@ -747,6 +760,7 @@ func file_intentledger_v1_money_proto_init() {
 	if File_intentledger_v1_money_proto != nil {
 		return
 	}
+	file_intentledger_v1_money_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

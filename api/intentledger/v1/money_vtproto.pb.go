@@ -31,6 +31,10 @@ func (m *Terms) CloneVT() *Terms {
 	r.Of = m.Of
 	r.ReleasesRest = m.ReleasesRest
 	r.Net = m.Net
+	if rhs := m.StepKey; rhs != nil {
+		tmpVal := *rhs
+		r.StepKey = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -169,6 +173,9 @@ func (this *Terms) EqualVT(that *Terms) bool {
 		return false
 	}
 	if this.Net != that.Net {
+		return false
+	}
+	if p, q := this.StepKey, that.StepKey; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -387,6 +394,15 @@ func (m *Terms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StepKey != nil {
+		i -= len(*m.StepKey)
+		copy(dAtA[i:], *m.StepKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.StepKey)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.Net {
 		i--
@@ -801,6 +817,10 @@ func (m *Terms) SizeVT() (n int) {
 	if m.Net {
 		n += 2
 	}
+	if m.StepKey != nil {
+		l = len(*m.StepKey)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1139,6 +1159,39 @@ func (m *Terms) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Net = bool(v != 0)
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.StepKey = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2324,6 +2377,43 @@ func (m *Terms) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Net = bool(v != 0)
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			s := stringValue
+			m.StepKey = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1715,15 +1715,18 @@ type Closure struct {
 	Note        string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"` // A tombstone has none.
 	RetentionMs uint64                 `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// Nothing is left to cancel, and no claim is unresolved or pending, or has a loose end. A late effect can undo this.
-	Settled       bool   `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	Waiting       uint64 `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`                               // Claims that are unresolved or pending, or have a loose end.
-	Watched       uint64 `protobuf:"varint,8,opt,name=watched,proto3" json:"watched,omitempty"`                               // Claims voided by ABSENT that are still rechecked. They put retention off.
-	EffectsLeft   uint64 `protobuf:"varint,9,opt,name=effects_left,json=effectsLeft,proto3" json:"effects_left,omitempty"`    // Entries of ListEffects that the cancellation has yet to get past.
-	Cancelled     uint64 `protobuf:"varint,10,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                          // Claims compensated since the close.
-	Kept          uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`                                    // Effects that the cancellation got past: their provider will not undo them, or what they need stands.
-	ShrinksAtMs   int64  `protobuf:"varint,12,opt,name=shrinks_at_ms,json=shrinksAtMs,proto3" json:"shrinks_at_ms,omitempty"` // 0 unless the retention period is running.
-	ShrunkAtMs    int64  `protobuf:"varint,13,opt,name=shrunk_at_ms,json=shrunkAtMs,proto3" json:"shrunk_at_ms,omitempty"`    // 0 unless the task is a tombstone.
-	ForPerson     uint64 `protobuf:"varint,14,opt,name=for_person,json=forPerson,proto3" json:"for_person,omitempty"`         // Those of the waiting claims that no chore will free.
+	Settled     bool   `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	Waiting     uint64 `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`                               // Claims that are unresolved or pending, or have a loose end.
+	Watched     uint64 `protobuf:"varint,8,opt,name=watched,proto3" json:"watched,omitempty"`                               // Claims voided by ABSENT that are still rechecked. They put retention off.
+	EffectsLeft uint64 `protobuf:"varint,9,opt,name=effects_left,json=effectsLeft,proto3" json:"effects_left,omitempty"`    // Entries of ListEffects that the cancellation has yet to get past.
+	Cancelled   uint64 `protobuf:"varint,10,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                          // Claims compensated since the close.
+	Kept        uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`                                    // Effects that the cancellation got past: their provider will not undo them, or what they need stands.
+	ShrinksAtMs int64  `protobuf:"varint,12,opt,name=shrinks_at_ms,json=shrinksAtMs,proto3" json:"shrinks_at_ms,omitempty"` // 0 unless the retention period is running.
+	ShrunkAtMs  int64  `protobuf:"varint,13,opt,name=shrunk_at_ms,json=shrunkAtMs,proto3" json:"shrunk_at_ms,omitempty"`    // 0 unless the task is a tombstone.
+	ForPerson   uint64 `protobuf:"varint,14,opt,name=for_person,json=forPerson,proto3" json:"for_person,omitempty"`         // Those of the waiting claims that no chore will free, and the unfound ones.
+	// Those of for_person that a check has missed after 5 s in doubt, where no miss can void them. Checks
+	// go on, and one may yet find the effect. A new leader counts a claim again after its next check.
+	Unfound       uint64 `protobuf:"varint,215,opt,name=unfound,proto3" json:"unfound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1852,6 +1855,13 @@ func (x *Closure) GetShrunkAtMs() int64 {
 func (x *Closure) GetForPerson() uint64 {
 	if x != nil {
 		return x.ForPerson
+	}
+	return 0
+}
+
+func (x *Closure) GetUnfound() uint64 {
+	if x != nil {
+		return x.Unfound
 	}
 	return 0
 }
@@ -2382,7 +2392,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x11shorten_retention\x18\x05 \x01(\bR\x10shortenRetention\x12)\n" +
 	"\x10release_accounts\x18n \x01(\bR\x0freleaseAccounts\"G\n" +
 	"\x11CloseTaskResponse\x122\n" +
-	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\x98\x03\n" +
+	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\xb3\x03\n" +
 	"\aClosure\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\x12 \n" +
 	"\fclosed_at_ms\x18\x02 \x01(\x03R\n" +
@@ -2401,7 +2411,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\fshrunk_at_ms\x18\r \x01(\x03R\n" +
 	"shrunkAtMs\x12\x1d\n" +
 	"\n" +
-	"for_person\x18\x0e \x01(\x04R\tforPerson\"\xde\x06\n" +
+	"for_person\x18\x0e \x01(\x04R\tforPerson\x12\x19\n" +
+	"\aunfound\x18\xd7\x01 \x01(\x04R\aunfound\"\xde\x06\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +

@@ -496,6 +496,7 @@ func (m *Closure) CloneVT() *Closure {
 	r.ShrinksAtMs = m.ShrinksAtMs
 	r.ShrunkAtMs = m.ShrunkAtMs
 	r.ForPerson = m.ForPerson
+	r.Unfound = m.Unfound
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1352,6 +1353,9 @@ func (this *Closure) EqualVT(that *Closure) bool {
 		return false
 	}
 	if this.ForPerson != that.ForPerson {
+		return false
+	}
+	if this.Unfound != that.Unfound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2899,6 +2903,13 @@ func (m *Closure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unfound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unfound))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.ForPerson != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForPerson))
 		i--
@@ -3981,6 +3992,9 @@ func (m *Closure) SizeVT() (n int) {
 	}
 	if m.ForPerson != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForPerson))
+	}
+	if m.Unfound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unfound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7800,6 +7814,25 @@ func (m *Closure) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForPerson |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfound", wireType)
+			}
+			m.Unfound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unfound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12739,6 +12772,25 @@ func (m *Closure) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForPerson |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfound", wireType)
+			}
+			m.Unfound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unfound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -298,11 +298,13 @@ func (x *ListSpendingRequest) GetCursor() string {
 
 // The pages together count once each entry of the period that was acknowledged before the first.
 type ListSpendingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Totals        []*Spending            `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`   // Of this page.
-	Entries       []*FeedEvent           `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"` // With with_entries.
-	NextCursor    string                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	Unreached     []uint32               `protobuf:"varint,4,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Totals     []*Spending            `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`   // Of this page.
+	Entries    []*FeedEvent           `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"` // With with_entries.
+	NextCursor string                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Unreached  []uint32               `protobuf:"varint,4,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	// Erased tasks that may have had entries in the period, which are not counted. There are none if the feed has kept the period.
+	ErasedTasks   uint64 `protobuf:"varint,190,opt,name=erased_tasks,json=erasedTasks,proto3" json:"erased_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *ListSpendingResponse) GetUnreached() []uint32 {
 		return x.Unreached
 	}
 	return nil
+}
+
+func (x *ListSpendingResponse) GetErasedTasks() uint64 {
+	if x != nil {
+		return x.ErasedTasks
+	}
+	return 0
 }
 
 type Spending struct {
@@ -479,13 +488,14 @@ const file_intentledger_v1_search_proto_rawDesc = "" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n" +
 	"\fwith_entries\x18\x04 \x01(\bR\vwithEntries\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\xbe\x01\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\xe2\x01\n" +
 	"\x14ListSpendingResponse\x121\n" +
 	"\x06totals\x18\x01 \x03(\v2\x19.intentledger.v1.SpendingR\x06totals\x124\n" +
 	"\aentries\x18\x02 \x03(\v2\x1a.intentledger.v1.FeedEventR\aentries\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
 	"nextCursor\x12\x1c\n" +
-	"\tunreached\x18\x04 \x03(\rR\tunreached\"\xd3\x01\n" +
+	"\tunreached\x18\x04 \x03(\rR\tunreached\x12\"\n" +
+	"\ferased_tasks\x18\xbe\x01 \x01(\x04R\verasedTasks\"\xd3\x01\n" +
 	"\bSpending\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x12\n" +

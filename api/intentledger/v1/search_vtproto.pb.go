@@ -127,6 +127,7 @@ func (m *ListSpendingResponse) CloneVT() *ListSpendingResponse {
 	}
 	r := new(ListSpendingResponse)
 	r.NextCursor = m.NextCursor
+	r.ErasedTasks = m.ErasedTasks
 	if rhs := m.Totals; rhs != nil {
 		tmpContainer := make([]*Spending, len(rhs))
 		for k, v := range rhs {
@@ -364,6 +365,9 @@ func (this *ListSpendingResponse) EqualVT(that *ListSpendingResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ErasedTasks != that.ErasedTasks {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -704,6 +708,13 @@ func (m *ListSpendingResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErasedTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedTasks))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Unreached) > 0 {
 		var pksize2 int
 		for _, num := range m.Unreached {
@@ -953,6 +964,9 @@ func (m *ListSpendingResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ErasedTasks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedTasks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1798,6 +1812,25 @@ func (m *ListSpendingResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedTasks", wireType)
+			}
+			m.ErasedTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2862,6 +2895,25 @@ func (m *ListSpendingResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedTasks", wireType)
+			}
+			m.ErasedTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

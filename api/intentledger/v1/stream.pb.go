@@ -1198,9 +1198,12 @@ type GetRoutesResponse struct {
 	Routes  []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"` // By first_hash, ascending from 0.
 	Cluster string                 `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The node has many clients, so a new one may be one of a rush. It should put off whatever can wait.
-	Crowded       bool   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`        // 0 from a node that does not heed known_version.
-	Generation    uint64 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"` // Rises with each recovery from lost or old disks. It comes even if the routes are left out.
+	Crowded    bool   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Version    uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`        // 0 from a node that does not heed known_version.
+	Generation uint64 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"` // Rises with each recovery from lost or old disks. It comes even if the routes are left out.
+	// The ledger has moved for good, and this answer has no routes. A client goes on with these addresses as its seeds.
+	MovedTo       *Successor `protobuf:"bytes,170,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	Predecessors  []string   `protobuf:"bytes,171,rep,name=predecessors,proto3" json:"predecessors,omitempty"` // The clusters that had this ledger before. A client of one of them goes on here.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1278,20 @@ func (x *GetRoutesResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *GetRoutesResponse) GetMovedTo() *Successor {
+	if x != nil {
+		return x.MovedTo
+	}
+	return nil
+}
+
+func (x *GetRoutesResponse) GetPredecessors() []string {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
 }
 
 type Member struct {
@@ -1459,7 +1476,7 @@ var File_intentledger_v1_stream_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"\x95\x01\n" +
+	"\x1cintentledger/v1/stream.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\x1a\x1cintentledger/v1/switch.proto\"\x95\x01\n" +
 	"\x0fExchangeRequest\x12%\n" +
 	"\x03ops\x18\x01 \x03(\v2\x13.intentledger.v1.OpR\x03ops\x12\x18\n" +
 	"\aabandon\x18\x02 \x03(\x04R\aabandon\x12!\n" +
@@ -1545,7 +1562,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18P \x01(\x04R\n" +
-	"generation\"\xe4\x01\n" +
+	"generation\"\xc1\x02\n" +
 	"\x11GetRoutesResponse\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12.\n" +
 	"\x06routes\x18\x02 \x03(\v2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n" +
@@ -1554,7 +1571,9 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"generation\x18P \x01(\x04R\n" +
-	"generation\"\xd0\x01\n" +
+	"generation\x126\n" +
+	"\bmoved_to\x18\xaa\x01 \x01(\v2\x1a.intentledger.v1.SuccessorR\amovedTo\x12#\n" +
+	"\fpredecessors\x18\xab\x01 \x03(\tR\fpredecessors\"\xd0\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1647,6 +1666,7 @@ var file_intentledger_v1_stream_proto_goTypes = []any{
 	(*EndTurnCallResponse)(nil), // 55: intentledger.v1.EndTurnCallResponse
 	(*PauseTurnResponse)(nil),   // 56: intentledger.v1.PauseTurnResponse
 	(*Refusal)(nil),             // 57: intentledger.v1.Refusal
+	(*Successor)(nil),           // 58: intentledger.v1.Successor
 }
 var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	2,  // 0: intentledger.v1.ExchangeRequest.ops:type_name -> intentledger.v1.Op
@@ -1703,15 +1723,16 @@ var file_intentledger_v1_stream_proto_depIdxs = []int32{
 	57, // 51: intentledger.v1.Error.refusal:type_name -> intentledger.v1.Refusal
 	7,  // 52: intentledger.v1.GetRoutesResponse.members:type_name -> intentledger.v1.Member
 	8,  // 53: intentledger.v1.GetRoutesResponse.routes:type_name -> intentledger.v1.Route
-	0,  // 54: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
-	5,  // 55: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
-	1,  // 56: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
-	6,  // 57: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
-	56, // [56:58] is the sub-list for method output_type
-	54, // [54:56] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	58, // 54: intentledger.v1.GetRoutesResponse.moved_to:type_name -> intentledger.v1.Successor
+	0,  // 55: intentledger.v1.Stream.Exchange:input_type -> intentledger.v1.ExchangeRequest
+	5,  // 56: intentledger.v1.Stream.GetRoutes:input_type -> intentledger.v1.GetRoutesRequest
+	1,  // 57: intentledger.v1.Stream.Exchange:output_type -> intentledger.v1.ExchangeResponse
+	6,  // 58: intentledger.v1.Stream.GetRoutes:output_type -> intentledger.v1.GetRoutesResponse
+	57, // [57:59] is the sub-list for method output_type
+	55, // [55:57] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_stream_proto_init() }
@@ -1721,6 +1742,7 @@ func file_intentledger_v1_stream_proto_init() {
 	}
 	file_intentledger_v1_ledger_proto_init()
 	file_intentledger_v1_money_proto_init()
+	file_intentledger_v1_switch_proto_init()
 	file_intentledger_v1_stream_proto_msgTypes[2].OneofWrappers = []any{
 		(*Op_Begin)(nil),
 		(*Op_Renew)(nil),

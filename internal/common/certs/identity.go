@@ -30,6 +30,7 @@ type identity struct {
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
 	revoked     revocations
+	lists       string // that name those, in PEM
 }
 
 // parseIdentity checks that a node with these files would be accepted by one that trusts the
@@ -61,7 +62,10 @@ func parseIdentity(source files, hosts []string) (*identity, error) {
 		return nil, fmt.Errorf("%s, for calling other nodes: %w", nodeCertFile, err)
 	}
 	chain := chains[0]
-	return &identity{source: source, pair: pair, issuer: chain[len(chain)-1], authorities: authorities, pool: pool, revoked: revoked}, nil
+	return &identity{
+		source: source, pair: pair, issuer: chain[len(chain)-1], authorities: authorities, pool: pool,
+		revoked: revoked, lists: joinLists("", source.cert),
+	}, nil
 }
 
 // parseAuthorities is stricter than x509.CertPool, which skips what it cannot read. A file that

@@ -22,6 +22,7 @@ type Node struct {
 	FirstKey apikey.Hash // Read once. Watch does not change it.
 
 	dir     string
+	dataDir string // See Recall.
 	hosts   []string
 	inUse   atomic.Pointer[identity]
 	refused atomic.Bool
@@ -83,6 +84,7 @@ func (n *Node) Refused() bool { return n.refused.Load() }
 // because notifications miss folders that are swapped by a symbolic link, as Kubernetes does.
 func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 	w := watcher{node: n, log: log}
+	w.remember()
 	for {
 		select {
 		case <-ctx.Done():
@@ -99,6 +101,8 @@ type watcher struct {
 	log    *slog.Logger
 	last   files
 	warned bool // About last.
+
+	remembered string // The lists of revocations that it last wrote.
 }
 
 func (w *watcher) poll() {
@@ -117,6 +121,7 @@ func (w *watcher) poll() {
 		w.warned = true
 	}
 	w.node.refused.Store(err != nil)
+	w.remember()
 }
 
 func (w *watcher) takeUp(source files) error {
@@ -129,9 +134,7 @@ func (w *watcher) takeUp(source files) error {
 	if !old.trusts(next) || !next.trusts(old) {
 		return errNewAuthority
 	}
-	listed := len(next.revoked)
-	next.revoked = append(next.revoked, old.revoked...) // An old folder that is copied in by mistake lets no thief back.
-	w.node.inUse.Store(next)
-	w.log.Info("reloaded the certificates", "expires", next.pair.Leaf.NotAfter, "authorities", len(next.authorities), "revoked", listed)
+	w.node.inUse.Store(next.alsoRevoking(old.lists, old.revoked)) // An old folder that is copied in by mistake lets no thief back.
+	w.log.Info("reloaded the certificates", "expires", next.pair.Leaf.NotAfter, "authorities", len(next.authorities), "revoked", len(next.revoked))
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestARunningNodeForgetsNoRevocation(t *testing.T) {
@@ -38,5 +39,29 @@ func TestARunningNodeForgetsNoRevocation(t *testing.T) {
 	}
 	if w.put(before); admitted() {
 		t.Error("an old folder has let it back in")
+	}
+}
+
+func TestARestartForgetsNoRevocationWhileTheAuthorityIsReplaced(t *testing.T) {
+	w, data := watch(t), t.TempDir()
+	check(t, w.node.Recall(data))
+	dir, err := w.authority.IssueNode("b.invalid")
+	check(t, err)
+	stolen, err := readCertificate(filepath.Join(dir, nodeCertFile))
+	check(t, err)
+	check(t, w.authority.Revoke("b.invalid"))
+	w.poll()
+	w.poll()
+	next := issued(t, newAuthority(t), testHost, time.Hour)
+	w.put(files{w.node.inUse.Load().source.ca + "\n" + next.ca, next.cert, next.key})
+
+	for folder, wantAdmitted := range map[string]bool{data: false, t.TempDir(): true} {
+		restarted, err := LoadNode(w.node.dir, testHost)
+		check(t, err)
+		check(t, restarted.Recall(folder))
+		err = restarted.PeerTLS().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{stolen}})
+		if (err == nil) != wantAdmitted {
+			t.Errorf("on its own data folder: %v; the thief meets: %v", folder == data, err)
+		}
 	}
 }

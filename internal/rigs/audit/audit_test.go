@@ -454,7 +454,7 @@ func TestOneStaleReadInAHugeTask(t *testing.T) {
 	s.read(s.list...)
 	s.read(s.list[:len(s.list)-1]...)
 	s.Close(0, s.final())
-	if result := s.Result(); result.Violations != [...]int64{audit.NonlinearizableReads: 1, audit.WrongAccounts: 0} {
+	if result := s.Result(); result.Violations != [...]int64{audit.NonlinearizableReads: 1, audit.WrongErasures: 0} {
 		t.Error(result.Violations, result.Examples)
 	}
 }

@@ -7,30 +7,52 @@ import (
 	"time"
 )
 
-// Item is a kind of violation. workloads/FORMAT.md defines them.
+// Item is a kind of violation.
 type Item int
 
-// The items.
+// The items, each with what it counts.
 const (
+	// Effects made while another stood on the same name or night. A swap may stand beside its base, but not at the end. money_lost
+	// sums their amounts.
 	Duplicates Item = iota
+	// Effects standing at the end that are not committed, were said to be cancelled, or are a token's second; unless they belong
+	// to a parked step.
 	Strays
+	// Commits that are not listed at the end, were never made, were cancelled unasked or before their swap was final, or have
+	// failed and are still listed; and epochs granted as if an acknowledged Begin or Finish had not happened.
 	Lost
+	// Effects that took the standing amounts above the budget.
 	Overspend
+	// Commits, and other writes, accepted from an attempt that some client already knew to be superseded.
 	FencedCommitsAccepted
+	// Reads that are not prefixes of one another, and entries that no order of requests and reads can explain or that differ from
+	// the provider's record. A write of unknown outcome may land at any later time, or never.
 	NonlinearizableReads
+	// Steps neither finished nor parked behind a claim that the ledger lists in doubt at a lookup or opaque provider.
 	UnfinishedSteps
+	// Paid trips whose standing charges differ from their standing bookings less their refund, or that still have money held, by
+	// the providers' books alone. A trip with a parked step, or a claim listed as duplicate, unfounded or disputed, counts in
+	// listed_trips instead.
 	WrongMoney
+	// A provider whose own books differ from the sum of a task's entries, in what is paid or held.
 	WrongEntries
+	// Bookings that took a shared card above its limit, by the providers' books. A late effect counts too.
 	OverLimit
+	// Bookings that were made while another trip had that traveller's name or night, by the same books.
 	SharedOverlaps
+	// Cards, and the first slots of up to 2,000 trips, that differ in the ledger from the providers' books at the end. If a step
+	// is parked, the ledger may have more.
 	WrongAccounts
+	// With --erase, which sets a retention period after the final reads: idle tasks that stay, others that shrink, and tombstones
+	// that have wrong totals or let a step begin.
+	WrongErasures
 	items
 )
 
 func (i Item) String() string {
 	return [items]string{
 		"duplicates", "strays", "lost", "overspend", "fenced_commits_accepted", "nonlinearizable_reads", "unfinished_steps", "wrong_money", "wrong_entries",
-		"over_limit", "shared_overlaps", "wrong_accounts",
+		"over_limit", "shared_overlaps", "wrong_accounts", "wrong_erasures",
 	}[i]
 }
 

@@ -12,7 +12,25 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// Each test here stages a bug that another Raft system shipped. docs/simulator.md numbers them.
+// Each test here stages a bug that another Raft system shipped. Their numbers are:
+//
+//	01  Acknowledged before it was synced
+//	02  A lease treated as exclusion
+//	03  An unknown outcome retried into a duplicate
+//	04  A new leader reads before it has committed
+//	05  A stale read after a pause
+//	06  The applied index saved apart from the state
+//	07  Damage on a minority spreads
+//	08  A stalled leader expires every lease
+//	09  A leader with a hung disk keeps its place
+//	10  Membership changes in a partition; removed or wiped replicas vote
+//	11  Recovery feeds overload: a rack is lost with 5,000 orphans
+//	12  Partial partitions cause endless elections
+//	13  Data lost as it moves between groups. No test: a task never changes its partition.
+//	14  A reply reaches the wrong caller
+//	15  Uncommitted entries reach the state machine
+//	16  A snapshot and the log disagree after a crash
+//	17  Idle groups wake wrongly. No test: groups never sleep.
 
 func TestAnchor01PowerIsCutJustAfterAnAcknowledgement(t *testing.T) {
 	play(t, set(3, 3, 1), func(s scene) {

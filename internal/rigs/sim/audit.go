@@ -24,6 +24,7 @@ func (a *actor) audit() {
 	a.demand(healWithin, a.unfinishedWork)
 	// A late call is looked for each time that the age of its voided claim doubles.
 	a.demand(healWithin+a.now, a.unsettledClaim)
+	a.auditRetention()
 	for _, t := range a.trips {
 		a.auditTrip(t)
 		a.auditClosure(t)

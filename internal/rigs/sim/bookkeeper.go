@@ -41,6 +41,7 @@ func (a *actor) askFeed() *wire.FeedPage {
 
 func (w *world) takePage(page *wire.FeedPage) {
 	b := w.books
+	held := len(w.model.holds) > 0 || w.pair != nil && w.pair.heldSince(b.cursor)
 	b.cursor = page.Cursor
 	for _, e := range decode[wire.FeedBatch](page.Batch).Events {
 		switch e.Kind {
@@ -48,7 +49,7 @@ func (w *world) takePage(page *wire.FeedPage) {
 			b.entries, b.claims, b.erased = map[string]map[uint64]*v1.FeedEvent{}, map[string]*v1.FeedEvent{}, map[string]bool{}
 			b.replays = append(b.replays, e.Reason)
 			w.count("feed: " + e.Reason.String())
-			if e.Reason == v1.ReplayReason_REPLAY_REASON_EXPIRED && b.keep > time.Hour && !w.restoring || e.Reason == v1.ReplayReason_REPLAY_REASON_RESTORED && !w.restoring && len(w.model.holds) == 0 {
+			if e.Reason == v1.ReplayReason_REPLAY_REASON_EXPIRED && b.keep > time.Hour && !w.restoring || e.Reason == v1.ReplayReason_REPLAY_REASON_RESTORED && !w.restoring && !held {
 				w.fail(checkFeed, "a replay begins with no cause: %v", e)
 			}
 		case v1.FeedKind_FEED_KIND_ERASED:

@@ -12,7 +12,9 @@ import (
 // firstSeedWithBills leaves the runs of lower seeds as they were.
 const firstSeedWithBills = 20_000
 
-func hasBills(seed uint64) bool { return seed >= firstSeedWithBills && seed%2 == 1 }
+func hasBills(seed uint64) bool {
+	return seed >= firstSeedWithBills && seed%2 == 1 && !hasRetention(seed)
+}
 
 type bill struct {
 	task       string

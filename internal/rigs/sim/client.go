@@ -132,7 +132,7 @@ func (a *actor) insist(command *wire.Command) *wire.Reply {
 	for tries := 0; ; tries++ {
 		// Some give up early, and some outlast the node's own search for a leader.
 		timeout := wait + pick(a.dice, patience/4, patience, patience, 4*patience)
-		if reply := a.try(a.anyServer(), command, timeout); definite(reply) {
+		if reply := a.try(a.serverFor(command), command, timeout); definite(reply) {
 			return reply
 		}
 		a.count("client: outcome unknown")
@@ -143,7 +143,15 @@ func (a *actor) insist(command *wire.Command) *wire.Reply {
 	}
 }
 
+// anyServer is a machine of the cluster that has the ledger.
 func (w *world) anyServer() *machine {
+	if w.pair != nil && w.pair.moved {
+		return w.pair.second.ownServer()
+	}
+	return w.ownServer()
+}
+
+func (w *world) ownServer() *machine {
 	for {
 		if m := pick(w.dice, w.machines...); !m.dark || !w.wary {
 			return m

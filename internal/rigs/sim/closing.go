@@ -85,6 +85,7 @@ func (p *promises) heardClosure(task string, wanted bool, c *v1.Closure) {
 		p.fail(checkClosing, "%s was closed, and is open again", task)
 	case c == nil:
 		return
+	case p.period > 0 && c.RetentionMs == closeByPeriod.RetentionMs && c.ShrunkAtMs != 0: // The model has judged that.
 	case !slices.ContainsFunc(t.asked, askedFor(c)):
 		p.fail(checkClosing, "%s has a closure that nobody asked for: %v", task, c)
 	case first == nil:
@@ -104,7 +105,7 @@ func (p *promises) meetingClosure(op *v1.Op) func(*v1.Result) bool {
 		// Only a tombstone refuses reads.
 		explains := func(r *v1.CloseTaskRequest) bool { return begins || r.RetentionMs > 0 }
 		refused := refusedAsClosed(result)
-		if refused && !slices.ContainsFunc(t.asked, explains) || known && begins && !refused {
+		if refused && !slices.ContainsFunc(t.asked, explains) && (p.period == 0 || !p.model.task(op.Task()).Shrunk()) || known && begins && !refused {
 			p.fail(checkClosing, "%v\nis answered %v, after %d requests to close, of which one was known to have landed: %v", op, result, len(t.asked), known)
 		}
 		t.known = t.known || refused

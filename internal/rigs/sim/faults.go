@@ -13,10 +13,13 @@ import (
 const maxDrift = 1.2
 
 const (
-	clockJump     = "a wall clock jumps"
-	oneWrongClock = "one clock is 30 hours wrong"
-	nodeJoins     = "a node joins"
-	nodeIsDrained = "a node is drained"
+	clockJump       = "a wall clock jumps"
+	oneWrongClock   = "one clock is 30 hours wrong"
+	clockDrifts     = "a clock drifts"
+	needlessVouch   = "an operator vouches for an intact disk"
+	vouchForRecount = "an operator vouches, so accounts are recounted"
+	nodeJoins       = "a node joins"
+	nodeIsDrained   = "a node is drained"
 )
 
 type fault struct {
@@ -62,7 +65,7 @@ var allFaults = []fault{
 		a.severalWrong = true
 		m.wallMs += (pick(a.dice, time.Second, time.Hour, 1000*time.Hour) * pick[time.Duration](a.dice, -1, 1)).Milliseconds()
 	}},
-	{"a clock drifts", func(a *actor, m *machine) {
+	{clockDrifts, func(a *actor, m *machine) {
 		a.drifts, m.rate = true, pick(a.dice, 1/maxDrift, 0.97, 1.03, maxDrift)
 	}},
 
@@ -99,7 +102,7 @@ var allFaults = []fault{
 
 	{nodeJoins, (*actor).addNode},
 	drain,
-	{"an operator vouches for an intact disk", (*actor).vouchNeedlessly},
+	{needlessVouch, (*actor).vouchNeedlessly},
 }
 
 func storm(clients bool, worst weather) func(*actor, *machine) {

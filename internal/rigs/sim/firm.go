@@ -79,6 +79,9 @@ func (w *world) startClients() {
 		w.employ("bookkeeper", (*actor).keepBooks)
 		w.employ("help desk", (*actor).switchIndex)
 	}
+	if hasRetention(w.result.Seed) {
+		w.employ("archivist", (*actor).startRetention)
+	}
 	w.spawn("reader", (*actor).read)
 	if w.closes {
 		w.spawn("reviewer", (*actor).review)
@@ -162,7 +165,7 @@ func (a *actor) setUpTrip() *trip {
 		// Only one, because a map of several is encoded in a random order.
 		request.Budgets = map[string]int64{budgetName: pick[int64](a.dice, 100, 200, 1000)}
 	}
-	if result := a.do(request); result.GetError() != nil {
+	if result := a.do(request); result.GetError() != nil && !refusedAsClosed(result) { // The promises judge that one.
 		a.fail(checkLinearizable, "a new task's settings are refused: %v", result)
 	}
 	t := a.newTrip(task)

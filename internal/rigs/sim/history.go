@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -80,7 +82,7 @@ func (h *history) published(p *process, d *wire.Directory) {
 	}
 	defer h.judgeLevel(p, d)
 	if h.cluster == "" {
-		h.cluster, h.model.env.Cluster = d.Cluster, d.Cluster
+		h.cluster, h.model.env.Cluster = d.Cluster, cmp.Or(h.model.env.Cluster, d.Cluster)
 		for id, first := range d.Placements {
 			h.group(uint32(id)).configs = []*wire.Config{{Voters: first.Target}}
 		}
@@ -90,6 +92,9 @@ func (h *history) published(p *process, d *wire.Directory) {
 	case known == nil:
 		if h.directories[d.Version] = d.CloneVT(); h.dir == nil || d.Version > h.dir.Version {
 			h.dir = p.dir
+		}
+		if d.Departure.GetState() == standby.Moved {
+			h.pair.moved = true
 		}
 	case !known.EqualVT(d):
 		h.fail(checkAgreement, "version %d of the directory is\n%v\nat %v, and elsewhere\n%v", d.Version, d, p, known)
@@ -274,14 +279,21 @@ func (h *history) commitFacts(p *process, v *view, e *pb.Entry) {
 	asked := g.judged[term][0]
 	g.judged[term] = g.judged[term][1:]
 	h.tracef(p, "group %d commits entry %d of term %d: %v", v.Group(), e.GetIndex(), term, asked.commands)
-	h.model.apply(g.leaderships[term], v.Group(), &entry, asked)
+	if h.pair != nil {
+		h.judgeSwitch(v, &entry, asked.commands)
+	}
+	h.model.judgedAt = asked.at
+	if entry.Record != nil {
+		h.model.applyHold(h, v.Group(), decode[wire.Hold](entry.Record), asked.unixMs)
+	}
+	h.model.apply(g.leaderships[term], asked)
 }
 
 // compare holds a replica that has applied the whole history to the model.
 func (h *history) compare(p *process, v *view) {
 	v.compared = true
 	machine, ok := v.Machine().(*partition.Partition)
-	if !ok {
+	if !ok || !h.hasLedger(v.Group()) {
 		return // the directory is compared whenever it is published
 	}
 	h.count("check: replica's state compared")

@@ -40,7 +40,7 @@ func (m *model) expectRenewal(r *v1.RenewRequest) func(*process, *wire.Reply) {
 			case response == nil || held == nil || slices.ContainsFunc(response.Unreached, a.EqualVT):
 			case slices.ContainsFunc(response.Fenced, a.EqualVT):
 				m.fail(checkLease, "%v calls %v fenced, but it is live", p, a)
-			case m.history.group(m.history.dir.Partition(a.Task)).rivalAt < arrived:
+			case p.w.history.group(p.w.history.dir.Partition(a.Task)).rivalAt < arrived:
 				// The word of a deposed leader is only a hint.
 				held.renewedAt = max(held.renewedAt, arrived)
 			}
@@ -56,7 +56,7 @@ func (m *model) judgeExpiry(by leadership, a *v1.Attempt) {
 		return
 	}
 	m.count("check: expiry justified")
-	loop := by.leader.loops[by.leader.node.LoopOf(m.history.dir.Partition(a.Task))]
+	loop := by.leader.loops[by.leader.node.LoopOf(by.leader.w.history.dir.Partition(a.Task))]
 	if waited := loop.awake(max(held.renewedAt, by.since)); float64(waited)*m.fastestClock() < float64(held.length) {
 		m.fail(checkLease, "%v expired %v after %v of its lease of %v. It was renewed at %v, and that leader elected at %v",
 			by.leader, a, waited, held.length, held.renewedAt, by.since)

@@ -64,10 +64,14 @@ type machine struct {
 }
 
 func (m *machine) String() string {
-	if m.isDouble {
-		return "old " + m.member.Name
+	name := m.member.Name
+	if len(m.w.predecessors) > 0 {
+		name = "standby " + name
 	}
-	return m.member.Name
+	if m.isDouble {
+		return "old " + name
+	}
+	return name
 }
 
 // addMachine starts a node on an empty disk.

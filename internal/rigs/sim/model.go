@@ -10,7 +10,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	calls "intentledger/internal/server/call"
-	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
@@ -25,7 +24,7 @@ type model struct {
 	order  []*modelTask
 	leases map[attemptKey]*lease // of live attempts
 	claims map[string]*claimLife // by token
-	holds  map[uint32]*wire.Hold
+	holds  map[*groupHistory]*wire.Hold
 	// judgedAt is when the leader made the entry that is being applied. An outage can come between that and its commit.
 	judgedAt time.Duration
 }
@@ -34,8 +33,10 @@ type modelTask struct {
 	*ledger.Task
 	open []*window
 	// What a tombstone last held.
-	lastEffects *v1.ListEffectsResponse
-	lastState   *v1.GetTaskResponse
+	lastEffects  *v1.ListEffectsResponse
+	lastState    *v1.GetTaskResponse
+	lastAttempts uint64
+	changedAt    time.Duration // When its last change was judged.
 }
 
 // window collects the answers that an open call may be given.
@@ -62,7 +63,7 @@ type claimLife struct {
 }
 
 func newModel(w *world) *model {
-	m := &model{world: w, tasks: map[string]*modelTask{}, leases: map[attemptKey]*lease{}, claims: map[string]*claimLife{}, holds: map[uint32]*wire.Hold{}}
+	m := &model{world: w, tasks: map[string]*modelTask{}, leases: map[attemptKey]*lease{}, claims: map[string]*claimLife{}, holds: map[*groupHistory]*wire.Hold{}}
 	m.env.Observer = m
 	return m
 }
@@ -78,11 +79,7 @@ func (m *model) task(name string) *modelTask {
 }
 
 // apply judges again, by the rules of its leader's release, the commands that made a committed entry.
-func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked judgedEntry) {
-	m.judgedAt = asked.at
-	if entry.Record != nil {
-		m.applyHold(group, decode[wire.Hold](entry.Record), asked.unixMs)
-	}
+func (m *model) apply(by leadership, asked judgedEntry) {
 	for _, judged := range asked.commands {
 		c := judged.command
 		if c.GetReview().GetSetAccount() != nil {
@@ -97,26 +94,36 @@ func (m *model) apply(by leadership, group uint32, entry *facts.Entry, asked jud
 		}
 		t := m.task(name)
 		if c.GetReview().GetUpkeep() != "" && !t.Shrunk() {
-			t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: name, Limit: ledger.MaxListLimit})).GetListEffects()
-			t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: name})).GetGetTask()
+			t.noteLast()
 		}
 		m.env.Level, m.env.Floor, m.env.Held, m.env.MayLinger = judged.level, judged.floor, judged.held, judged.mayLinger
 		m.env.CannotCancel = func(_, provider string) bool { return slices.Contains(judged.cannotCancel, provider) }
 		m.env.NeedsToken = func(_, _ string) bool { return judged.needsToken }
 		m.env.Accounts.Answer = judged.accounts
+		byPeriod := c.GetReview().GetIdle() != nil && t.Describe().Closure.GetRetentionMs() == 0
 		outcome := judged.release.apply(t.Task, c, asked.unixMs)
 		for _, w := range t.open {
 			if w.read == nil && w.matches(c) {
 				w.answers = append(w.answers, t.written(c, outcome))
 			}
 		}
+		if byPeriod && t.Shrunk() {
+			m.judgeIdleClose(t)
+		}
 		if outcome.Changed {
+			t.changedAt = m.judgedAt
 			t.noteChange()
 		}
 		if outcome.Changed && m.hostel != nil {
 			m.hostel.judgeChange(t)
 		}
 	}
+}
+
+func (t *modelTask) noteLast() {
+	t.lastAttempts = t.Describe().LiveAttempts
+	t.lastEffects = t.Read(wire.OpOf(&v1.ListEffectsRequest{Task: t.Key().Name, Limit: ledger.MaxListLimit})).GetListEffects()
+	t.lastState = t.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.Key().Name})).GetGetTask()
 }
 
 // noteChange lets the reads that are open see the task as it is now.
@@ -128,15 +135,18 @@ func (t *modelTask) noteChange() {
 	}
 }
 
-func (m *model) applyHold(group uint32, hold *wire.Hold, unixMs int64) {
-	begins := hold.Floor != m.holds[group].GetFloor()
-	m.holds[group] = hold
+func (m *model) applyHold(h *history, group uint32, hold *wire.Hold, unixMs int64) {
+	if hold.Floor == 0 { // It has only a seal, or a standby's progress.
+		return
+	}
+	begins := hold.Floor != m.holds[h.group(group)].GetFloor()
+	m.holds[h.group(group)] = hold
 	if !begins {
 		return
 	}
 	m.count("hold: begun")
 	for _, t := range m.order {
-		if m.history.dir.Partition(t.Key().Name) == group {
+		if h.dir.Partition(t.Key().Name) == group && h.hasLedger(group) {
 			t.Fence(unixMs)
 			t.noteChange()
 		}
@@ -235,8 +245,16 @@ func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
 		result = result.CloneVT()
 		result.GetGetStanding().Version = w.firstNameOf(result.GetGetStanding().Version)
 	}
+	review := got.Review
+	if closure := review.GetTask().GetClosure(); closure.GetUnfound() > 0 { // That is the leader's word on checks, which are not logged.
+		if closure.ForPerson > closure.Waiting {
+			m.fail(checkLinearizable, "%v leaves more claims to a person than wait: %v", p, closure)
+		}
+		review = review.CloneVT()
+		review.Task.Closure.ForPerson, review.Task.Closure.Unfound = closure.ForPerson-closure.Unfound, 0
+	}
 	if !slices.ContainsFunc(w.answers, func(allowed *wire.Reply) bool {
-		return result.EqualVT(&v1.Result{Response: allowed.Result.GetResponse()}) && got.Review.EqualVT(allowed.Review)
+		return result.EqualVT(&v1.Result{Response: allowed.Result.GetResponse()}) && review.EqualVT(allowed.Review)
 	}) {
 		m.fail(checkLinearizable, "%v answers %v\nwith %v\nbut while that call was open the log allowed only %v", p, c, got, w.answers)
 	}
@@ -245,7 +263,7 @@ func (m *model) judge(p *process, c *wire.Command, w *window, got *wire.Reply) {
 		m.count("answer: " + short(reason))
 	}
 	if w.read == nil {
-		m.moment(momentAck, p.machine)
+		p.w.moment(momentAck, p.machine)
 	}
 }
 

@@ -146,8 +146,8 @@ func (w *world) sendTo(from *process, to *machine, e *wire.Envelope) {
 		switch p := to.process; {
 		case l.cuts > 0 || from.unsent:
 		case p != nil:
-			copied := &wire.Envelope{}
-			if err := copied.UnmarshalVTUnsafe(bytes.Clone(data)); err != nil {
+			copied, err := wire.DecodeEnvelope(bytes.Clone(data))
+			if err != nil {
 				panic(err)
 			}
 			if w.Envelopes {

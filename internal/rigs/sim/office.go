@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -20,8 +21,12 @@ func statusCommand() *wire.Command {
 	return &wire.Command{Kind: &wire.Command_Status{Status: &v1.StatusRequest{}}}
 }
 
-func (s *shape) initCommand() *wire.Command {
-	return &wire.Command{Kind: &wire.Command_Init{Init: &v1.InitRequest{Partitions: uint32(s.partitions), Replicas: uint32(s.replicas)}}}
+func (w *world) initCommand() *wire.Command {
+	request := &v1.InitRequest{Partitions: uint32(w.partitions), Replicas: uint32(w.replicas), Predecessors: w.predecessors, Restore: strings.Join(w.predecessors, "")}
+	if len(w.predecessors) > 0 {
+		request.PredecessorPartitions = []uint32{uint32(len(w.pair.firstLogs.dir.Placements) - 1)}
+	}
+	return &wire.Command{Kind: &wire.Command_Init{Init: request}}
 }
 
 // createCluster does what an operator does: start the nodes, see that they have met, and init.

@@ -14,7 +14,9 @@ import (
 // firstSeedWithOutings leaves the runs of lower seeds as they were.
 const firstSeedWithOutings = 40_000
 
-func hasOutings(seed uint64) bool { return seed >= firstSeedWithOutings && seed%3 == 0 }
+func hasOutings(seed uint64) bool {
+	return seed >= firstSeedWithOutings && seed%3 == 0 && !hasRetention(seed)
+}
 
 type outing struct {
 	*kiosk

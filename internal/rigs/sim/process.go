@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -59,8 +60,12 @@ func (p *process) wake() {
 // receive gives an envelope to the loops that it concerns.
 func (p *process) receive(from string, e *wire.Envelope) {
 	recipients := p.node.Recipients(e)
+	shared := wire.Deliver(e, bits.OnesCount64(recipients|1<<node.Control))
 	for i, l := range p.loops {
-		receive := func() { l.Receive(from, e) }
+		receive := func() {
+			l.Receive(from, e)
+			shared.Done()
+		}
 		switch {
 		case recipients&(1<<i) != 0:
 			l.Post(receive)

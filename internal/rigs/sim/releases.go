@@ -63,7 +63,7 @@ type probe struct {
 }
 
 func (p *probe) Apply(env *ledger.Env, t *ledger.Task, c *wire.Command, unixMs int64) ledger.Outcome {
-	judged := judgedCommand{command: decode[wire.Command](wire.Encode(c)), release: p.process.runs, level: env.Level, floor: env.Floor, held: env.Held}
+	judged := judgedCommand{command: decode[wire.Command](wire.Encode(c)), release: p.process.runs, level: env.Level, floor: env.FloorOf(t.Key().Name), held: env.Held}
 	judged.mayLinger = env.MayLinger
 	if answer := env.Accounts.Answer; answer != nil {
 		judged.accounts = new(*answer)

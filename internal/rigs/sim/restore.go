@@ -17,10 +17,11 @@ import (
 // clients were once told.
 
 type restoration struct {
-	copies    map[*machine]*backup
-	restoring bool         // the copies are back, and the history and the model judge nothing
-	epilogue  func(*actor) // follows the audit, if it is not nil
-	released  bool         // the operator has begun to release the hold
+	copies       map[*machine]*backup
+	restoring    bool         // the copies are back, and the history and the model judge nothing
+	epilogue     func(*actor) // follows the audit, if it is not nil
+	afterRestore func(*actor) // follows the return of the copies, if it is not nil
+	released     bool         // the operator has begun to release the hold
 	// restoredReplies answer calls that reached a node after the copies were back. A request that was
 	// sent earlier may be held up on the network for that long.
 	restoredReplies map[*wire.Reply]bool
@@ -28,6 +29,10 @@ type restoration struct {
 
 func (a *actor) copyAllDisks() {
 	a.sleep(a.between(0, a.length))
+	a.copyDisksNow()
+}
+
+func (a *actor) copyDisksNow() {
 	if slices.ContainsFunc(a.machines, func(m *machine) bool { return m.suspect || m.spoiled }) {
 		return
 	}
@@ -39,7 +44,7 @@ func (a *actor) copyAllDisks() {
 
 func (a *actor) restoreAllDisks() {
 	a.count("restore: all disks put back")
-	a.restoring, a.restoredReplies = true, map[*wire.Reply]bool{}
+	a.stopJudging()
 	for _, m := range a.machines {
 		m.cutPower()
 	}
@@ -54,6 +59,21 @@ func (a *actor) restoreAllDisks() {
 		m.restore()
 		a.after(a.between(0, 300*ms), m.start)
 	}
+	if a.afterRestore != nil {
+		a.afterRestore(a)
+	}
+	a.reconcileAndRelease()
+}
+
+func (w *world) stopJudging() {
+	w.restoring, w.restoredReplies = true, map[*wire.Reply]bool{}
+	if w.pair != nil {
+		w.pair.second.restoring, w.pair.second.restoredReplies = true, w.restoredReplies
+	}
+}
+
+// reconcileAndRelease is for a ledger that has forgotten effects, and so must be held.
+func (a *actor) reconcileAndRelease() {
 	a.spawn("zombie", (*actor).pressOnWhileHeld)
 	a.demand(healWithin, func() string {
 		status := a.try(a.anyServer(), statusCommand(), 3*patience).GetStatus()

@@ -5,25 +5,17 @@ import (
 	"testing"
 	"time"
 
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
-	"intentledger/internal/server/wire"
 )
 
 const idlePeriod = 20 * time.Second
-
-func (s scene) setRetention(period time.Duration, version uint64) {
-	retention := &v1.Retention{PeriodMs: uint64(period.Milliseconds()), Spans: []*v1.KindUnit{{Kind: "lodging", Unit: v1.SpanUnit_SPAN_UNIT_NO_TIME}}}
-	reply := s.insist(&wire.Command{Kind: &wire.Command_SetRetention{SetRetention: &v1.StoredRetention{Namespace: s.namespace, Retention: retention, Version: version}}})
-	s.expect(reply.Result.GetError() == nil, "the setting is answered %v", reply.Result)
-}
 
 // idleTrip lets the promises expect its close. They fail if any other task is closed.
 func (s scene) idleTrip(group uint32) *trip {
 	t := s.tripIn(group)
 	s.book(t)
 	record := s.promises.task(t.task)
-	record.asked = append(record.asked, &v1.CloseTaskRequest{RetentionMs: 1})
+	record.asked = append(record.asked, closeByPeriod)
 	return t
 }
 
@@ -58,4 +50,18 @@ func TestAPartitionThatCannotHearThatThePeriodHasEndedErasesNothing(t *testing.T
 		s.sleep(10 * time.Second)
 		s.expect(s.describe(kept) == nil, "it is closed")
 	})
+}
+
+func TestSeedsWithARetentionPeriod(t *testing.T) {
+	t.Parallel()
+	closed := 0
+	for r := range Sweep(firstSeedWithRetention, *seeds/4, Options{}) {
+		if r.Failure != nil {
+			t.Fatal(Explain(r.Seed, Options{}, 40))
+		}
+		closed += r.Counts["closed: by the namespace's period"]
+	}
+	if closed == 0 {
+		t.Error("the period closed no task")
+	}
 }

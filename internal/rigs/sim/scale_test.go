@@ -13,7 +13,7 @@ import (
 
 var crowd = flag.Int("nodes", 24, "the size of the cluster that loses a rack")
 
-// With -v -nodes 1000 this gives the figures in docs/scale.md.
+// With -v -nodes 1000 this gives the figures in journal/scale.md.
 func TestALostRackIsRepairedWithNoOperator(t *testing.T) {
 	t.Parallel()
 	big := set(*crowd, 3, 4**crowd)

@@ -18,6 +18,7 @@ type shape struct {
 	nodes, racks, replicas, partitions int
 	sites                              int // 0 unless the nodes name theirs
 	namespace                          string
+	predecessors                       []string // empty unless it is a standby
 	logOptions                         storage.Options
 	// Typical times for a packet, a sync, and the loop to notice an event.
 	netTime, diskTime, loopTime time.Duration
@@ -115,6 +116,7 @@ func (w *world) drawTuning() node.Tuning {
 	}
 	return node.Tuning{
 		SuspectEagerly: w.suspicious,
+		DozeAbove:      1,
 		IdleBytes:      pick(w.dice, 1, 4<<10, 0),
 		Replica:        replica.Tuning{MessageBytes: pick(w.dice, 1, 400, 0), PageBytes: pick(w.dice, 200, 2000, 0)},
 		Ledger: &ledger.Tuning{

@@ -38,39 +38,85 @@ type Failure struct{ Check, Detail string }
 
 func (f *Failure) Error() string { return fmt.Sprintf("%s: %s", f.Check, f.Detail) }
 
-// The checks.
+// The checks, each with what makes it fail.
 const (
-	checkDurable      = "promise 1"
-	checkOneEffect    = "promise 2"
-	checkFencing      = "promise 3"
-	checkReads        = "promise 4"
-	checkNoGuess      = "promise 5"
-	checkClosing      = "closing"
-	checkWrongEffect  = "wrong effect"
-	checkNeeds        = "needs"
-	checkSwap         = "swap"
-	checkAmend        = "amend"
-	checkReport       = "report"
-	checkGroup        = "group"
-	checkTurn         = "turn"
-	checkStanding     = "standing"
-	checkAge          = "age"
-	checkBound        = "bound"
-	checkBudget       = "budget"
-	checkMoney        = "money"
-	checkAccounts     = "accounts"
+	// An entry is applied before its leader and a majority have synced it. An acknowledged epoch, decision, commit or result is
+	// gone. A voter erases its data, or gives up an undamaged disk.
+	checkDurable = "promise 1"
+	// A provider makes an effect that overlaps one that stands. In the end the books and the ledger differ.
+	checkOneEffect = "promise 2"
+	// An attempt that was known to be over gets a write accepted. A finished step has an open claim, or a call lands after it.
+	checkFencing = "promise 3"
+	// A read of effects is out of order, differs from another, or lacks what was known before it began.
+	checkReads = "promise 4"
+	// A claim is granted past the gate. An effect is listed that was never made, or cancelled unasked.
+	checkNoGuess = "promise 5"
+	// A task that was known to be closed lets a step begin, or changes its closure. A cancellation goes out of order, or leaves an
+	// effect that could be undone. A task shrinks before its time.
+	checkClosing = "closing"
+	// A provider acts for a tool that never read its token, or is called again after it has forgotten the key. A step is answered
+	// done though an effect that it counts on was known to be cancelled. Two steps replace one effect.
+	checkWrongEffect = "wrong effect"
+	// A claim is granted on a base that is pending or known to be gone. A charge that has lost its base stands unlisted, or the
+	// step that ended the base finishes over it. on_loss cancels too early, or never.
+	checkNeeds = "needs"
+	// A booking is cancelled unasked before its swap is final, or stands unlisted beside it.
+	checkSwap = "swap"
+	// An effect is cancelled under its amendment, or without the whole chain of tokens and receipts.
+	checkAmend = "amend"
+	// A report is refused, or a later answer does not show it.
+	checkReport = "report"
+	// Only some members are granted. A check may repeat an item that has no key of its own.
+	checkGroup = "group"
+	// A call is granted before those ahead of it were made, or after its turn had stopped. A charge is for another room than its
+	// person was shown. A step finishes without a paused charge.
+	checkTurn = "turn"
+	// What stands, with its amounts, receipts and totals, differs from the vendors' books. An amendment that failed after its
+	// commit is excused if it is listed.
+	checkStanding = "standing"
+	// One wrong clock reaches an entry's stamp, or a waiting claim's age.
+	checkAge = "age"
+	// An old SetProvider shortens a bound. A leader logs more time in doubt than has passed, or does not count on from what was
+	// logged.
+	checkBound = "bound"
+	// Effects cost more than the limit, or the totals differ from the books.
+	checkBudget = "budget"
+	// A call is made twice, or the entries, the totals or the budget differ from the till's books. A bill is not listed exactly
+	// when a refund is still owed.
+	checkMoney = "money"
+	// A grant, or a call by the hostel's own books, passes a limit or takes another task's night. Once all is quiet, or after a
+	// restore, an account differs from the sum of its tasks.
+	checkAccounts = "accounts"
+	// An answer, a refusal included, is not one that a model gave while the call was open. The model is a second ledger that
+	// judges each entry's commands as it commits, by its leader's release, and never saves or loads.
 	checkLinearizable = "linearizability"
-	checkAgreement    = "agreement"
-	checkFeed         = "feed"
-	checkRights       = "rights"
-	checkLevel        = "level"
-	checkRestore      = "restore"
-	checkOneLeader    = "one leader"
-	checkLease        = "lease"
-	checkOneReply     = "one reply"
-	checkProgress     = "progress"
-	checkContract     = "contract"
-	checkPanic        = "panic"
+	// Replicas apply different entries at an index, a replica's state differs from the model's, or a version of the directory has
+	// two contents. A comparison that cannot be made fails.
+	checkAgreement = "agreement"
+	// A reader of the feed ends with other entries or claims than the ledger has, before or after a restore, or gets a replay with
+	// no cause. Or a search finds an erased task, or a period adds up wrongly.
+	checkFeed = "feed"
+	// A key for another provider is not refused, or an event names the wrong key.
+	checkRights = "rights"
+	// The level rises before every member knows it, or never. A node goes on at a level that it does not know.
+	checkLevel = "level"
+	// A held ledger grants, repeats or cancels. An epoch is issued again, or an imported effect granted again. A recovery loses a
+	// revocation or a bound.
+	checkRestore = "restore"
+	// A cluster judges a command after its seal, or while the other has the ledger. A standby cannot take over.
+	checkSwitch = "switch"
+	// A term has two leaders.
+	checkOneLeader = "one leader"
+	// An attempt expires before the leader was awake for a whole lease with no renewal. Renew calls a live attempt fenced.
+	checkLease = "lease"
+	// A call is answered twice, or left open by a node that stops in order.
+	checkOneReply = "one reply"
+	// Work or a call does not end after healing. A loop spins, or a link is flooded.
+	checkProgress = "progress"
+	// An envelope is changed after it was sent.
+	checkContract = "contract"
+	// Anything panics.
+	checkPanic = "panic"
 )
 
 // Run simulates one seed.
@@ -103,6 +149,11 @@ func Run(seed uint64, o Options) Result {
 		}
 		if w.crowded {
 			a.spawn("crowds", (*actor).sendCrowds)
+		}
+		if hasStandby(seed) {
+			a.epilogue = nil
+			a.keepStandby()
+			return
 		}
 		a.sleep(a.length)
 	})

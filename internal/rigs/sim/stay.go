@@ -13,7 +13,7 @@ import (
 // The seeds from firstSeedWithStays on have them, up to a billion more.
 const firstSeedWithStays = 9_000_000_000
 
-func hasStays(seed uint64) bool { return seed/1e9 == firstSeedWithStays/1e9 }
+func hasStays(seed uint64) bool { return seed/1e9 == firstSeedWithStays/1e9 || standbyMix(seed, 0, 3) }
 
 const card, department = "card", "department"
 
@@ -29,7 +29,7 @@ type stay struct {
 func (w *world) shapeForStays() {
 	w.partitions, w.desks, w.touring = pick(w.dice, 1, 2, 3, 3, 5), 1, false
 	if w.chance(0.3) {
-		w.faults = append(w.faults, fault{"an operator vouches, so accounts are recounted", (*actor).vouchNeedlessly})
+		w.faults = append(w.faults, fault{vouchForRecount, (*actor).vouchNeedlessly})
 	}
 }
 

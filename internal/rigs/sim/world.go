@@ -19,7 +19,7 @@ type world struct {
 	Options
 	shape
 	dice
-	agenda
+	*agenda
 
 	machines []*machine
 	network
@@ -32,9 +32,11 @@ type world struct {
 	promises  *promises
 	firm
 	tourism
-	till   *till       // nil unless the run has bills
-	hostel *hostel     // nil unless it has stays
-	books  *bookkeeper // nil unless it has a feed
+	till   *till         // nil unless the run has bills
+	hostel *hostel       // nil unless it has stays
+	books  *bookkeeper   // nil unless it has a feed
+	period time.Duration // The namespace's retention, once it has been asked for.
+	pair   *pair         // nil unless it has a standby
 	office
 	restoration
 	clocks
@@ -44,14 +46,17 @@ type world struct {
 }
 
 func newWorld(seed uint64, o Options) *world {
-	w := &world{Options: o, dice: dice{rand.New(rand.NewPCG(seed, 0x51b))}, result: Result{Seed: seed, Counts: map[string]int{}}}
+	w := &world{Options: o, agenda: &agenda{}, dice: dice{rand.New(rand.NewPCG(seed, 0x51b))}, result: Result{Seed: seed, Counts: map[string]int{}}}
 	w.shape = drawShape(w.dice)
-	w.closes = seed%3 == 0 // A closed task stops early, so most runs leave theirs open.
+	w.closes = seed%3 == 0 || hasRetention(seed) // A closed task stops early, so most runs leave theirs open.
 	w.rejoins = seed%2 == 1
-	w.touring = seed%4 >= 2
+	w.touring = seed%4 >= 2 && !hasRetention(seed) // The audits of tours, bills and outings read their whole tasks.
 	w.crowded = hasCrowds(seed)
 	if hasStays(seed) {
 		w.shapeForStays()
+	}
+	if hasStandby(seed) {
+		w.shapeForStandby()
 	}
 	if hasSites(seed) {
 		w.sites = 3

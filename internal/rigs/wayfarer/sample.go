@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"intentledger/internal/rigs/wayfarer/nodes"
@@ -20,6 +21,21 @@ type reading struct {
 	machine    nodes.MachineTime
 }
 
+// readings keeps a recent reading at hand until ctx ends. Reading 300 processes on a busy machine can take
+// longer than a tick, so it is done aside, and for at most a tenth of the time.
+func readings(ctx context.Context, read func() reading) (latest func() reading) {
+	var kept atomic.Pointer[reading]
+	kept.Store(new(read()))
+	go func() {
+		for ctx.Err() == nil {
+			began := time.Now()
+			kept.Store(new(read()))
+			time.Sleep(max(time.Second/ticksPerSecond, 9*time.Since(began)))
+		}
+	}()
+	return func() reading { return *kept.Load() }
+}
+
 func (r *run) read() reading {
 	now := reading{at: r.firm.Now(), own: nodes.UsageOf(os.Getpid()), machine: nodes.ReadMachineTime()}
 	if r.cluster != nil {
@@ -32,13 +48,18 @@ func (r *run) read() reading {
 func (r *run) sample(ctx context.Context) {
 	out, w := &r.report, r.w
 	every := max(1, min(5, int(w.Duration/(10*time.Second))))
+	latest := readings(ctx, r.read)
 	var first, last reading // of the measured time
-	before := r.read()      // at the end of the last second
+	before := latest()      // at the end of the last second
+	var cores, steal float64
 	var liveSum, ticks, counted int64
 	for tick, running := 0, true; running; tick++ {
 		due := time.Duration(tick) * time.Second / ticksPerSecond
 		running = r.sleepUntil(ctx, due)
-		now := r.read()
+		now := latest()
+		if !running {
+			now = r.read()
+		}
 		commits, live, orphans := r.firm.Gauges()
 		out.NodeRSSMiBMax, out.Generator.RSSMiBMax = max(out.NodeRSSMiBMax, now.nodes.PeakRSS), now.own.PeakRSS
 		if due >= w.Warmup && due <= w.Duration {
@@ -50,10 +71,13 @@ func (r *run) sample(ctx context.Context) {
 		if running && (tick == 0 || tick%ticksPerSecond != 0) {
 			continue
 		}
+		if seconds := (now.at - before.at).Seconds(); seconds > 0 {
+			cores, steal = math.Round(100*(now.nodes.CPU-before.nodes.CPU)/seconds)/100, now.machine.StealPercentSince(before.machine)
+		}
 		at := len(out.Series) + 1
 		out.Series = append(out.Series, report.Second{
 			AtS: at, Commits: commits - counted, LiveAttempts: live, Orphans: orphans, NodeRSSMiB: now.nodes.RSS,
-			NodeCores: math.Round(100*(now.nodes.CPU-before.nodes.CPU)) / 100, StealPercent: now.machine.StealPercentSince(before.machine),
+			NodeCores: cores, StealPercent: steal,
 		})
 		if running && at%every == 0 {
 			fmt.Fprintf(r.Progress, "%4d s %7d commits/s %7d live %5d orphans   ledger wait %v\n",

@@ -40,6 +40,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
 
@@ -58,6 +59,7 @@ type Host interface {
 	// WantEntry has an entry judged soon, and WantCheckpoint has a checkpoint written.
 	WantEntry()
 	WantCheckpoint()
+	Counts() *tally.AccountCounts
 }
 
 // A Desk is what one leadership of a partition knows and does about accounts.
@@ -149,6 +151,9 @@ func (d *Desk) LatestRecount() *uint64 {
 	}
 	return new(d.recount)
 }
+
+// Rows counts the lines that are changing at the partition's accounts.
+func (d *Desk) Rows() int { return len(d.book.rows) }
 
 // Close ends the leadership, and with it all waits.
 func (d *Desk) Close() {

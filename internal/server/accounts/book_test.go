@@ -12,6 +12,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
 
@@ -22,6 +23,7 @@ type lone struct {
 	stored map[string][]byte
 	mail   []func()
 	down   bool
+	counts tally.AccountCounts
 }
 
 func newLone() *lone {
@@ -51,6 +53,8 @@ func (p *lone) Held() bool              { return false }
 func (p *lone) Fetch(read, done func()) { read(); done() }
 func (p *lone) WantEntry()              {}
 func (p *lone) WantCheckpoint()         {}
+
+func (p *lone) Counts() *tally.AccountCounts { return &p.counts }
 
 func (p *lone) Send(_ uint32, mail *wire.AccountMail, done func(*wire.AccountMailReply)) {
 	p.mail = append(p.mail, func() {

@@ -95,8 +95,12 @@ func (b *book) addToLimit(namespace string, place ledger.Place, change total) {
 		t.code(&c)
 	}
 	b.table.Put(b.totalKey(l, unixMs), c.Buf)
-	if wasOver != (t.all.Shown() > l.Limit) {
+	isOver := t.all.Shown() > l.Limit
+	if isOver != wasOver {
 		b.listIfOver(l, unixMs)
+	}
+	if isOver && !wasOver {
+		b.host.Counts().Overruns++
 	}
 }
 

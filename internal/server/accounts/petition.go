@@ -20,6 +20,7 @@ type Petition struct {
 	teller    *teller
 	task      ledger.Key
 	asks      []ask
+	since     time.Duration
 	waitUntil time.Duration // The request's own.
 	deadline  time.Duration
 	wakeAt    time.Duration // When it asks again, or takes its open asks for unanswered.
@@ -64,7 +65,7 @@ type petitions struct {
 
 // Ask starts a petition. held gives what the task holds at a place. End must follow.
 func (d *Desk) Ask(task ledger.Key, asks []ledger.Ask, held func(ledger.Place) int64, askedAtMs int64, waitUntil time.Duration) *Petition {
-	p := &Petition{teller: &d.teller, task: task, asks: make([]ask, len(asks)), waitUntil: waitUntil, pause: firstPause}
+	p := &Petition{teller: &d.teller, task: task, asks: make([]ask, len(asks)), since: d.host.Now(), waitUntil: waitUntil, pause: firstPause}
 	p.Asks, p.AskedAtMs, p.deadline = asks, askedAtMs, max(waitUntil, d.host.Now()+patience)
 	for i, asked := range asks {
 		a := &p.asks[i]
@@ -87,6 +88,7 @@ func (p *Petition) Await(ready func(stillLeads bool)) {
 func (p *Petition) tell(stillLeads bool) {
 	if ready := p.onReady; ready != nil {
 		p.onReady = nil
+		p.teller.host.Counts().Waits.Observe(p.teller.host.Now() - p.since)
 		ready(stillLeads)
 	}
 }

@@ -168,5 +168,6 @@ func (b *book) listIfOverlapping(name lineName, holds bool) {
 		b.table.Put(b.countKey(familyOverlap, line), nil)
 	} else if _, overlaps := b.otherHolder(name); overlaps {
 		b.table.Put(b.countKey(familyOverlap, line), present)
+		b.host.Counts().Overruns++
 	}
 }

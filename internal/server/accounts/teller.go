@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/facts"
+	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
 
@@ -264,6 +265,7 @@ func (p *parcel) add(l *line, s *wire.Statement) {
 // hear takes a nil reply if the mail has failed. It may have been taken all the same.
 func (t *teller) hear(r *route, p *parcel, reply *wire.AccountMailReply) {
 	r.out--
+	t.host.Counts().Mails[outcomeOf(reply)]++
 	if r.failing = reply == nil; r.failing {
 		r.retryAt = t.host.Now() + retryAfter
 	}
@@ -285,4 +287,14 @@ func (t *teller) hear(r *route, p *parcel, reply *wire.AccountMailReply) {
 		}
 	}
 	t.flush()
+}
+
+func outcomeOf(reply *wire.AccountMailReply) int {
+	switch {
+	case reply == nil:
+		return tally.MailFailed
+	case reply.Late:
+		return tally.MailLate
+	}
+	return tally.MailTaken
 }

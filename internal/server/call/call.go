@@ -36,6 +36,8 @@ type Request struct {
 	Unpark func()
 	// Place is the scheduler's.
 	Place Place
+	// Hint is where the leader last saw the task, while the request is Queued. It may be nil, or out of date.
+	Hint any
 
 	state State
 	// Class is set by the leader, before the request is Queued.

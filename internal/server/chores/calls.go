@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
 )
@@ -32,7 +34,7 @@ const (
 
 // calls measures one partition's calls to one provider, from grant to commit.
 type calls struct {
-	startOf map[string]callStart  // by token
+	startOf map[uint64]callStart  // by the token's hash, which spares each lookup a read of the token
 	beganIn map[time.Duration]int // how many of those, by the start of a period
 	// A call older than this is taken for a dead attempt's, which is no load on the provider.
 	horizon time.Duration
@@ -54,12 +56,13 @@ type callStart struct {
 func (s callStart) period() time.Duration { return s.at.Truncate(startPeriod) }
 
 func newCalls(now time.Duration) calls {
-	c := calls{startOf: map[string]callStart{}, beganIn: map[time.Duration]int{}, measuredAt: now}
+	c := calls{startOf: map[uint64]callStart{}, beganIn: map[time.Duration]int{}, measuredAt: now}
 	c.rate.seconds = ratePrior.Seconds()
 	return c
 }
 
-func (c *calls) began(now time.Duration, token string, age time.Duration) {
+func (c *calls) began(now time.Duration, text string, age time.Duration) {
+	token := xxhash.Sum64String(text)
 	if _, known := c.startOf[token]; known {
 		return // A claim is heard of again if it loses a base during its call.
 	}
@@ -75,12 +78,12 @@ func (c *calls) began(now time.Duration, token string, age time.Duration) {
 	}
 }
 
-func (c *calls) add(token string, start callStart) {
+func (c *calls) add(token uint64, start callStart) {
 	c.startOf[token] = start
 	c.beganIn[start.period()]++
 }
 
-func (c *calls) remove(token string, start callStart) {
+func (c *calls) remove(token uint64, start callStart) {
 	delete(c.startOf, token)
 	c.beganIn[start.period()]--
 	if c.beganIn[start.period()] == 0 {
@@ -88,7 +91,8 @@ func (c *calls) remove(token string, start callStart) {
 	}
 }
 
-func (c *calls) ended(now time.Duration, token string, state v1.ClaimState) {
+func (c *calls) ended(now time.Duration, text string, state v1.ClaimState) {
+	token := xxhash.Sum64String(text)
 	start, ok := c.startOf[token]
 	if !ok {
 		return

@@ -348,3 +348,8 @@ func (t *Tracker) next() uint64 {
 func elapsed(fromMs, toMs int64) time.Duration {
 	return time.Duration(min(max(toMs-fromMs, 0), watchFor.Milliseconds())) * time.Millisecond
 }
+
+// Announcing reports whether an announcement is out.
+func (t *Tracker) Announcing() bool {
+	return slices.ContainsFunc(t.linkOrder, func(l *link) bool { return l.sending })
+}

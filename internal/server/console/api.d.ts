@@ -136,7 +136,7 @@ type Responses = {
   "Review/GetHistory": { events?: TaskEvent[]; nextCursor?: string };
   "Review/ListAccounts": { accounts?: Account[]; nextAfter?: string; overlaps?: { holders: SlotHolder[] }[]; unreached?: number[] };
   "Review/SearchClaims": { claims?: Claim[]; nextCursor?: string; unreached?: number[] };
-  "Review/ListSpending": { totals?: Spending[]; entries?: SpentEntry[]; nextCursor?: string; unreached?: number[] };
+  "Review/ListSpending": { totals?: Spending[]; entries?: SpentEntry[]; erasedTasks?: string; nextCursor?: string; unreached?: number[] };
   "Review/SetAccount": { account: Account };
   "Review/ListProviders": { providers?: Provider[]; accountRules?: AccountRule[] };
   "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string; younger?: string };

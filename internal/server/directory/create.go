@@ -40,11 +40,16 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 			slices.Reverse(set[1:])
 		}
 		d.Placements = append(d.Placements, &wire.Placement{
-			FirstHash: math.MaxUint64 / uint64(partitions) * uint64(p),
+			FirstHash: FirstHash(p, partitions),
 			Target:    set, Plan: 1, Settled: 1,
 		})
 	}
 	return d
+}
+
+// FirstHash is where the range of a partition begins, if they are counted from 0.
+func FirstHash(place, partitions int) uint64 {
+	return math.MaxUint64 / uint64(partitions) * uint64(place)
 }
 
 // First returns version 1 of a directory.
@@ -55,6 +60,9 @@ func First(d *wire.Directory) *wire.Directory {
 	}
 	first := Create(d.Cluster, founders, len(d.Placements)-1, len(d.Placements[Group].Target))
 	first.Founders, first.RestoredFrom = d.Founders, d.RestoredFrom
+	if d.Origin != nil {
+		first.Origin = &v1.Origin{Predecessors: d.Origin.Predecessors, PredecessorPartitions: d.Origin.PredecessorPartitions}
+	}
 	first.Level, first.FoundingLevel = d.FoundingLevel, d.FoundingLevel
 	return first
 }

@@ -19,6 +19,7 @@ import (
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -95,6 +96,8 @@ type Machine struct {
 
 	moves        map[uint32]*move // by group; see stalls.go
 	watchMovesAt time.Duration
+
+	sealing sealingSince // See standby.go.
 
 	// See recovery.go.
 	doubtedAt   time.Duration // since when this leader has known that a recovery is needed, or 0
@@ -227,7 +230,16 @@ func fold(d *wire.Directory, data []byte, mayRepeat bool) (*wire.Directory, erro
 }
 
 func (d draft) change(c *wire.Command) *v1.Result {
+	if why := standby.WhyIdle(d.Directory); why != "" && changesCatalog(c) {
+		return wire.Errorf(connect.CodeUnavailable, "%s", why)
+	}
 	switch kind := c.Kind.(type) {
+	case *wire.Command_CopyCatalog:
+		return d.copyCatalog(kind.CopyCatalog)
+	case *wire.Command_Depart:
+		return d.depart(kind.Depart)
+	case *wire.Command_Arrive:
+		return d.arrive(kind.Arrive)
 	case *wire.Command_PutKey:
 		return d.putKey(kind.PutKey)
 	case *wire.Command_RevokeKey:
@@ -348,6 +360,7 @@ func (m *Machine) Tick() {
 	m.tickRecovery()
 	if !m.wentBack(m.state) {
 		m.tickPlanner()
+		m.callOffIfLate()
 	}
 }
 

@@ -152,7 +152,11 @@ func (m *Map) Catalog() *v1.Catalog {
 	catalog := &v1.Catalog{Audit: AuditLog(m.Directory), Feeds: m.Feeds}
 	for _, p := range m.Providers {
 		// The map has corrected what format 1 stored, such as a bound of 0, which a restore would refuse.
-		catalog.Providers = append(catalog.Providers, &v1.CatalogProvider{Namespace: p.Namespace, Settings: m.Settings(nameOf(p))})
+		provider := &v1.CatalogProvider{Namespace: p.Namespace, Settings: m.Settings(nameOf(p))}
+		if p.Cancels != wire.Cancels_CANCELS_UNSPECIFIED {
+			provider.CanCancel = new(p.Cancels == wire.Cancels_CANCELS_YES)
+		}
+		catalog.Providers = append(catalog.Providers, provider)
 	}
 	catalog.Retentions = m.Retentions
 	for _, k := range m.Keys {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/wire"
 )
 
@@ -35,6 +36,7 @@ func (d draft) merge(c *wire.Directory, newer bool) {
 		d.mergeProvider(provider, newer)
 	}
 	d.mergeAudit(AuditLog(c))
+	standby.Merge(d.Directory, c)
 	d.noteMerged(c)
 }
 

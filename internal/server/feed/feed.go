@@ -39,6 +39,7 @@ type Feeds struct {
 	byNamespace map[string]*Feed
 	indexes     map[string]*Feed // By the namespace that they index.
 	gathering   []*Feed          // Those that may have events for the entry that is being judged.
+	ceiling     ceiling
 }
 
 // A Feed is one namespace's, in one partition. On a leader it runs ahead of the commit.
@@ -60,6 +61,10 @@ func (fs *Feeds) Load(record []byte) {
 	head := &wire.FeedHead{}
 	if err := head.UnmarshalVT(record); err != nil {
 		panic(fmt.Errorf("a feed's head: %w: %w", storage.ErrDamaged, err))
+	}
+	if head.Namespace == ceilingName {
+		fs.ceiling = ceiling{unixMs: head.HighMs, savingMs: head.HighMs}
+		return
 	}
 	f := fs.open(head.Namespace)
 	f.head, f.saving, f.saved = head, head, head
@@ -164,6 +169,10 @@ func (fs *Feeds) Fold(items [][]byte) error {
 }
 
 func (fs *Feeds) take(change *wire.FeedChange) {
+	if change.Head.GetNamespace() == ceilingName {
+		fs.ceiling.unixMs = change.Head.HighMs
+		return
+	}
 	f := fs.open(change.Head.GetNamespace())
 	if wire.IndexedNamespace(f.head.Namespace) != "" && change.Head.Index == nil {
 		f.records, f.wiped = nil, true
@@ -182,6 +191,7 @@ func (f *Feed) beforeRecent() uint64 { return f.head.Last - uint64(len(f.recent)
 
 // Save adds what has changed to a checkpoint.
 func (fs *Feeds) Save(w ledger.Writer) {
+	fs.ceiling.save(w)
 	for _, f := range fs.all {
 		if f.head == f.saving {
 			continue
@@ -189,15 +199,27 @@ func (fs *Feeds) Save(w ledger.Writer) {
 		namespace := f.head.Namespace
 		w.Put([]byte(HeadPrefix+namespace), wire.Encode(f.head))
 		for ; f.given < len(f.recent); f.given++ {
-			w.PutLasting(batchKey(namespace, f.beforeRecent()+uint64(f.given)+1), f.recent[f.given:f.given+1])
-		}
-		for _, run := range f.drops {
-			for number := run[0]; number <= run[1]; number++ {
-				w.Delete(batchKey(namespace, number))
+			if number := f.beforeRecent() + uint64(f.given) + 1; number > f.head.Dropped { // A Put would outlast the Erase below.
+				w.PutLasting(batchKey(namespace, number), f.recent[f.given:f.given+1])
 			}
 		}
+		f.saveDrops(w)
 		f.saveRecords(w)
 		f.saving, f.drops = f.head, nil
+	}
+}
+
+// saveDrops erases events, since they have names from tasks that may be erased, now or later. An index has only hashes.
+func (f *Feed) saveDrops(w ledger.Writer) {
+	name := f.head.Namespace
+	for _, run := range f.drops {
+		if wire.IndexedNamespace(name) == "" {
+			w.Erase(batchKey(name, run[0]), batchKey(name, run[1]+1))
+			continue
+		}
+		for number := run[0]; number <= run[1]; number++ {
+			w.Delete(batchKey(name, number))
+		}
 	}
 }
 

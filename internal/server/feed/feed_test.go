@@ -16,8 +16,20 @@ type memory map[string][]byte
 func (m memory) Get(key []byte) []byte                 { return slices.Clone(m[string(key)]) }
 func (m memory) Put(key, value []byte)                 { m[string(key)] = append([]byte{}, value...) }
 func (m memory) PutLasting(key []byte, parts [][]byte) { m.Put(key, slices.Concat(parts...)) }
-func (m memory) Delete(key []byte)                     { delete(m, string(key)) }
-func (m memory) Erase(_, _ []byte)                     { panic("no task here is erased") }
+
+// Delete leaves the bytes behind, as a real store's files do.
+func (m memory) Delete(key []byte) {
+	if value, there := m[string(key)]; there {
+		m["\xffhidden"+string(key)] = value
+		delete(m, string(key))
+	}
+}
+
+func (m memory) Erase(lo, hi []byte) {
+	for _, key := range m.between(lo, hi) {
+		delete(m, key)
+	}
+}
 
 func (m memory) between(lo, hi []byte) []string {
 	return slices.Sorted(slices.Values(slices.DeleteFunc(slices.Collect(maps.Keys(m)), func(key string) bool { return key < string(lo) || key >= string(hi) })))

@@ -30,7 +30,12 @@ func (f *Feed) Covers(fromMs int64) bool {
 
 // AllKept is the place of a survey that reads those.
 func (f *Feed) AllKept(floor uint64) *wire.FeedPlace {
-	return &wire.FeedPlace{Run: f.head.Run, Floor: floor, After: f.head.Dropped, Until: f.head.Last}
+	return &wire.FeedPlace{Run: f.head.Run, Floor: floor, After: f.LastDropped(), Until: f.head.Last}
+}
+
+// LastDropped also counts the batches that an archive has yet to delete. They may be from another history.
+func (f *Feed) LastDropped() uint64 {
+	return max(f.head.Dropped, f.head.Archive.GetDropped()-f.head.Archive.GetSkipped())
 }
 
 // Lost says why a reader cannot go on from a place, if it cannot. Every loss of writes begins a hold, and so changes the floor.

@@ -20,6 +20,8 @@ type Round struct {
 	skipReplay bool
 	replays    int
 	lost       v1.ReplayReason
+	next       *wire.FeedCursor // Nil unless it reads archives.
+	present    Era              // Where a replay would then begin.
 }
 
 // NewRound keeps no part of the query.
@@ -54,7 +56,7 @@ func (r *Round) startReplay(why v1.ReplayReason) {
 func (r *Round) Query(partition uint32) *wire.FeedQuery {
 	places := r.page.Cursor.Places
 	query := &wire.FeedQuery{Place: places[partition-1], SkipReplay: r.skipReplay, Bytes: uint32(pageBytes/len(places) + 1)}
-	if query.Place.GetReplay() != nil {
+	if r.next == nil && query.Place.GetReplay() != nil {
 		if r.replays++; r.replays > replaysAtOnce {
 			query.Bytes = 0
 		}
@@ -76,6 +78,9 @@ func (r *Round) Add(partition uint32, answer *wire.FeedPage) {
 
 // Page is nil if the reader skips the replay, and some partition has not said where it stands.
 func (r *Round) Page() *wire.FeedPage {
+	if r.next != nil {
+		return r.archivePage()
+	}
 	cursor := r.page.Cursor
 	unfinished := func(p *wire.FeedPlace) bool { return p.GetRun() == 0 || p.Replay != nil }
 	switch {

@@ -32,7 +32,8 @@ func (fs *Feeds) Judge(items [][]byte, command *wire.FeedChange, unixMs int64) [
 	was := fs.open(asked.Namespace).head
 	head := was.CloneVT()
 	if asked.Version > was.Version {
-		takeSetting(head, asked, unixMs)
+		items = fs.Stamped(items, unixMs)
+		takeSetting(head, asked, fs.ceiling.unixMs)
 	}
 	if asked.Index != nil {
 		if was.Index == nil || asked.Run != was.Run || asked.Index.Steps != was.Index.Steps {
@@ -47,11 +48,12 @@ func (fs *Feeds) Judge(items [][]byte, command *wire.FeedChange, unixMs int64) [
 	return fs.log(items, &wire.FeedChange{Head: head, Drops: head.Dropped - was.Dropped, Batch: command.Batch, Records: command.Records})
 }
 
-func takeSetting(head, asked *wire.FeedHead, unixMs int64) {
+func takeSetting(head, asked *wire.FeedHead, ceilingMs int64) {
 	isIndex := wire.IndexedNamespace(head.Namespace) != ""
 	switch {
 	case head.KeepMs == 0 && asked.KeepMs != 0:
-		if head.Run, head.WholeAfterMs = asked.Version, max(unixMs, head.HighMs); isIndex {
+		head.SinceOpening = asked.SinceOpening
+		if head.Run, head.WholeAfterMs = asked.Version, ceilingMs; isIndex {
 			head.Index = &wire.IndexState{Unread: &wire.ReplayPlace{}}
 		}
 	case asked.KeepMs == 0 && isIndex:

@@ -69,6 +69,7 @@ func (b backupService) ReadCatalog(ctx context.Context, r *v1.ReadCatalogRequest
 	m := directory.NewMap(d)
 	response.Routes = &v1.GetRoutesResponse{Cluster: d.Cluster, Members: m.Present(), Routes: m.Routes, Generation: d.Generation}
 	response.Level, response.RestoredFrom, response.Catalog = d.Level, d.RestoredFrom, m.Catalog()
+	response.Origin, response.Departure = d.Origin, d.Departure
 	return response, nil
 }
 

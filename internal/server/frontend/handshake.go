@@ -3,8 +3,11 @@ package frontend
 import (
 	"crypto/tls"
 	"errors"
+	"slices"
 	"sync"
 	"time"
+
+	"intentledger/internal/common/duplex"
 )
 
 // A TLS handshake takes as much CPU as thirty requests, and a fleet's new workers all connect at
@@ -25,11 +28,18 @@ const longLine = time.Second
 // longestTurnWait is how long a client waits after a reset.
 const longestTurnWait = 12 * time.Second
 
+// A client that has no work yet may say so in its hello. A node that serves a crowd lets only unhurriedPerS of
+// those into the line, and delays none by more than unhurriedWithin. A thousand new workers would otherwise take
+// a whole core for a third of a second, in which each request would wait 30 ms. See journal/two-cores.md.
+const unhurriedPerS, unhurriedWithin = 300, 2 * time.Second
+
 // turns is the line of handshakes.
 type turns struct {
 	mu    sync.Mutex
 	taken bool
 	line  []turnWaiter // The oldest first.
+
+	unhurriedAt time.Time // When the next client that has no work may join the line.
 }
 
 type turnWaiter struct {
@@ -83,7 +93,9 @@ func (t *turns) pass(now time.Time) {
 }
 
 // takeHandshakeTurn is the TLS configuration's GetConfigForClient, and changes no setting.
-func (cs *connections) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (s *Server) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	time.Sleep(s.handshakeDelay(hello, time.Now()))
+	cs := s.connections
 	if !cs.handshakes.take() {
 		return nil, errNoTurn
 	}
@@ -96,6 +108,21 @@ func (cs *connections) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Confi
 	// Otherwise each handshake would pass its core straight to the next, and a sleeping shard would not be woken.
 	cs.betweenHandshakes.Breathe()
 	return nil, nil
+}
+
+func (s *Server) handshakeDelay(hello *tls.ClientHelloInfo, now time.Time) time.Duration {
+	if !slices.Contains(hello.SupportedProtos, duplex.Unhurried) || !s.supervisor.servesCrowd.Load() {
+		return 0
+	}
+	t := &s.connections.handshakes
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delay := max(t.unhurriedAt.Sub(now), 0)
+	if delay > unhurriedWithin {
+		return 0 // It would give up, and dial again.
+	}
+	t.unhurriedAt = now.Add(delay + time.Second/unhurriedPerS)
+	return delay
 }
 
 func (c *connection) endHandshakeTurn() {

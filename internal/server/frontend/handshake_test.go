@@ -1,9 +1,12 @@
 package frontend
 
 import (
+	"crypto/tls"
 	"slices"
 	"testing"
 	"time"
+
+	"intentledger/internal/common/duplex"
 )
 
 func TestHandshakesGoInOrderUntilTheLineIsLong(t *testing.T) {
@@ -37,5 +40,29 @@ func TestHandshakesGoInOrderUntilTheLineIsLong(t *testing.T) {
 		if !slices.Equal(served, c.served) || !slices.Equal(refused, c.refused) || line.taken {
 			t.Errorf("%s: %v were served and %v refused, and the turn is still taken: %v", name, served, refused, line.taken)
 		}
+	}
+}
+
+func TestOnlyClientsWithNoWorkAreSpreadOutAndOnlyInACrowd(t *testing.T) {
+	s, now := &Server{connections: newConnections(1)}, time.Now()
+	hurried, unhurried := &tls.ClientHelloInfo{}, &tls.ClientHelloInfo{SupportedProtos: []string{"http/1.1", duplex.Unhurried}}
+	longestOf := func(count int, hello *tls.ClientHelloInfo) (longest time.Duration) {
+		for range count {
+			longest = max(longest, s.handshakeDelay(hello, now))
+		}
+		return longest
+	}
+	if d := longestOf(1000, unhurried); d != 0 {
+		t.Errorf("an idle node delays a client by %v", d)
+	}
+	s.supervisor.servesCrowd.Store(true)
+	if d := longestOf(1+unhurriedPerS, unhurried); d.Round(time.Millisecond) != time.Second {
+		t.Errorf("a second's worth of clients are spread over %v", d)
+	}
+	if d := longestOf(1000, hurried); d != 0 {
+		t.Errorf("a client that has work is delayed by %v", d)
+	}
+	if d := longestOf(10_000, unhurried); d > unhurriedWithin {
+		t.Errorf("one of very many is delayed by %v", d)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/budget"
-	"intentledger/internal/server/call"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/prefetch"
 	"intentledger/internal/server/shard"
@@ -107,10 +106,13 @@ func (in *intake) accept(message *v1.ExchangeRequest, addAll func(*intake) error
 	return abandoned, err
 }
 
+// copiedUnseenBytes cover the renewals of some 4,000 attempts, which would otherwise be decoded twice.
+const copiedUnseenBytes = 256 << 10
+
 // addEncoded copies a large operation only once it has been admitted.
 func (in *intake) addEncoded(data []byte) error {
 	decode := wire.DecodeOp
-	if len(data) > call.MostEncodedBytes || wire.WillFitScratch(data) {
+	if len(data) > copiedUnseenBytes || wire.WillFitScratch(data) {
 		decode = in.scratch.Decode
 	}
 	op, err := decode(data)

@@ -19,26 +19,30 @@ import (
 const maxRestoredAtOnce = 100
 
 func (b backupService) RestoreTasks(ctx context.Context, r *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error) {
-	if err := b.enterPartition(ctx, r.Cluster, r.Partition); err != nil {
-		return nil, err
-	}
-	restore := &wire.Restore{Partition: r.Partition, Finish: r.Finish, Stamp: r.Stamp}
-	var entry facts.Entry
-	if len(r.Entry) > 0 {
-		if err := entry.Decode(r.Entry); err != nil {
-			return nil, connect.Errorf(connect.CodeInvalidArgument, "entry: %v", err)
-		}
-	}
-	for _, c := range entry.Changes {
-		restore.Changes = append(restore.Changes, &wire.RestoredFacts{Namespace: c.Namespace, Task: c.Task, Offset: c.Offset, Facts: c.Facts})
-	}
-	reply, err := b.s.command(ctx, &wire.Command{Kind: &wire.Command_Restore{Restore: restore}})
+	reply, err := b.load(ctx, r.Cluster, &wire.Restore{Partition: r.Partition, Finish: r.Finish, Stamp: r.Stamp}, r.Entry)
 	if err != nil {
 		return nil, err
 	}
 	return &v1.RestoreTasksResponse{
 		ServedBy: reply.GetResult().GetServedBy(), UnsavedBytes: reply.Load.GetUnsavedBytes(), Stamp: reply.Backup.GetStamp(),
 	}, nil
+}
+
+// load adds the changes of an encoded entry to a request, and carries that out.
+func (b backupService) load(ctx context.Context, cluster string, restore *wire.Restore, encoded []byte) (*wire.Reply, error) {
+	if err := b.enterPartition(ctx, cluster, restore.Partition); err != nil {
+		return nil, err
+	}
+	var entry facts.Entry
+	if len(encoded) > 0 {
+		if err := entry.Decode(encoded); err != nil {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "entry: %v", err)
+		}
+	}
+	for _, c := range entry.Changes {
+		restore.Changes = append(restore.Changes, &wire.RestoredFacts{Namespace: c.Namespace, Task: c.Task, Offset: c.Offset, Facts: c.Facts})
+	}
+	return b.s.command(ctx, &wire.Command{Kind: &wire.Command_Restore{Restore: restore}})
 }
 
 func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error) {
@@ -49,7 +53,7 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 	if d.RestoredFrom == "" {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, "this cluster was not made to take a backup")
 	}
-	if err := checkCatalog(r.Catalog); err != nil {
+	if err := checkCatalog(r.Catalog, maxRestoredAtOnce); err != nil {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "catalog: %v", err)
 	}
 	response := &v1.RestoreCatalogResponse{}
@@ -88,9 +92,9 @@ func (b backupService) restoreProvider(ctx context.Context, p *v1.CatalogProvide
 	return err
 }
 
-func checkCatalog(c *v1.Catalog) error {
-	if count := len(c.GetProviders()) + len(c.GetKeys()) + len(c.GetAudit()) + len(c.GetRetentions()) + len(c.GetFeeds()); count > maxRestoredAtOnce {
-		return fmt.Errorf("it has %d providers, keys and records; the limit is %d", count, maxRestoredAtOnce)
+func checkCatalog(c *v1.Catalog, limit int) error {
+	if count := len(c.GetProviders()) + len(c.GetKeys()) + len(c.GetAudit()) + len(c.GetRetentions()) + len(c.GetFeeds()); count > limit {
+		return fmt.Errorf("it has %d providers, keys and records; the limit is %d", count, limit)
 	}
 	for _, p := range c.GetProviders() {
 		if p.Settings == nil || !plainName.MatchString(p.Namespace) {

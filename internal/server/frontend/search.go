@@ -33,7 +33,7 @@ func (v reviewService) ListSpending(ctx context.Context, r *v1.ListSpendingReque
 		return nil, err
 	}
 	entries, err := v.s.showEvents(page.Entries)
-	return &v1.ListSpendingResponse{Totals: page.Totals, Entries: entries, NextCursor: cursorText(page.Cursor), Unreached: page.Unreached}, err
+	return &v1.ListSpendingResponse{Totals: page.Totals, Entries: entries, NextCursor: cursorText(page.Cursor), Unreached: page.Unreached, ErasedTasks: page.ErasedTasks}, err
 }
 
 func (v reviewService) survey(ctx context.Context, query *wire.SurveyQuery, cursor string) (*wire.SurveyPage, error) {

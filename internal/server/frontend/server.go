@@ -109,19 +109,20 @@ func newServer(c Config, l limits) *Server {
 	s.arriving.Full(budget.Plain).Refusal.RetryAfterMs = budget.RetryLargeAfterMs
 	if c.Certs != nil {
 		s.tls, s.keys = c.Certs.ClientTLS(), newKeyring(c.Host, c.Certs.FirstKey)
-		s.tls.GetConfigForClient = s.connections.takeHandshakeTurn
+		s.tls.GetConfigForClient = s.takeHandshakeTurn
 		c.Host.WatchHandshakes(func() time.Duration { return s.connections.handshakes.longestWait(time.Now()) })
 		s.metrics.AddCertificates(c.Certs)
 	}
 
 	c.Host.LimitForwards(s.admitForward)
 
-	services := connect.NewServer(enforceRights)
+	services := connect.NewServer(enforceRights, s.refuseWhileIdle)
 	ledgerv1connect.RegisterLedgerHandler(services, ledgerService{s})
 	ledgerv1connect.RegisterStreamHandler(services, streamService{s})
 	ledgerv1connect.RegisterAdminHandler(services, adminService{s})
 	ledgerv1connect.RegisterReviewHandler(services, reviewService{s})
 	ledgerv1connect.RegisterBackupHandler(services, backupService{s})
+	ledgerv1connect.RegisterStandbyHandler(services, standbyService{backupService{s}})
 	grpcreflect.Register(services)
 	rpc := http.NewServeMux()
 	connecthttp.Mount(rpc, services,
@@ -148,6 +149,7 @@ func newServer(c Config, l limits) *Server {
 	go s.supervisor.run(s.life)
 	go s.keepAlive(s.life)
 	go s.announceSilence(s.life)
+	go s.endStreamsOnceMoved(s.life)
 	if s.keys != nil {
 		go s.keys.listFirstKey(s.life)
 	}

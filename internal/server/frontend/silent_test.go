@@ -31,3 +31,18 @@ func TestEveryStreamHearsOfASilentMemberThoughNothingIsOutstanding(t *testing.T)
 		}
 	}
 }
+
+func TestAStreamThatOpensJustAfterTheNewsHearsItToo(t *testing.T) {
+	f := start(t, setup{answer: holdAll})
+	f.eventually("a later stream is told", func() bool {
+		earlier, _ := f.upgrade()
+		_ = earlier.Send(frameOf(read(1)))
+		nextMessage(t, earlier)
+		f.fake.replaced <- "n2:7400"
+		for len(nextMessage(t, earlier).Silent) == 0 {
+		}
+		s, _ := f.upgrade()
+		_ = s.Send(frameOf(read(1))) // So a keep-alive comes, if nothing else does.
+		return slices.Contains(nextMessage(t, s).Silent, "n2:7400")
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -17,6 +18,10 @@ type supervisor struct {
 	exchanges []*exchange
 	// lookAt has the earliest that each may need a keep-alive. So a sweep need not fetch thousands of streams from memory.
 	lookAt []time.Duration
+	// silentAt has the uptime at which each member was last announced as silent, by its address.
+	silentAt map[string]time.Duration
+	// servesCrowd says that over fewWaitingStreams were sent something in the second before the last look.
+	servesCrowd atomic.Bool
 }
 
 func (s *supervisor) add(x *exchange) {
@@ -24,6 +29,13 @@ func (s *supervisor) add(x *exchange) {
 	defer s.mu.Unlock()
 	x.position = len(s.exchanges)
 	s.exchanges, s.lookAt = append(s.exchanges, x), append(s.lookAt, 0)
+	for addr, at := range s.silentAt {
+		if uptime()-at > silenceIsNewsFor {
+			delete(s.silentAt, addr)
+		} else if x.outbox.notify(addr) {
+			x.sendSoon()
+		}
+	}
 }
 
 func (s *supervisor) remove(x *exchange) {
@@ -40,6 +52,16 @@ func (s *supervisor) count() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.exchanges)
+}
+
+// noteSilence has add tell new streams of a silent member.
+func (s *supervisor) noteSilence(addr string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.silentAt == nil {
+		s.silentAt = map[string]time.Duration{}
+	}
+	s.silentAt[addr] = uptime()
 }
 
 func (s *supervisor) shuffled() []*exchange {
@@ -68,11 +90,16 @@ func (s *supervisor) dueBy(now time.Duration, due []*exchange) []*exchange {
 func (s *supervisor) run(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(superviseEvery) {
 		s.mu.Lock()
+		served, since := 0, uptime()-time.Second
 		for _, x := range s.exchanges {
 			if err := x.fault(); err != nil {
 				x.end(err)
 			}
+			if time.Duration(x.sentAt.Load()) > since {
+				served++
+			}
 		}
+		s.servesCrowd.Store(served > fewWaitingStreams)
 		s.mu.Unlock()
 	}
 }

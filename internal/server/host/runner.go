@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -53,7 +54,7 @@ type runner struct {
 // event is one of: a call to submit, an envelope and its sender's address, or something else to do.
 type event struct {
 	call     *node.Call
-	envelope *wire.Envelope
+	envelope *wire.Delivery
 	from     string
 	size     int
 	do       func()
@@ -93,10 +94,11 @@ func deliver(runners []*runner, recipients uint64, from string, e *wire.Envelope
 			e.Forwards = slices.DeleteFunc(e.Forwards, dispensable)
 		}
 	}
+	shared := wire.Deliver(e, bits.OnesCount64(recipients|1<<node.Control))
 	for i, each := range runners {
 		urgent := recipients&(1<<i) != 0
 		if urgent || i == node.Control {
-			each.add(event{envelope: e, from: from, size: size})
+			each.add(event{envelope: shared, from: from, size: size})
 		}
 		if urgent {
 			each.wake()
@@ -151,7 +153,7 @@ func (r *runner) Run(which node.Lane, work func() error, done func()) {
 // passes runs the loop until the node's run ends.
 func (r *runner) passes() error {
 	defer r.sockets.leave()
-	r.sockets.mayNap = coresPerShard*r.run.config.Shards <= cores
+	r.sockets.hasSecondCore = coresPerShard*r.run.config.Shards <= cores
 	hasWork := func() bool { return r.woken.Load() || r.sockets.owes() }
 	var spare []event
 	for more := true; !r.run.ended.Load(); r.sockets.write() {
@@ -221,7 +223,8 @@ func (r *runner) handle(events []event) {
 		case e.call != nil:
 			r.loop.Submit(e.call)
 		case e.envelope != nil:
-			r.loop.Receive(e.from, e.envelope)
+			r.loop.Receive(e.from, e.envelope.Envelope)
+			e.envelope.Done()
 		default:
 			e.do()
 		}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"math"
+	"runtime"
 	"time"
 
 	"intentledger/internal/server/socket"
@@ -13,7 +14,10 @@ const (
 	// goroutines, and so to another core. It takes them back after a window below returnBelow.
 	busyWindow              = 50 * time.Millisecond
 	leaveAbove, returnBelow = 0.95, 0.6
-	// Above this share it naps between passes, if the node has a processor to spare for that.
+	// If it has a second core, it leaves its clients to that much sooner, and goes on reading its peers.
+	// Their messages would otherwise wait for a third thread to get a core. See journal/two-cores.md.
+	shareAbove, stopSharingBelow, peersReturnBelow = 0.7, 0.25, 0.9
+	// Above this share it naps between passes, for as long as the second core has little to do.
 	napAbove = 0.15
 
 	// The goroutine that then reads clients lets their messages gather for this long.
@@ -29,15 +33,15 @@ const (
 
 // sockets are the connections that a loop reads and writes itself, while it has time to spare.
 type sockets struct {
-	sleeper *socket.Sleeper
-	clients *socket.Set // Nil for the control loop.
-	peers   *socket.Set // Nil unless the loop is the node's only shard.
-	mayNap  bool
+	sleeper       *socket.Sleeper
+	clients       *socket.Set // Nil for the control loop.
+	peers         *socket.Set // Nil unless the loop is the node's only shard.
+	hasSecondCore bool
 
-	attends, naps bool
-	unread        bool // The last pass may have left clients' messages in their sockets.
-	readAt        time.Time
-	crowdedUntil  time.Time // See makeWayForLog.
+	attendsPeers, attends, naps bool // It attends to its clients only if it does to its peers.
+	unread                      bool // The last pass may have left clients' messages in their sockets.
+	readAt                      time.Time
+	crowdedUntil                time.Time // See makeWayForLog.
 
 	windowAt  time.Time
 	busySince time.Time
@@ -54,11 +58,11 @@ func (s *sockets) sleep(d time.Duration, wantsClients bool, hasWork func() bool)
 	if s.attends && wantsClients {
 		s.waitFor = append(s.waitFor, s.clients)
 	}
-	if s.attends && s.peers != nil {
+	if s.attendsPeers && s.peers != nil {
 		s.waitFor = append(s.waitFor, s.peers)
 	}
 	s.busy += time.Since(s.busySince)
-	if s.naps && !s.crowded() {
+	if s.naps && !s.crowded() && runtime.GOMAXPROCS(0) > cores { // A collection takes the spare processor.
 		s.sleeper.Nap(d, hasWork, s.waitFor...)
 	} else {
 		s.sleeper.Sleep(d, hasWork, s.waitFor...)
@@ -72,12 +76,12 @@ func (s *sockets) read(now time.Time, hasEvents func() bool) {
 		return
 	}
 	s.weigh(now)
-	if s.unread = s.attends; !s.attends {
-		return
-	}
-	if s.peers != nil {
+	if s.attendsPeers && s.peers != nil {
 		s.peers.Attend(s.sleeper)
 		s.peers.Read(socket.MostReady)
+	}
+	if s.unread = s.attends; !s.attends {
+		return
 	}
 	s.clients.Attend(s.sleeper)
 	if !hasEvents() || now.Sub(s.readAt) >= longestUnread {
@@ -106,17 +110,23 @@ func (s *sockets) weigh(now time.Time) {
 	}
 	share := float64(s.busy+now.Sub(s.busySince)) / float64(window)
 	s.windowAt, s.busySince, s.busy = now, now, 0
-	s.naps = s.mayNap && share > napAbove
 	switch {
-	case share < returnBelow:
-		s.attends = true
+	case share > shareAbove && s.attends && s.hasSecondCore:
+		s.attends = false
+		s.clients.Leave()
 	case share > leaveAbove:
 		s.leave()
+	case s.hasSecondCore:
+		s.attendsPeers = s.attendsPeers || share < peersReturnBelow
+		s.attends = s.attends || share < stopSharingBelow
+	case share < returnBelow:
+		s.attendsPeers, s.attends = true, true
 	}
+	s.naps = s.hasSecondCore && s.attends && share > napAbove
 }
 
 func (s *sockets) leave() {
-	s.attends = false
+	s.attendsPeers, s.attends = false, false
 	for _, set := range []*socket.Set{s.clients, s.peers} {
 		if set != nil {
 			set.Leave()

@@ -15,7 +15,8 @@ import (
 type activeClaims struct {
 	few   ordered[claim] // All of them, while there is no index.
 	index *activeIndex
-	loose *looseIndex // Nil for most tasks.
+	loose *looseIndex      // Nil for most tasks.
+	money uncommittedMoney // Likewise.
 
 	count       int
 	unresolved  int
@@ -88,6 +89,7 @@ func byStepAndAge(a, b stepEntry) bool {
 // track adds a resident claim to the counts and lists that its status puts it in, or takes it out.
 // So each change to a claim's status or canceller must come between the two.
 func (t folder) track(c *claim, sign int) {
+	t.trackUncommitted(c, sign)
 	if !c.active() {
 		return
 	}

@@ -143,9 +143,26 @@ func (x *call) watchDroppedNeeds(c *claim) ends {
 	if earlier == 0 || c.books() || !x.hasNeeds(c) || x.env.Level < wire.MoneyLevel {
 		return 0
 	}
-	b := basis{since: c.at}
 	paidFor, _ := x.unpaidBy(x.claimAt(earlier))
-	for _, booking := range paidFor {
+	return x.watchUnpaid(c, paidFor, basis{since: c.at})
+}
+
+// goOnWatching is for a charge that is amended or kept, and so fits the needs that it has now. watched were in the lineages
+// of its old basis. A flight among them stays unpaid, unless the charge's total has come to cover it.
+func (x *call) goOnWatching(c *claim, watched []*claim) ends {
+	if x.env.Level < wire.MoneyLevel || c.books() || x.watchUnpaid(c, watched, basis{since: x.history.End()}) == 0 {
+		return 0
+	}
+	if x.paysExactly(c, x.refundedOf(c)) {
+		x.needWhatMatchesNow(c)
+		return 0
+	}
+	return endPresumed
+}
+
+// watchUnpaid gives a charge a basis with the lineages of those bookings that it leaves unpaid, if there are any.
+func (x *call) watchUnpaid(c *claim, bookings []*claim, b basis) ends {
+	for _, booking := range bookings {
 		if len(b.lineages) < MaxRefusalClaims && x.leftUnpaidBy(c)(booking) {
 			b.lineages = withOffset(b.lineages, x.graph.lineageOf(booking.at))
 		}
@@ -155,6 +172,20 @@ func (x *call) watchDroppedNeeds(c *claim) ends {
 	}
 	x.noteBasis(c, b)
 	return endPresumed
+}
+
+// stopWatchingPaid lets a charge forget the bookings that it has dropped, once another pays for them. That one answers for them from then on.
+func (x *call) stopWatchingPaid(c *claim) {
+	if c.ends.has(endBaseLost) {
+		return
+	}
+	for _, booking := range x.inPlaceOfLostBases(c) {
+		if booking.amount > 0 && !x.hasBase(c.at, booking) && !x.leftUnpaidBy(c)(booking) {
+			b := x.graph.basisOf(c.at)
+			b.lineages = withoutOffset(b.lineages, x.graph.lineageOf(booking.at))
+			x.noteBasis(c, b)
+		}
+	}
 }
 
 // leftUnpaidBy tells the bookings with a price that neither a charge needs, nor any claim outside its lineage.

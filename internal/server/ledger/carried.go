@@ -22,7 +22,7 @@ func (t rulebook) asLeftBy(s *step, c *claim) *claim {
 
 // effectRepeated returns the effect that a claim is handed with the part that it repeats.
 func (t rulebook) effectRepeated(part *claim, r *v1.ClaimRequest, s *step) *claim {
-	if amends(r) {
+	if replaced := part.purpose() != unstated && t.heir(part).cancelledBy != 0 && t.heir(part).cancelledBy < s.began; amends(r) || replaced {
 		return t.asLeftBy(s, part)
 	}
 	return t.heir(part)

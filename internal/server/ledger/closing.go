@@ -79,6 +79,7 @@ func (x *call) upkeep(seen *wire.SeenTime) *v1.Result {
 		x.passDeadline(seen)
 		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && x.retentionHasPassed(seen) {
 			x.shrink()
+			x.fitTombstone()
 		}
 	}
 	return x.done()

@@ -81,6 +81,9 @@ func TestEntriesNeverChangeAndAddUpAcrossAnUpgrade(t *testing.T) {
 			if len(entries) < len(listed) || !slices.EqualFunc(listed, entries[:len(listed)], (*v1.Entry).EqualVT) || sumOf(entries) != s.existing() {
 				t.Fatalf("seed %d: the entries come to %d and the claims to %d, or an entry has changed\n%s\n%s", seed, sumOf(entries), s.existing(), strings.Join(log, "\n"), s.play("entries"))
 			}
+			if sumOf(entries) != s.standingAndFees() {
+				t.Fatalf("seed %d: the entries come to %d and what stands to %d\n%s", seed, sumOf(entries), s.standingAndFees(), strings.Join(log, "\n"))
+			}
 			listed = entries
 		}
 		openings += len(slices.DeleteFunc(listed, func(e *v1.Entry) bool { return e.Source != v1.Source_SOURCE_OPENING }))

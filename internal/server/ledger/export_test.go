@@ -34,3 +34,25 @@ func (t *Task) OnlyLevelFiveReads() uint64 {
 	}
 	return 0
 }
+
+// OutdatedListing returns the token of a claim whose stored loose ends are not those that the rules work out now, or nothing.
+func (t *Task) OutdatedListing() string {
+	t.enter()
+	defer t.leave()
+	rules := t.rulebook()
+	for at := range t.factsBeyond(0, false) {
+		var f fact
+		if t.read(at, &f); f.kind != factGranted {
+			continue
+		}
+		switch c := rules.claimAt(at); {
+		case c.state == compensated:
+			if _, loss := rules.lossOf(c, c.want); loss != c.ends&(endLost|endUnpaid) {
+				return c.tokenText()
+			}
+		case c.state == committed && (rules.misfitOf(c) != 0) != c.ends.has(endsOfBasis):
+			return c.tokenText()
+		}
+	}
+	return ""
+}

@@ -26,7 +26,7 @@ func (t folder) packFinished() {
 		return
 	}
 	t.claims.drop(func(c *claim) bool {
-		if c.active() || !c.step.done() {
+		if c.staysInMemory() || !c.step.done() {
 			return false
 		}
 		t.finished = append(t.finished, finishedEntry{tokenMark(c.token), uint32(c.last), 0})

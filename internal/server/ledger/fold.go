@@ -178,6 +178,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 	s.result, s.noticed = 0, nil // It may be reopened.
 	s.dropAttemptLinks()
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
+	s.requiresNothing = len(f.payload) == 0
 	s.attemptIDs, s.signed = append(s.attemptIDs, f.attemptID), signedAttemptOf(f)
 	t.live.add(s.began, s)
 	s.oweAll()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -33,6 +34,20 @@ func (t *Task) Export(from uint64) []byte {
 	return facts
 }
 
+// Agrees reports whether facts from an offset are the task's own, as far as its history goes.
+func (t *Task) Agrees(from uint64, facts []byte) bool {
+	defer t.env.chunks.Release()
+	for at := offset(from); at < t.history.End() && len(facts) > 0; {
+		run := t.bytesAt(at)
+		shared := min(len(run), len(facts))
+		if !bytes.Equal(run[:shared], facts[:shared]) {
+			return false
+		}
+		at, facts = at+offset(shared), facts[shared:]
+	}
+	return true
+}
+
 // Follow takes what another copy of the task has exported from an offset. It judges nothing, so
 // the result does not depend on this release's rules. It keeps no reference into facts.
 //
@@ -63,6 +78,9 @@ func (t *Task) Follow(from uint64, facts []byte) error {
 			t.folder().tellAccounts(&f)
 			finished = finished || f.finishesStep()
 			t.env.awake.nowMs = t.bornMs + f.ms
+			if f.kind != factBorn {
+				t.env.FollowedMs = max(t.env.FollowedMs, t.bornMs+f.ms)
+			}
 		}
 	}
 	if finished {

@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -23,6 +25,10 @@ func (v *claimVerdict) misstated(reason v1.Reason, inTheWay []*claim, format str
 	return claimMisstated
 }
 
+func (v *claimVerdict) keyIsTaken(inTheWay []*claim, by *stated, r *v1.ClaimRequest) claimRuling {
+	return v.misstated(v1.Reason_REASON_DIFFERS, inTheWay, "the %s with the key %q was for %d, and not %d; give a new call a new key", nameOf(by.purpose), by.key, by.asked, r.Amount)
+}
+
 func (x *call) refuseMisstated(v *claimVerdict) *v1.Result {
 	result := x.refuse(v.misstatement.reason, v.others, "%s", v.misstatement.text)
 	if refusal := result.GetError().GetRefusal(); refusal != nil {
@@ -36,13 +42,15 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 		return claimGated
 	}
 	if v.dry.overlaps(&v.slot) {
-		return claimGranted // An earlier call of the turn opens or changes the sale, so this one is judged when it is made.
+		return claimGranted // An earlier call of the turn opens or changes the sale, so see judgeAfterPlanned.
 	}
 	v.request = r.CloneVT()
 	v.request.IfDiffers = v1.IfDiffers_IF_DIFFERS_REFUSE
 	sale, ruling := t.saleOf(r, v)
-	if (ruling == claimUnmet || sale != nil && sale.state == compensated) && t.repeatsPartOfCancelled(sale, r, v) {
-		return claimExists
+	if ruling == claimUnmet || sale != nil && sale.state == compensated {
+		if gone, part := t.partOfCancelled(sale, r, v); part != nil {
+			return ruleOnPartOfCancelled(gone, part, v)
+		}
 	}
 	if sale == nil {
 		return ruling
@@ -64,8 +72,7 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 				nameOf(r.Terms.Purpose), r.Terms.Key, part.currency(), r.Terms.Currency)
 		}
 		if !v.unpriced && !part.wasAskedFor(r) {
-			return v.misstated(v1.Reason_REASON_DIFFERS, []*claim{part}, "the %s with the key %q was for %d, and not %d; give a new call a new key",
-				nameOf(r.Terms.Purpose), r.Terms.Key, part.stated.asked, r.Amount)
+			return v.keyIsTaken([]*claim{part}, part.stated, r)
 		}
 		v.claim, v.repeated, v.others = sale, part, []*claim{sale}
 		return t.ruleOnHanding(v)
@@ -82,8 +89,13 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 		v.unmet = &unmetNeed{inTheWay: sale}
 		return claimUnmet
 	}
-	if why := t.whyNotFollowUp(sale, r.Terms, r.Amount); why != "" && sale.state == committed && !v.unpriced {
+	balance := t.balanceOf(sale)
+	if why := balance.whyNot(r.Terms, r.Amount); why != "" && sale.state == committed && !v.unpriced {
 		return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{sale}, "%s", why)
+	}
+	if held := sale.heldSlot(); !v.slot.includes(&held) && !r.Terms.ReleasesRest && sale.state == committed {
+		return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{sale}, "the intent leaves out some of what the sale is for, which could then be booked again; "+
+			"give the sale's kind and subject and the whole new span, or set releases_rest if the call gives the rest up")
 	}
 	if r.Amount == 0 && !r.AmountIsZero && !v.unpriced && (r.Terms.Purpose == purposeCapture || r.Terms.Purpose == purposeRefund) {
 		return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{sale}, "a %s needs an amount", nameOf(r.Terms.Purpose))
@@ -94,7 +106,12 @@ func (t rulebook) ruleOnFollowUp(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 	if ruling := t.ruleOnNeedsOfHold(sale, r, v); ruling != claimGranted {
 		return ruling
 	}
-	v.stated, v.atGrant = t.followUpOf(sale, r.Terms, r.Amount)
+	if r.Terms.Purpose == purposeCapture && balance.refundsLeft > 0 && !r.Terms.Net {
+		if ruling := t.ruleOnRefundsOfHold(sale, v); ruling != claimGranted {
+			return ruling
+		}
+	}
+	v.stated, v.atGrant = balance.followUp(r.Terms, r.Amount)
 	v.follows = &v1.Follows{Token: sale.tokenText(), How: v1.Succession_SUCCESSION_AMEND}
 	v.request.Follows, v.request.Budget = v.follows, cmp.Or(r.Budget, sale.budget)
 	v.request.Amount, v.request.AmountIsZero = v.atGrant.amount, true
@@ -108,8 +125,8 @@ func (t rulebook) followedUpUnseen(sale *claim, r *v1.ClaimRequest, s *step) *ob
 	if o.view.position >= s.began {
 		return nil
 	}
-	for _, part := range t.partsOf(sale)[1:] {
-		if part.purpose() != r.Terms.Purpose || part.failed() || part.commitSeq == 0 || len(o.claims) == MaxRefusalClaims {
+	for part := range t.followUpsOf(sale, r.Terms.Purpose) {
+		if part.failed() || part.commitSeq == 0 || len(o.claims) == MaxRefusalClaims {
 			continue
 		}
 		known := slices.Contains(o.view.known, part.at) || o.view.knowsWorkOf(t.attemptOf(part.at), s, part.stepName == s.name)
@@ -175,26 +192,42 @@ func (t rulebook) lastEndedHold(s *slot) *claim {
 // salesSearched bounds the search for a refund's key.
 const salesSearched = 64
 
-// partWithKey returns the latest part of a sale that has a purpose and a key, or nil. A refund is also found in
-// the earlier sales, as far as this one has left their refunds out of its price.
-func (t rulebook) partWithKey(sale *claim, terms *v1.Terms) *claim {
-	honoured := t.refundedOf(sale)
-	for n := 0; n < salesSearched; n++ {
-		parts := t.partsOf(sale)
-		for _, part := range slices.Backward(parts[1:]) {
-			if part.hasKey(terms) && (n == 0 || t.refundedOf(part) <= honoured) {
-				return part
+// followUpsOf yields a sale's parts of one purpose, the latest first. Refunds are also found in the earlier sales,
+// as far as this one has left them out of its price.
+func (t rulebook) followUpsOf(sale *claim, purpose v1.Purpose) iter.Seq[*claim] {
+	type source struct {
+		at       offset
+		honoured int64
+	}
+	return func(yield func(*claim) bool) {
+		sales := []source{{sale.at, math.MaxInt64}}
+		for n := 0; n < min(len(sales), salesSearched); n++ {
+			parts := t.partsOf(t.claimAt(sales[n].at))
+			for _, part := range slices.Backward(parts[1:]) {
+				if part.purpose() == purpose && t.refundedOf(part) <= sales[n].honoured && !yield(part) {
+					return
+				}
+			}
+			first := parts[0]
+			earlier := first.stated.refundSources()
+			if base := t.graph.at(first.at).follows; earlier == nil && base != 0 {
+				earlier = []offset{base}
+			}
+			for _, at := range earlier {
+				if purpose == purposeRefund && t.refundedOf(first) > 0 {
+					sales = append(sales, source{at, t.refundedOf(first)})
+				}
 			}
 		}
-		first := parts[0]
-		earlier := t.graph.at(first.at).follows
-		if first.stated != nil {
-			earlier = cmp.Or(first.stated.refundsFrom, earlier)
+	}
+}
+
+// partWithKey returns the latest of those that has a key, or nil.
+func (t rulebook) partWithKey(sale *claim, terms *v1.Terms) *claim {
+	for part := range t.followUpsOf(sale, terms.Purpose) {
+		if part.hasKey(terms) {
+			return part
 		}
-		if honoured = t.refundedOf(first); terms.Purpose != purposeRefund || honoured == 0 || earlier == 0 {
-			break
-		}
-		sale = t.claimAt(earlier)
 	}
 	return nil
 }
@@ -206,59 +239,6 @@ func (c *claim) hasKey(followUp *v1.Terms) bool {
 // wasAskedFor reports whether a stated part has the amount and the currency of a request.
 func (c *claim) wasAskedFor(r *v1.ClaimRequest) bool {
 	return c.stated.asked == r.Amount && sameCurrency(c.currency(), r.Terms.GetCurrency())
-}
-
-// whyNotFollowUp is empty if a sale that stands can have a follow-up of an amount.
-func (t rulebook) whyNotFollowUp(sale *claim, terms *v1.Terms, amount int64) string {
-	totals, purpose := sale.totals(), terms.Purpose
-	switch {
-	case !sameCurrency(sale.currency(), terms.Currency):
-		return fmt.Sprintf("the sale is in %s, and not in %s", sale.currency(), terms.Currency)
-	case sale.flags.has(flagAmountUnknown):
-		return "the sale's amount is unknown, until a person settles it as EXISTS with one"
-	case (purpose == purposeCapture || purpose == purposeRelease) && t.firstPart(sale).purpose() != purposeHold:
-		return "the sale is no hold, so there is nothing to " + nameOf(purpose)
-	case purpose == purposeCapture && t.netCapture(sale, terms, amount) > totals.held:
-		return fmt.Sprintf("%d is more than is held, which is %d", amount, totals.held)
-	case purpose == purposeAdd && t.onlyHeld(sale):
-		return "nothing of the hold has been captured; to hold another amount, replace it"
-	case purpose == purposeRefund && amount > totals.paid, purpose == purposeAdd && amount < -totals.paid:
-		return fmt.Sprintf("%d is more than has been paid, which is %d", uint64(max(amount, -amount)), totals.paid)
-	}
-	return ""
-}
-
-// netCapture takes the refunds of earlier sales off a hold's captures, until all are taken. With 80 refunded, captures of 50 and 400 become 0 and 370.
-func (t rulebook) netCapture(hold *claim, terms *v1.Terms, amount int64) int64 {
-	left := t.refundedOf(t.firstPart(hold))
-	if terms.Net || left == 0 {
-		return amount
-	}
-	for _, part := range t.partsOf(hold) {
-		switch {
-		case part.purpose() != purposeCapture || part.failed():
-		case part.stated.net:
-			return amount
-		default:
-			var granted fact
-			t.readKind(part.at, factGranted, &granted)
-			left = plus(left, granted.status.details().own-part.stated.asked)
-		}
-	}
-	return plus(amount, -left)
-}
-
-// followUpOf returns the terms and the first status of a sale's next part.
-func (t rulebook) followUpOf(sale *claim, terms *v1.Terms, amount int64) (*stated, status) {
-	call := &stated{purpose: terms.Purpose, releasesRest: terms.ReleasesRest, net: terms.Net, asked: amount, key: terms.Key}
-	call.currency = cmp.Or(sale.currency(), terms.Currency)
-	switch terms.Purpose {
-	case purposeCapture:
-		amount = t.netCapture(sale, terms, amount)
-	case purposeRelease:
-		amount = sale.totals().held
-	}
-	return call, statusOf(call, sale.totals(), amount)
 }
 
 // statusOf is that of a stated call at its grant.

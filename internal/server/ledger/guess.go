@@ -115,7 +115,9 @@ func totalOf(bases []*claim) int64 {
 // restsOnUnclearRefund reports whether a new charge may have been lowered by something that was no refund.
 func (t rulebook) restsOnUnclearRefund(c, earlier *claim) bool {
 	unclear := func(part *claim) bool { return part.fall == fallIsUnclear && t.refundOf(part) > 0 }
-	return t.env.Level >= wire.MoneyLevel && t.refundedOf(c) > 0 && c.amount != t.priceOfNeeds(c) && slices.ContainsFunc(t.partsOf(earlier), unclear)
+	mayBeLowered := c.purpose() == purposeHold || c.amount != t.priceOfNeeds(c)
+	leftThemOut := t.refundedOf(c) == t.refundedOf(earlier)-t.refundsOf(earlier, unclear) && c.purpose() != unstated
+	return t.env.Level >= wire.MoneyLevel && t.refundedOf(c) > 0 && mayBeLowered && !leftThemOut && slices.ContainsFunc(t.partsOf(earlier), unclear)
 }
 
 // equalRefund returns another step's amendment that gave back what this one would, for the same request, or nil. The two may be one refund
@@ -185,7 +187,10 @@ func (t rulebook) refundedFor(r *v1.ClaimRequest, v *claimVerdict) int64 {
 func (t rulebook) refundsHonoured(c, earlier *claim) int64 {
 	refunded := t.refundedOf(earlier)
 	if c.purpose() != unstated && !c.stated.net {
-		return refunded
+		return max(refunded, t.refundsCarriedBy(c.stated))
+	}
+	if falls := t.refundsOf(earlier, (*claim).mayPassOnFall); falls > 0 && c.amount == t.priceOfNeeds(c)-(refunded-falls) {
+		return refunded - falls
 	}
 	if own := t.refundsOf(earlier, c.step.mayRepeat); own > 0 && c.amount == t.priceOfNeeds(c)-(refunded-own) {
 		return refunded - own

@@ -31,7 +31,7 @@ func (x *call) fenceHeld(limit int) (ended int) {
 
 // awaitsFencing reports that the partition is held, and has yet to come to the task's attempts.
 func (t rulebook) awaitsFencing() bool {
-	return t.env.Held && t.live.len() > 0 && t.live.next(0, oldestFirst).epoch <= t.env.Floor
+	return t.env.Held && t.live.len() > 0 && t.live.next(0, oldestFirst).epoch <= t.floor()
 }
 
 // LastFence is that of the task's latest claim.
@@ -42,11 +42,21 @@ func (t *Task) LastFence() uint64 {
 	return t.lastFence
 }
 
-func (t rulebook) nextFence() uint64        { return max(t.lastFence, t.env.Floor) + 1 }
-func (t rulebook) nextEpoch(s *step) uint64 { return max(s.epoch, t.env.Floor) + 1 }
+func (t rulebook) nextFence() uint64        { return max(t.lastFence, t.floor()) + 1 }
+func (t rulebook) nextEpoch(s *step) uint64 { return max(s.epoch, t.floor()) + 1 }
 
 // Restored reports whether the claim with that fence was granted before the latest hold.
-func (e *Env) Restored(fence uint64) bool { return fence <= e.Floor }
+func (e *Env) Restored(task string, fence uint64) bool { return fence <= e.FloorOf(task) }
+
+// FloorOf is the partition's floor, or else the one that a task has brought from an earlier cluster.
+func (e *Env) FloorOf(task string) uint64 {
+	if e.InheritedFloor == nil {
+		return e.Floor
+	}
+	return e.InheritedFloor(task)
+}
+
+func (t *factLog) floor() uint64 { return t.env.FloorOf(t.key.Name) }
 
 // cancelledInLostHistory reports whether a finding is an operator's word, during a hold, that an
 // effect has been undone although the ledger remembers no cancellation.

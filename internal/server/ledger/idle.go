@@ -135,6 +135,7 @@ func (x *call) closeIdle(idle *wire.Idle) {
 	x.close(&v1.CloseTaskRequest{Cancel: x.closure != nil && x.closure.cancel, RetentionMs: 1, ShortenRetention: true})
 	if x.shrinksAtMs() != 0 {
 		x.shrink()
+		x.fitTombstone()
 	}
 }
 

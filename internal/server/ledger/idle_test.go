@@ -125,12 +125,12 @@ func TestATombstoneTakesAtMost64BytesBesidesItsName(t *testing.T) {
 	r.bookOne("s", &v1.Intent{Kind: "mail"}, nil)
 	r.nowMs += 300 * dayMs
 	cmd := command(t, &v1.CloseTaskRequest{Task: key.Name, RetentionMs: 900 * dayMs, Note: strings.Repeat("why", 50)})
-	cmd.Actor = "operator"
+	cmd.Actor = strings.Repeat("nightly-cleanup-", 4)
 	r.Apply(cmd, r.nowMs, true)
 	r.nowMs += 900 * dayMs
 	r.must(upkeep)
 	r.flush()
-	if record := r.store.Get(ledger.ChunkKey(key, 0)); !ledger.IsTombstone(record) || len(record)-len(cmd.Actor) > 64 {
+	if record := r.store.Get(ledger.ChunkKey(key, 0)); !ledger.IsTombstone(record) || len(record) > 64 {
 		t.Errorf("it has %d bytes: %x", len(record), record)
 	} else {
 		t.Logf("%d bytes", len(record))

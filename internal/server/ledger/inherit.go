@@ -70,6 +70,9 @@ func (x *call) recordNeeds(c *claim, needs []*v1.Need, bases []*claim) (in inher
 			in.blamed = base.blamed
 		}
 	}
+	if amends && in.ends == 0 {
+		in.ends = x.goOnWatching(c, x.inPlaceOfLostBases(base))
+	}
 	return in
 }
 
@@ -80,7 +83,7 @@ func (x *call) carryRefundsOn(c, base *claim) (doubts flags) {
 		return 0
 	}
 	x.setRefunded(c, x.refundsHonoured(c, earlier))
-	if earlier.flags.has(flagRefundUnclear) || x.restsOnUnclearRefund(c, earlier) || x.mergesOrSplitsRefunds(c, earlier) {
+	if earlier.flags.has(flagRefundUnclear) || x.restsOnUnclearRefund(c, earlier) || x.leavesOutOrSharesRefunds(c, earlier) {
 		doubts |= flagRefundUnclear
 	}
 	if x.hasFailedRefund(earlier) {

@@ -69,12 +69,16 @@ type Env struct {
 	WatchBegan func(unixMs int64)
 	// MemoryShort, which may be nil, reports that the node is near its limit. Tasks then keep less of their past.
 	MemoryShort func() bool
+	// FollowedMs is set by the tasks. It is the latest Unix time in the facts that they have followed, as in a restore.
+	FollowedMs int64
 
 	// The rest is read only by the rules.
 
 	Level uint32 // The cluster's. A rule may record a kind of fact only from that kind's level on.
 	Floor uint64 // See hold.go. It is 0 if the partition was never held.
 	Held  bool
+	// InheritedFloor is nil, or else takes the place of Floor.
+	InheritedFloor func(task string) uint64
 	// MayLinger says that the next command can be held for a moment, and judged again. See Outcome.Lingers.
 	MayLinger bool
 	// CannotCancel, which may be nil, reports whether a provider's workers have no cancel function.

@@ -54,6 +54,12 @@ func (s *step) gaveUp(claim offset) bool {
 	return s.hasLink(linkRival, claim) && !s.hasLink(linkRelies, claim)
 }
 
+// doesWithout is gaveUp, unless the effect is the step's own and has not gone after all. The step then owes it again.
+func (s *step) doesWithout(claim offset) bool {
+	e := s.entry(claim)
+	return s.gaveUp(claim) && (e == nil || e.state != committed && e.state != amended)
+}
+
 func (s *step) addLink(kind linkKind, claim offset) {
 	if s.links == nil {
 		s.links = &links{}

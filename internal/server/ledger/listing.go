@@ -63,6 +63,7 @@ func (x *call) relist(at offset) {
 	case c.state == compensated:
 		x.setWant(c, c.want)
 	case c.state.holds() && c.state != duplicate:
+		x.stopWatchingPaid(c)
 		x.setEnds(c, c.ends&^endsOfBasis|x.misfitOf(c))
 	}
 }
@@ -126,6 +127,9 @@ func (x *call) followMove(c *claim, was *status) {
 	case !c.state.holds():
 		x.relist(c.at)
 		x.relistDependents(c)
+	}
+	if c.state == committed && (was.state != committed || was.amount != c.amount) {
+		x.relistAll(x.graph.followersOf(c.at))
 	}
 	if was.ends.has(endStopped) && !c.ends.has(endStopped) {
 		x.listMoreOfStoppedSteps(c, was)

@@ -99,6 +99,7 @@ func (x *call) settleLooseEnds(c *claim, finding *v1.Finding) bool {
 	}
 	if accepted && to == committed && c.ends.has(endsOfBasis) {
 		x.needWhatMatchesNow(c)
+		x.relistAll(x.followersOfNeeds(c))
 	}
 	f := x.findingFact(c, to, finding)
 	f.status.flags = flags

@@ -243,19 +243,30 @@ func (t rulebook) unfoundedBy(s *step) []*claim {
 
 // rebase keeps an effect, on the given bases in place of those that it had.
 func (x *call) rebase(s *step, c *claim, needs []*v1.Need, bases []*claim) {
+	watched := x.inPlaceOfLostBases(c)
+	if c.ends&endsOfBasis == endPresumed && x.hasBases(c, bases) && slices.ContainsFunc(watched, x.leftUnpaidBy(c)) {
+		x.noteWants(c, needs) // It stays listed, and a repeat records nothing.
+		return
+	}
 	x.setBases(c, bases)
 	x.noteWants(c, needs)
 	if c.ends.has(endsOfBasis) {
+		unpaid := x.goOnWatching(c, watched)
 		f := x.move(c, c.state, causeRebased)
-		f.attempt, f.status.ends, f.status.blamed = s.began, c.ends&^endsOfBasis, 0
+		f.attempt, f.status.ends, f.status.blamed = s.began, c.ends&^endsOfBasis|unpaid, 0
 		x.record(&f, nil, c)
 	}
+	x.relistAll(x.followersOfNeeds(c))
+}
+
+func (t rulebook) hasBases(c *claim, bases []*claim) bool {
+	return slices.EqualFunc(t.graph.at(c.at).needs, bases, func(at offset, base *claim) bool { return at == base.at })
 }
 
 // setBases says that a claim fits these effects as they are now.
 func (x *call) setBases(c *claim, bases []*claim) {
 	bases = slices.DeleteFunc(bases, func(base *claim) bool { return base.at == c.at })
-	same := slices.EqualFunc(x.graph.at(c.at).needs, bases, func(at offset, base *claim) bool { return at == base.at })
+	same := x.hasBases(c, bases)
 	if !same || c.ends.has(endsOfBasis) {
 		x.noteBasis(c, basis{since: x.history.End()})
 	}

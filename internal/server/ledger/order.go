@@ -34,7 +34,7 @@ func (t rulebook) undoneBy(s *step) *objection {
 	var lost, leaving []*claim
 	for _, ch := range t.notice(s).byOthers {
 		t.env.visits++
-		if s.gaveUp(ch.claim) {
+		if s.doesWithout(ch.claim) {
 			continue
 		}
 		switch c := t.changedEffect(ch); {
@@ -179,6 +179,7 @@ func (t rulebook) lastChangeByStep(s *slot, after offset) (last *change, effect 
 func (x *call) beginAgain(s *step, r *v1.BeginRequest) *v1.Result {
 	reopens := r.Reopen == s.epoch
 	if o := x.undoneBy(s); o != nil && !reopens {
+		x.listRefusedRetry(s, o)
 		return x.object(s, o)
 	}
 	if s.live() {

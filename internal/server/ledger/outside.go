@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -19,7 +21,9 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 		named = x.claimAt(at)
 	}
 	sale := x.heir(named)
-	if known := x.partReported(sale, r); known != nil {
+	if known, clash := x.partReported(sale, r); clash != "" {
+		return nil, x.refuse(v1.Reason_REASON_CONFLICT, []*claim{known}, "%v, %s", known, clash)
+	} else if known != nil {
 		return known, nil
 	}
 	if dropped := x.droppedPartWithID(sale, r.Terms.Key); dropped != nil {
@@ -30,12 +34,12 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 		inTheWay = next
 	}
 	terms := r.Terms.CloneVT()
-	terms.Net = true // The amount is what has moved.
-	why := x.whyNotFollowUp(sale, terms, r.GetAmount())
+	terms.Key, terms.Net = keyToStore(terms), true // The amount is what has moved.
+	why := new(x.balanceOf(sale)).whyNot(terms, r.GetAmount())
 	switch {
 	case inTheWay.state.pending() || sale.flags.has(flagPending): // That may be the very call.
 		return nil, x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{inTheWay}, "%v, and is not final; report this again once it is", inTheWay)
-	case (sale.state == compensated || sale.state == duplicate) && sale.commitSeq != 0:
+	case sale.state == compensated || sale.state == duplicate:
 		x.doubtCancellation(sale, r)
 		return nil, x.reported(sale)
 	case sale.state != committed:
@@ -52,8 +56,14 @@ func (x *call) partMadeOutside(named *claim, r *v1.ReportRequest) (*claim, *v1.R
 	if why != "" {
 		return nil, x.refuse(v1.Reason_REASON_CONFLICT, []*claim{sale}, "%v, and the %s cannot be recorded: %s", sale, nameOf(terms.Purpose), why)
 	}
+	if x.env.Held && terms.StepKey == nil {
+		return nil, x.refuse(v1.Reason_REASON_UNRESOLVED, []*claim{sale}, "the ledger is held, and may have forgotten a step that made this %s and would make it again; "+
+			"state that step's key (import's --step-key, or reconcile's column key), \"none\" if it gave none, or the id if the call was by hand. Or report it again after the hold", nameOf(terms.Purpose))
+	}
 	return x.recordOutside(sale, terms, r), nil
 }
+
+func keyToStore(reported *v1.Terms) string { return *cmp.Or(reported.StepKey, &reported.Key) }
 
 // doubtCancellation lists a sale that has gone, or should have, if a report tells of a move that was not its cancellation. The sale
 // that took its place was priced without that.
@@ -65,8 +75,24 @@ func (x *call) doubtCancellation(sale *claim, r *v1.ReportRequest) {
 	}
 }
 
-// partReported finds a part by a report's key, or by its receipt, which a call through the ledger may have had.
-func (t rulebook) partReported(sale *claim, r *v1.ReportRequest) *claim {
+// partReported returns the part that a report is about, or nil. clash is set if the report's id and its step's key name different calls.
+func (t rulebook) partReported(sale *claim, r *v1.ReportRequest) (part *claim, clash string) {
+	byID, key := t.partWithID(sale, r), keyToStore(r.Terms)
+	switch byKey := t.partWithKey(sale, &v1.Terms{Purpose: r.Terms.Purpose, Key: key}); {
+	case key == r.Terms.Key:
+	case byID != nil && byID.purpose() != unstated && byID.stated.key != key:
+		return byID, "and has this id under another key, so the step's retry would make the call again"
+	case byID != nil || byKey == nil || byKey.failed():
+	case len(idIn(t.payload(byKey.receipt))) > 0 && string(idIn(t.payload(byKey.receipt))) != r.Terms.Key && !bytes.Equal(t.payload(byKey.receipt), r.Receipt):
+		return byKey, "and has this key with another id"
+	default:
+		return byKey, ""
+	}
+	return byID, ""
+}
+
+// partWithID finds a part by a report's key, or by its receipt, which a call through the ledger may have had.
+func (t rulebook) partWithID(sale *claim, r *v1.ReportRequest) *claim {
 	for _, part := range slices.Backward(t.partsOf(sale)[1:]) {
 		if part.purpose() == r.Terms.Purpose && part.stated.key == r.Terms.Key {
 			return part
@@ -96,7 +122,7 @@ func (t rulebook) droppedPartWithID(sale *claim, id string) *claim {
 }
 
 func (x *call) recordOutside(sale *claim, asked *v1.Terms, r *v1.ReportRequest) *claim {
-	call, first := x.followUpOf(sale, asked, r.GetAmount())
+	call, first := new(x.balanceOf(sale)).followUp(asked, r.GetAmount())
 	k := x.routed(x.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(asked.Purpose)+"/"+asked.Key))
 	text := k.text()
 	s := x.newStep(reportedStep + string(text[:]))
@@ -111,7 +137,11 @@ func (x *call) recordOutside(sale *claim, asked *v1.Terms, r *v1.ReportRequest) 
 	f := x.moveBy(s, c, committed, causeReport)
 	inherited.giveTo(&f.status)
 	f.status.flags |= flagStandsAlone
-	x.learn(&f, c, r.Receipt, nil)
+	receipt := r.Receipt
+	if len(receipt) == 0 && asked.Key != r.Terms.Key { // Its webhook must find it.
+		receipt, _ = json.Marshal(r.Terms.Key) // Text always can be.
+	}
+	x.learn(&f, c, receipt, nil)
 	x.record(&f, nil, c)
 	x.followMoves()
 	x.end(s, causeFinished, nil)

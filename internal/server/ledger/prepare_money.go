@@ -27,6 +27,7 @@ func (c *checker) terms(t *v1.Terms, amount int64) {
 	}
 	t.Currency = c.currency("terms.currency", t.Currency)
 	c.text("terms.key", t.Key, MaxNameBytes)
+	c.text("terms.step_key", t.GetStepKey(), MaxNameBytes)
 	c.text("terms.of", t.Of, MaxNameBytes)
 	if t.Purpose != unstated {
 		c.enum("terms.purpose", int32(t.Purpose), v1.Purpose_name)
@@ -38,8 +39,8 @@ func (c *checker) terms(t *v1.Terms, amount int64) {
 		c.fail("terms.key", "and terms.of go only with CAPTURE, RELEASE, ADD and REFUND; a sale is named by its intent")
 	case t.Key == "" && (t.Purpose == purposeAdd || t.Purpose == purposeRefund):
 		c.fail("terms.key", "is needed with %s, such as the id of the return, so that one call is told from another", nameOf(t.Purpose))
-	case t.ReleasesRest && t.Purpose != purposeCapture:
-		c.fail("terms.releases_rest", "goes only with CAPTURE")
+	case t.ReleasesRest && t.Purpose != purposeCapture && t.Purpose != purposeAdd:
+		c.fail("terms.releases_rest", "goes only with CAPTURE and ADD")
 	case t.Purpose == purposeRelease && amount != 0:
 		c.fail("amount", "does not go with RELEASE, which gives up all that is held")
 	case amount == math.MinInt64:
@@ -49,8 +50,14 @@ func (c *checker) terms(t *v1.Terms, amount int64) {
 
 func (c *checker) claimTerms(r *v1.ClaimRequest) {
 	c.terms(r.GetTerms(), r.GetAmount())
-	if purpose := r.GetTerms().GetPurpose(); purpose != unstated && r.Follows != nil && (amends(r) || isFollowUp(purpose)) {
-		c.fail("follows", "does not go with %s; a follow-up states its own purpose, and names its sale in terms.of", nameOf(purpose))
+	switch purpose := r.GetTerms().GetPurpose(); {
+	case r.GetTerms() != nil && r.Terms.StepKey != nil:
+		c.fail("terms.step_key", "goes only with a report")
+	case purpose == unstated || r.Follows == nil:
+	case isFollowUp(purpose):
+		c.fail("follows", "(amends, replaces or swaps) does not go with the purpose %s; name its sale with of", nameOf(purpose))
+	case amends(r):
+		c.fail("follows", "(amends) does not go with the purpose %s; to change a sale in place, state the purpose add, with of, a key and the change in price", nameOf(purpose))
 	}
 }
 
@@ -62,6 +69,8 @@ func (c *checker) reportTerms(r *v1.ReportRequest) {
 		c.fail("terms.purpose", "must be CAPTURE, RELEASE, ADD or REFUND in a report; import a sale that was made outside")
 	case t.Key == "":
 		c.fail("terms.key", "is needed in a report: give the provider's id of the call")
+	case t.StepKey != nil && *t.StepKey == "" && (t.Purpose == purposeAdd || t.Purpose == purposeRefund):
+		c.fail("terms.step_key", "is empty, but a step gives every %s a key", nameOf(t.Purpose))
 	case r.Outcome == v1.Report_REPORT_UNDO_FAILED:
 		c.fail("outcome", "must be CONFIRMED or ENDED with terms")
 	}

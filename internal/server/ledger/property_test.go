@@ -14,7 +14,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// moves are the edges of the state table in docs/protocol.md.
+// moves are the edges of the diagram in docs/concepts.md, and the other moves in docs/protocol.md.
 var moves = []string{
 	"UNSPECIFIED>CLAIMED", "CLAIMED>VOID", "CLAIMED>IN_DOUBT", "CLAIMED>COMMITTED",
 	"IN_DOUBT>COMMITTED", "IN_DOUBT>FOUND", "IN_DOUBT>VOID", "FOUND>COMMITTED", "FOUND>CANCELLING",

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
 )
@@ -57,26 +55,17 @@ func (t rulebook) mayFollowPrice(c, base *claim, namesNeeds bool) bool {
 	return price < base.totals().paid && (namesNeeds || c.totals().paid <= price)
 }
 
-// mergesOrSplitsRefunds reports whether a new sale is not the one heir of one refunded sale. It may take the place of several, and carries
-// on only one's refunds. Or another sale, which is under way beside it, may carry on the same ones.
-func (t rulebook) mergesOrSplitsRefunds(c, earlier *claim) bool {
-	if t.env.Level < wire.MoneyLevel || !t.hasNeeds(c) && c.purpose() != purposeHold {
-		return false
-	}
-	leftOut := func(gone *claim) bool {
-		return t.refundedOf(gone) > 0 && t.graph.lineageOf(gone.at) != t.graph.lineageOf(earlier.at)
-	}
-	sharesThem := func(other *claim) bool {
-		return other.at != c.at && other.at > earlier.at && other.commitSeq == 0 && !other.state.late() && t.refundedOf(other) > 0
-	}
-	return slices.ContainsFunc(t.wantedIn(new(c.heldSlot())), leftOut) ||
-		t.refundedOf(earlier) > 0 && slices.ContainsFunc(t.holders(new(earlier.heldSlot())), sharesThem)
-}
-
 // doubtLaterPrices lists the sale that has taken another's place, or is about to, once the other's refunds turn out not to be what it was priced on.
 func (x *call) doubtLaterPrices(earlier *claim) {
 	if x.env.Level < wire.MoneyLevel {
 		return
+	}
+	if earlier.state == compensated && x.graph.latestOf(earlier.at) == earlier.at { // It may have been merged into another lineage.
+		for _, c := range x.holders(new(earlier.heldSlot())) {
+			if first := x.firstPart(c); first.at > earlier.at && first.stated.refundSources() != nil {
+				x.setFlags(c, c.flags|flagRefundUnclear)
+			}
+		}
 	}
 	for c := range x.members(x.graph.latestOf(earlier.at)) {
 		if x.graph.original(c.at) <= earlier.at {

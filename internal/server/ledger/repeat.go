@@ -162,12 +162,15 @@ func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 		wasChange := t.graph.at(original.at).follows != 0 || r.Follows.GetToken() == effect.tokenText() && len(r.Request) > 0
 		fits := original.heldSlot() == v.slot && (r.Follows == nil || wasChange) && !v.dry.cancels(effect)
 		fits = fits && original.state != compensated // It went while its amendment was under way.
-		if !fits || !s.awaitsRepeat(original) {
+		if !fits {
 			continue
 		}
 		mereHold := original.purpose() == purposeHold && len(r.Needs) == 0 // The needs that have changed are its capture's.
-		if (mereHold || !t.outOfDate(effect, r, v)) && t.sameCall(original, r) || t.pricedAhead(original, r, v) {
+		if s.awaitsRepeat(original) && (mereHold || !t.outOfDate(effect, r, v)) && t.sameCall(original, r) || t.pricedAhead(original, r, v) {
 			return original
+		}
+		if replaced := t.repeatedReplacedSale(effect, r, v); replaced != nil {
+			return replaced
 		}
 	}
 	return nil
@@ -379,7 +382,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	x.countOnPart(s, part)
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r) || followsUp(r) ||
 		len(r.PricedOn) > 0 && x.differs(effect, r)
-	if part != nil && couldPassForNew && (s.awaitsRepeat(part) || s.mayRepeat(part) || hasClaim(x.repeatableImports(s, effect), part)) && x.repeatedBefore(s, &v.slot, r) == nil {
+	if part != nil && couldPassForNew && x.isRepeatable(s, effect, part) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}
 	if part == nil && s.awaitsRepeat(effect) && x.keepsOwnBase(r, v) { // Or a second copy would replace what the first has kept.
@@ -399,6 +402,10 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 		x.lendNeeds(c, r)
 		x.accountFor(s, c)
 	}
+}
+
+func (t rulebook) isRepeatable(s *step, effect, part *claim) bool {
+	return s.awaitsRepeat(part) || s.mayRepeat(part) || hasClaim(t.repeatableImports(s, effect), part) || t.handedEarlier(s, part) != 0
 }
 
 // keepUnasked is keep for a claim that differs from the effect that it is handed, or that must amend it anew.

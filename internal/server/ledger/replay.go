@@ -18,8 +18,14 @@ import (
 // because the step went on to change those needs. Once the retry has repeated or kept that change, the new price is meant.
 func (t rulebook) pricedAhead(part *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
 	s := v.step
-	if len(r.PricedOn) == 0 && !v.unpriced || r.Follows != nil || !s.awaitsRepeat(part) {
+	if len(r.PricedOn) == 0 && !v.unpriced || r.Follows != nil {
 		return false
+	}
+	answered := part.at
+	if !s.awaitsRepeat(part) {
+		if answered = t.handedEarlier(s, part); answered == 0 {
+			return false
+		}
 	}
 	// The request may hold the price, so it can differ if that does.
 	payload, _ := t.sameRequest(part, r)
@@ -28,7 +34,7 @@ func (t rulebook) pricedAhead(part *claim, r *v1.ClaimRequest, v *claimVerdict) 
 	}
 	needs, _ := t.findNeeds(r.Needs, nil)
 	return slices.ContainsFunc(needs, func(c *claim) bool {
-		return s.awaitsRepeat(c) && !v.dry.accountsFor(c) && part.at < t.owedSince(s, c)
+		return s.awaitsRepeat(c) && !v.dry.accountsFor(c) && answered < t.owedSince(s, c)
 	})
 }
 
@@ -45,33 +51,92 @@ func (t rulebook) repeatedFollowUp(sale *claim, v *claimVerdict) *claim {
 		}
 	}
 	for _, part := range append(t.carriedAmendments(sale, r, v), t.partsOf(sale)[1:]...) {
-		if part.hasKey(r.Terms) && s.entry(part.at) != nil && !part.failed() && (part.wasAskedFor(r) || t.pricedAhead(part, r, v)) {
+		if part.hasKey(r.Terms) && !part.failed() && (s.entry(part.at) != nil || t.handedEarlier(s, part) != 0) && (part.wasAskedFor(r) || t.pricedAhead(part, r, v)) {
 			return part
 		}
 	}
 	return nil
 }
 
-// repeatsPartOfCancelled hands a refund or a release the part that has its key in a sale which an earlier attempt went on to cancel, if there is one.
-// named is the sale that the request names, or nil. A capture or an addition has gone with its sale, so the retry must not hear that it is done.
-func (t rulebook) repeatsPartOfCancelled(named *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
-	if purpose := r.Terms.Purpose; purpose != purposeRefund && purpose != purposeRelease {
-		return false
+// factsReplayed bounds the search for what a step's earlier attempts were handed.
+const factsReplayed = 512
+
+// handedEarlier returns where an earlier attempt of a step was handed a stated part of another step's, or 0. It is
+// also 0 once the retry owes nothing, since it has then caught up.
+func (t rulebook) handedEarlier(s *step, part *claim) offset {
+	if s.order() == s.began || part.purpose() == unstated || part.stepName == s.name || part.failed() || t.owesNothing(s) {
+		return 0
 	}
+	for _, at := range take(t.factsBeyond(s.order(), false), factsReplayed) {
+		var f fact
+		if at > s.began {
+			break
+		}
+		if t.read(at, &f); f.kind != factLinked || f.link != linkRelies && f.link != linkHandedPart {
+			continue
+		}
+		if (f.claim == part.at || t.graph.original(f.claim) == part.at) && t.stepNameOf(f.attempt) == s.name {
+			return at
+		}
+	}
+	return 0
+}
+
+// repeatedReplacedSale returns the charge or hold that a retry's call repeats, if its step went on to put an effect in that one's
+// place, and the retry has yet to repeat that. It is only for a call that would otherwise be refused, since any other may mean to change back.
+func (t rulebook) repeatedReplacedSale(effect *claim, r *v1.ClaimRequest, v *claimVerdict) (oldest *claim) {
+	s, purpose := v.step, r.Terms.GetPurpose()
+	if purpose != purposeCharge && purpose != purposeHold || r.IfDiffers != v1.IfDiffers_IF_DIFFERS_REFUSE || r.Follows != nil || v.mendsOwnChange(effect) {
+		return nil
+	}
+	first := t.firstPart(effect)
+	if !s.awaitsRepeat(first) || !t.owes(s, effect) || v.dry.accountsFor(first) || v.dry.cancels(effect) {
+		return nil
+	}
+	for range salesSearched {
+		old := t.replacedBy(first, s)
+		if old == nil {
+			break
+		}
+		first = t.firstPart(old)
+		own := first.stepName == s.name && first.at > s.order()
+		answered := own && first.commitSeq != 0 || t.handedEarlier(s, first) != 0
+		if answered && !first.failed() && first.heldSlot() == v.slot && (t.sameCall(first, r) || t.pricedAhead(first, r, v)) {
+			oldest = first
+		}
+		if !own {
+			break
+		}
+	}
+	return oldest
+}
+
+// partOfCancelled returns a sale which an earlier attempt went on to cancel, and the part of it that has a follow-up's key. Both may be nil.
+// named is the sale that the request names, or nil.
+func (t rulebook) partOfCancelled(named *claim, r *v1.ClaimRequest, v *claimVerdict) (sale, part *claim) {
 	for _, sale := range t.cancelledBy(v.step, MaxListedCancelled, v.step.began) {
 		if sale.state != compensated || named == nil && !sale.overlaps(&v.slot) || named != nil && named.at != sale.at {
 			continue
 		}
 		if part := t.partWithKey(sale, r.Terms); part != nil && !part.failed() && (v.unpriced || part.wasAskedFor(r)) {
-			v.claim, v.repeated, v.others, v.unmet = sale, part, nil, nil
-			return true
+			return sale, part
 		}
 	}
-	return false
+	return nil, nil
+}
+
+// ruleOnPartOfCancelled hands over a refund or a release. A capture or an addition has gone with its sale, so the retry must not hear that it is done.
+func ruleOnPartOfCancelled(sale, part *claim, v *claimVerdict) claimRuling {
+	if purpose := part.purpose(); purpose == purposeCapture || purpose == purposeAdd {
+		return v.misstated(v1.Reason_REASON_UNMET, []*claim{sale}, "this %s was made, and then an earlier attempt cancelled its sale; "+
+			"if the sale should stay cancelled, leave this call out, and otherwise make the sale anew first", nameOf(purpose))
+	}
+	v.claim, v.repeated, v.others, v.unmet = sale, part, nil, nil
+	return claimExists
 }
 
 // mayMeanReplacedSale reports whether another step has made a follow-up on a sale which this step has replaced, and its retry has yet
-// to repeat or keep the new one. The first attempt may have been handed that part, so the retry must say which sale it means.
+// to repeat or keep the new one. If handedEarlier has not found that part, it may not have searched far enough, so the retry must say which sale it means.
 func (t rulebook) mayMeanReplacedSale(sale *claim, v *claimVerdict) bool {
 	r := v.request
 	return t.owes(v.step, sale) && slices.ContainsFunc(t.carriedAmendments(sale, r, v), func(part *claim) bool {

@@ -38,7 +38,7 @@ func (x *call) fenced(s *step, name string, epoch uint64) *v1.Result {
 	switch {
 	case x.closure != nil:
 		why = "cannot act, because the task is closed"
-	case epoch != 0 && epoch <= x.env.Floor:
+	case epoch != 0 && epoch <= x.floor():
 		why = "is from before the ledger was restored"
 	case !s.issued(epoch):
 		why = "was never issued"

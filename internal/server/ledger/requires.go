@@ -29,7 +29,9 @@ type shortfall struct {
 func (t rulebook) shortfallOf(s *step, requires []*v1.Intent, calls []*v1.CallOutcome) shortfall {
 	lack := shortfall{rulebook: t, step: s}
 	lack.addUncovered(requires)
-	lack.addUncovered(t.requiredBy(s.began))
+	if !s.requiresNothing {
+		lack.addUncovered(t.requiredBy(s.began))
+	}
 	lack.addFailures(calls)
 	for _, c := range t.halfReplaced(s) {
 		lack.add(t.showBare(c).Intent)

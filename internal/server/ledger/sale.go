@@ -117,30 +117,6 @@ func (t rulebook) ruleOnSumOfNeeds(amount int64, currency string, v *claimVerdic
 		amount, strings.Join(priced, " and "))
 }
 
-// priceSale takes earlier refunds off a stated charge.
-func (t rulebook) priceSale(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
-	amount := r.Amount
-	if earlier := t.refundsComeFrom(v.base, &v.slot); earlier != nil && t.refundedOf(earlier) > 0 && (len(r.Needs) > 0 || r.Terms.Purpose == purposeHold) {
-		v.stated.refundsFrom = earlier.at
-		refunded := t.refundedOf(earlier)
-		switch {
-		case r.Terms.Net || r.Terms.Purpose == purposeBook || v.unpriced:
-		case !sameCurrency(earlier.currency(), v.stated.currency):
-			return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{earlier}, "%d was refunded in %s, and cannot be taken off an amount in %s; take it off yourself, and set net",
-				refunded, earlier.currency(), v.stated.currency)
-		case r.Terms.Purpose == purposeHold: // They come off its first capture.
-		case amount == 0 && !r.AmountIsZero:
-			return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{earlier}, "%d was refunded, and the charge gives no amount to take that off; give one, or set net", refunded)
-		default:
-			amount = plus(amount, -refunded)
-			v.request = r.CloneVT()
-			v.request.Amount, v.request.AmountIsZero = amount, true
-		}
-	}
-	v.atGrant = statusOf(v.stated, saleTotals{}, amount)
-	return claimGranted
-}
-
 // statesOtherwise reports whether a claim and a request name different purposes or currencies.
 func (c *claim) statesOtherwise(terms *v1.Terms) bool {
 	a, b := c.purpose(), terms.GetPurpose()

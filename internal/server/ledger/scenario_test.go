@@ -40,6 +40,16 @@ import (
 //
 // A claim's id also stands for its token. Every command goes as well to a task that is
 // archived and reloaded each time, which must answer the same.
+//
+// The seven rules are mainly in these transcripts:
+//
+//  1. later_request, not_replaced and undone
+//  2. old_view and approvals
+//  3. once and successors
+//  4. turns and stored_turns
+//  5. unclear and import_terms
+//  6. unclear
+//  7. died, stopped, lost, lineages, basis, deadlines, refused and outgrown
 func TestScenarios(t *testing.T) {
 	t.Parallel()
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {

@@ -31,6 +31,10 @@ func (s *slot) overlaps(o *slot) bool {
 		(s.subject == o.subject || s.subject == "" || o.subject == "")
 }
 
+func (s *slot) includes(o *slot) bool {
+	return s.from <= o.from && o.to <= s.to && s.kind == o.kind && s.subject == o.subject
+}
+
 // heldSlot returns the slot by which the claim is indexed and compared.
 func (c *claim) heldSlot() slot {
 	held := c.slot

@@ -172,7 +172,7 @@ func (x *spiller) writePages(s *step, pages int) {
 
 func (x *spiller) writeClaim(c *claim) {
 	latestFact := func(out *codec) { history.Number(out, &c.last) }
-	if c.active() {
+	if c.staysInMemory() {
 		x.put(x.numberedKey(familyActive, uint64(c.at)), latestFact)
 		c.storedLive = true
 		return
@@ -225,7 +225,7 @@ func (t archivist) evictSome(limit int) {
 	}
 	var evicted []*claim
 	for _, c := range cut(&a.written.claims, limit) {
-		if !c.active() && !c.queued && t.claims.get(c.token) == c {
+		if !c.staysInMemory() && !c.queued && t.claims.get(c.token) == c {
 			t.evictClaim(c)
 			evicted = append(evicted, c)
 		}

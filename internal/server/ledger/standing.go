@@ -47,7 +47,7 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	if r.AfterSeq == 0 && page.NextSeq == 0 { // A kind may be left out of one page's, so those of several cannot be added.
 		page.Totals = TotalsByKind(page.TotalsByBudget)
 	}
-	page.Uncommitted = uint64(t.active.uncommitted)
+	page.Uncommitted, page.UncommittedTotals = uint64(t.active.uncommitted), t.active.money.show()
 	return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
 }
 

@@ -177,8 +177,10 @@ type step struct {
 	result  offset // The fact that finished the step, if one has.
 	last    offset // Its latest change, if that came after it was loaded.
 	leaseMs uint32
-	rank    uint64 // The highest that was granted.
-	signed  signedAttempt
+	// requiresNothing spares a large task a read of the store at each Finish. It is false after a load from a summary.
+	requiresNothing bool
+	rank            uint64 // The highest that was granted.
+	signed          signedAttempt
 
 	attemptIDs []uint64   // Hashed. One for each epoch.
 	decisions  []decision // By key.

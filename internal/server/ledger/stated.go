@@ -34,15 +34,16 @@ type stated struct {
 	releasesRest, net bool
 	asked             int64 // The amount of the request, before any refunds were taken off.
 	currency, key     string
-	refundsFrom       offset  // The earlier sale whose refunds this one carries on.
-	stakes            *stakes // Nil unless it has accounts.
+	refundsFrom       offset   // The earlier sale whose refunds this one carries on.
+	alsoFrom          []offset // Any others, if it takes the place of several.
+	stakes            *stakes  // Nil unless it has accounts.
 }
 
 func (s *stated) code(c *codec, holder offset) {
 	codePurpose(c, &s.purpose)
 	c.Bool(&s.releasesRest)
-	const isNet, hasStakes = 1, 2
-	marks := uint8(isNet*count(s.net) | hasStakes*count(s.stakes != nil))
+	const isNet, hasStakes, merges = 1, 2, 4
+	marks := uint8(isNet*count(s.net) | hasStakes*count(s.stakes != nil) | merges*count(s.alsoFrom != nil))
 	if c.Byte(&marks); c.Reading {
 		s.net = marks&isNet != 0
 	}
@@ -54,6 +55,9 @@ func (s *stated) code(c *codec, holder offset) {
 	c.Text(&s.currency)
 	c.Text(&s.key)
 	c.Ref(&s.refundsFrom, holder)
+	if marks&merges != 0 {
+		codeOffsets(c, &s.alsoFrom)
+	}
 }
 
 func codePurpose(c *codec, purpose *v1.Purpose) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -55,10 +56,10 @@ func (x *call) noteStop(s *step, next stop, requires []*v1.Intent) {
 	}
 }
 
-// noteRefusedAsUndone is for a live attempt whose caller will give it up, and not try again.
+// noteRefusedAsUndone is for a step whose caller will give it up, and not try again.
 func (x *call) noteRefusedAsUndone(s *step) {
 	if x.env.Level >= wire.MoneyLevel && x.stopOf(s).refusedAsUndone == 0 {
-		x.note(s.began, s.order(), &wire.Note{RefusedAsUndone: true})
+		x.note(cmp.Or(s.began, s.order()), s.order(), &wire.Note{RefusedAsUndone: true})
 	}
 }
 
@@ -210,14 +211,31 @@ func (x *call) listUndoneBy(s *step, why cause) {
 			continue
 		}
 		undone = append(undone, maker.name)
-		left := x.takenFrom(maker)
-		for i := len(maker.claims) - 1; i >= max(len(maker.claims)-listedAtDeath, 0); i-- {
-			if c := x.claimOf(&maker.claims[i]); x.unaccompanied(c) {
-				left = append(left, c)
-			}
-		}
-		x.listAsStopped(maker, left...)
+		x.listAsStopped(maker, append(x.takenFrom(maker), x.unaccompaniedOf(maker)...)...)
 	}
+}
+
+// listRefusedRetry is for the stopped steps that listUndoneBy does not find: those that were only handed the effect that has
+// changed, and those whose effect a person has changed. It lists a step once, so that what a person has settled stays so.
+func (x *call) listRefusedRetry(s *step, o *objection) {
+	takenByStep := func(c *claim) bool { return c.stepName == s.name && x.lastChangeOf(c).by == wire.Change_CHANGE_BY_STEP }
+	if x.env.Level < wire.MoneyLevel || o.kind != stepUndone || s.live() || x.stopOf(s).refusedAsUndone != 0 || slices.ContainsFunc(o.claims, takenByStep) {
+		return
+	}
+	if unlisted := slices.DeleteFunc(x.unaccompaniedOf(s), func(c *claim) bool { return c.ends.has(endStopped) }); len(unlisted) > 0 {
+		x.noteRefusedAsUndone(s)
+		x.droppedStep, x.droppedFor = s, unlisted
+	}
+}
+
+// unaccompaniedOf returns the unaccompanied ones among an unfinished step's latest claims.
+func (t rulebook) unaccompaniedOf(s *step) (effects []*claim) {
+	for i := len(s.claims) - 1; i >= max(len(s.claims)-listedAtDeath, 0); i-- {
+		if c := t.claimOf(&s.claims[i]); t.unaccompanied(c) {
+			effects = append(effects, c)
+		}
+	}
+	return effects
 }
 
 // onlyImported reports whether each attempt of an unfinished step was an import. It looks at the latest few.

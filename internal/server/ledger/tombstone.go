@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
@@ -60,6 +61,21 @@ func (x *call) shrink() {
 			bornMs: x.bornMs, lastFence: x.lastFence, skippedFences: x.skippedFences,
 			lastEffect: x.lastEffect, closure: x.closure, positions: x.positions,
 		},
+	}
+}
+
+// mostTombstoneBytes bounds a tombstone's record, besides its accounts' positions. It is kept for ever.
+const mostTombstoneBytes = 64
+
+// fitTombstone cuts the name of the key that closed the task, if it is too long. About 30 bytes usually fit.
+func (x *call) fitTombstone() {
+	const cutMark, tagAndLeftovers = "…", 2
+	var whole, positions codec
+	x.task.archivist().codeTombstone(&whole)
+	x.task.archivist().codePositions(&positions)
+	name := x.closure.actor
+	if excess := tagAndLeftovers + len(whole.Buf) - len(positions.Buf) - mostTombstoneBytes; excess > 0 && name != "" {
+		x.closure.actor = strings.ToValidUTF8(name[:max(len(name)-excess-len(cutMark), 0)], "") + cutMark
 	}
 }
 

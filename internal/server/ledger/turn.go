@@ -28,6 +28,7 @@ type turn struct {
 	calls   []turnCall
 	dry     dryRun      // What the calls that were judged would do.
 	planned []*turnCall // The claims among them that would be granted, or were refused.
+	sales   []*plannedSale
 }
 
 func (t rulebook) judgeTurn(s *step, r *v1.CheckTurnRequest) *turn {
@@ -64,7 +65,7 @@ func goTogether(a, b *turnCall) bool {
 }
 
 // inOrder returns the calls in the model's order, with two exceptions. Those that only account for an earlier
-// attempt's effects come first, or the drift guard would refuse the others. And a claim comes after those that it needs.
+// attempt's effects come first, or the drift guard would refuse the others. And a claim comes after those that it needs or follows up.
 func (u *turn) inOrder() (ordered []*turnCall) {
 	var rest []*turnCall
 	cancels, owes := false, !u.owesNothing(u.step)
@@ -80,7 +81,7 @@ func (u *turn) inOrder() (ordered []*turnCall) {
 	waitsFor := map[*turnCall][]*turnCall{}
 	for _, c := range rest {
 		for _, other := range rest {
-			if other != c && (slices.ContainsFunc(c.Claim.GetNeeds(), other.meets) || u.paysForOwed(c, other)) {
+			if other != c && (slices.ContainsFunc(c.Claim.GetNeeds(), other.meets) || u.paysForOwed(c, other) || u.followsUpNew(c, other)) {
 				waitsFor[c] = append(waitsFor[c], other)
 			}
 		}
@@ -143,6 +144,9 @@ func (u *turn) judge(c *turnCall) {
 	}
 	if c.Cancel != "" {
 		effect = u.partToCancel(effect)
+		if p := u.onlyFollowedUp(func(sale *claim) bool { return sale.at == effect.at }); p != nil {
+			u.dry.forgetFollowUps(p, true)
+		}
 	}
 	v.base, v.others = effect, []*claim{effect}
 	if c.Cancel != "" {
@@ -186,7 +190,13 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	r.Needs = slices.DeleteFunc(r.Needs, u.books)
 	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
 	v.dry.refusedOver = u.dry.refusedOver
+	if p := u.onlyFollowedUp(func(sale *claim) bool { return sale.overlaps(&v.slot) }); p != nil && !followsUp(r) && !amends(r) {
+		v.dry.forgetFollowUps(p, p.released())
+	}
 	v.ruling = u.ruleOnClaim(r, v)
+	if v.ruling == claimGranted && followsUp(r) && v.stated == nil {
+		v.ruling = u.judgeAfterPlanned(r, v)
+	}
 	if v.ruling == claimGranted && u.losesNeededToken(r) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
 		v.ruling = u.ruleOnClaim(r, v)
@@ -207,7 +217,8 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	u.planned = append(u.planned, c)
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
-		u.dry.beside = append(u.dry.beside, plannedClaim{v.slot, r.Budget, u.amountHeld(v.asJudged(r), v.base)})
+		u.dry.beside = append(slices.Clip(v.dry.beside), plannedClaim{v.slot, v.asJudged(r).Budget, u.amountHeld(v.asJudged(r), v.base)})
+		u.planSale(v)
 	} else {
 		u.dry.refusedOver = append(u.dry.refusedOver, v.others...)
 	}

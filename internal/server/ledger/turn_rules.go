@@ -25,14 +25,14 @@ func (t rulebook) turnsOf(s *step) stepTurns { return stepTurns{t, s} }
 // turnID names the turn that was opened or paused at an offset. The floor keeps an id from before a restore from
 // naming a later turn. The hash keeps one task's id from naming a turn of another, whose history may be just as long.
 func (t *factLog) turnID(at offset) string {
-	return fmt.Sprintf("%x-%08x", t.env.Floor+uint64(at), uint32(xxhash.Sum64String(t.key.Name)))
+	return fmt.Sprintf("%x-%08x", t.floor()+uint64(at), uint32(xxhash.Sum64String(t.key.Name)))
 }
 
 // turnAt is the inverse of turnID, and 0 for any other text.
 func (t *factLog) turnAt(id string) offset {
 	number, _, _ := strings.Cut(id, "-")
 	n, _ := strconv.ParseUint(number, 16, 64)
-	if at := offset(n - t.env.Floor); n > t.env.Floor && t.turnID(at) == id {
+	if at := offset(n - t.floor()); n > t.floor() && t.turnID(at) == id {
 		return at
 	}
 	return 0

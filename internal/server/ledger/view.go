@@ -31,7 +31,7 @@ const maxKnown = 256
 func (t rulebook) viewText(v view) string { return string(t.appendView(make([]byte, 0, 32), v)) }
 
 func (t rulebook) appendView(text []byte, v view) []byte {
-	text = strconv.AppendUint(text, t.env.Floor+uint64(v.position), 16)
+	text = strconv.AppendUint(text, t.floor()+uint64(v.position), 16)
 	for _, at := range v.known {
 		text = strconv.AppendUint(append(text, '.'), uint64(at), 16)
 	}
@@ -94,8 +94,8 @@ func (t rulebook) viewOf(s *step, text string) view {
 
 func (t rulebook) readView(text string) view {
 	numbers, _ := parseView(text, nil) // Prepare has checked it.
-	position := numbers[0] - offset(t.env.Floor)
-	if numbers[0] <= offset(t.env.Floor) || position > t.history.End() {
+	position := numbers[0] - offset(t.floor())
+	if numbers[0] <= offset(t.floor()) || position > t.history.End() {
 		return view{position: 1} // It is not of this history, so it shows nothing of it.
 	}
 	return view{position, numbers[1:]}
@@ -149,7 +149,7 @@ func (t rulebook) outdatedFor(wanted *slot, s *step, seen string) *objection {
 	o := objection{kind: viewStale, view: t.viewOf(s, seen)}
 	for _, ch := range since(changes, o.view.position) {
 		t.env.visits++
-		if !o.view.knows(ch, s) && !s.gaveUp(ch.claim) && !t.isMadeAgain(ch, s, wanted) {
+		if !o.view.knows(ch, s) && !s.doesWithout(ch.claim) && !t.isMadeAgain(ch, s, wanted) {
 			o.addIfUnseen(t, s, ch, nil)
 		}
 	}

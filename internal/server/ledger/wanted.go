@@ -96,12 +96,17 @@ func (t rulebook) unpaidBy(c *claim) (unpaid []*claim, paidOtherwise bool) {
 	return unpaid, paidOtherwise
 }
 
-// hasOwnCharge reports whether an effect is needed by a new lineage of an old charge's kind.
+// hasOwnCharge reports whether an effect, as it is now, is needed by a new lineage of an old charge's kind.
 func (t rulebook) hasOwnCharge(effect, old *claim) bool {
+	cameAt := t.graph.original(effect.at)
+	if cameAt < old.at { // It is the old charge's room, amended. A deposit from before that amendment is no new payment.
+		cameAt = effect.at
+	}
+	isIt := func(base *claim) bool { return base.at == effect.at }
 	return slices.ContainsFunc(t.dependentsOfChain(effect), func(at offset) bool {
 		charge := t.claimAt(at)
-		isNew := t.graph.lineageOf(at) > t.graph.original(effect.at)
-		return isNew && charge.state == committed && charge.heldSlot().kind == old.heldSlot().kind
+		isNew := t.graph.lineageOf(at) > cameAt && charge.heldSlot().kind == old.heldSlot().kind
+		return isNew && charge.state == committed && slices.ContainsFunc(t.standingNeeds(charge), isIt)
 	})
 }
 
@@ -203,19 +208,26 @@ func (t rulebook) placesTakenBy(c *claim) (gone []offset) {
 			}
 		}
 	}
-	for _, base := range n.needs {
-		if len(gone) < 2*dependentsPerCommand {
-			gone = append(gone, t.graph.followersOf(base)...)
+	return append(gone, t.followersOfNeeds(c)...)
+}
+
+// followersOfNeeds returns the first claims that have lost or dropped a booking which a charge pays for.
+func (t rulebook) followersOfNeeds(charge *claim) (followers []offset) {
+	for _, base := range t.graph.at(charge.at).needs {
+		if len(followers) < dependentsPerCommand {
+			followers = append(followers, t.graph.followersOf(base)...)
 		}
 	}
-	return gone
+	return followers
 }
 
 // setWant records whether a CANCELLING or COMPENSATED claim is wanted, with the listing that follows from that.
 func (x *call) setWant(c *claim, w want) {
 	var loss ends
 	if c.state == compensated {
-		w, loss = x.lossOf(c, w)
+		if w, loss = x.lossOf(c, w); w == notWanted && c.want != notWanted {
+			x.doubtOtherPayers(c)
+		}
 	}
 	if listed := c.ends&^(endLost|endUnpaid) | loss; w != c.want || listed != c.ends {
 		f := x.move(c, c.state, causeNoted)
@@ -280,10 +292,20 @@ func (x *call) doWithoutWhatItCancelled(s *step) {
 				continue
 			}
 		}
-		if !c.ends.has(endUnpaid) || c.want == waived && c.cancelledBy == s.began && !x.bookedSinceCancellation(c) {
+		if !c.ends.has(endUnpaid) || c.want == waived && c.cancelledBy == s.began && !x.bookedSinceCancellation(c) && !x.hadDroppedUnpaid(c) {
 			x.setWant(x.claimAt(c.at), notWanted)
 		}
 	}
+}
+
+// hadDroppedUnpaid reports whether a charge had left out a booking that still has no other. To cancel that charge says nothing of the booking.
+func (t rulebook) hadDroppedUnpaid(c *claim) bool {
+	wants := t.graph.at(c.at).wants
+	return !t.isBooking(c) && slices.ContainsFunc(t.inPlaceOfLostBases(c), func(booking *claim) bool {
+		// One that it had needed by token, and lost, has changed since.
+		dropped := booking.at < t.graph.basisOf(c.at).since || len(wants) > 0 && !slices.ContainsFunc(wants, func(s slot) bool { return booking.overlaps(&s) })
+		return dropped && t.leftUnpaidBy(c)(booking)
+	})
 }
 
 func (t rulebook) bookedSinceCancellation(c *claim) bool {

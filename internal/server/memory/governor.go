@@ -21,6 +21,8 @@ const (
 	// A small node is short sooner, so as to leave this much. With less, the calls that wait would use up the
 	// room that they wait for.
 	leastRoom = 88 * mib
+	// No collection is started to look for less growth than this, in percent.
+	leastLookedFor = 2
 	// It stays short until so many percent fewer are live.
 	recoveredBy = 5
 	// The work that has begun may then grow towards fullAt, at the rate that would get there in fillWithin.
@@ -40,6 +42,7 @@ type Governor struct {
 	budget Budget
 	log    *slog.Logger
 	pacer  pacer
+	trend  trend
 	short  atomic.Bool
 	growth atomic.Int64
 	cached atomic.Int64
@@ -48,7 +51,7 @@ type Governor struct {
 // Govern applies a budget, and follows the heap until ctx ends. GOGC and GOMEMLIMIT are left
 // in force if they are set.
 func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
-	g := &Governor{budget: b, log: log}
+	g := &Governor{budget: b, log: log, trend: trend{survives: 1}}
 	starts := adviseHugePages(min(b.Heap, mostHugeBytes))
 	// The runtime does not count what is touched, so near its limit that could take the process past it.
 	starts = starts[:min(len(starts), int(b.RoomyHeap/pieceBytes))]
@@ -94,16 +97,27 @@ func (g *Governor) follow(ctx context.Context) {
 		}
 		switch since := h.at.Sub(collected.at); {
 		case h.cycles != collected.cycles:
+			g.trend, collected = trendOf(collected, h), h
 			g.judge(h.live + h.stacks)
-			collected = h
-		case g.Short() && since > recheckEvery:
+		case g.Short() && since > recheckEvery, !g.Short() && g.mayHaveFilled(collected, h):
 			runtime.GC()
 		}
 	}
 }
 
+// mayHaveFilled reports whether the node is short by now, if its heap has gone on growing as it did. Only a
+// collection can tell, and by the runtime's next one the node might have let in twice as much work.
+func (g *Governor) mayHaveFilled(collected, now heap) bool {
+	grown := g.trend.grown(collected, now)
+	return grown >= g.budget.Heap*leastLookedFor/100 && int64(collected.live+collected.stacks)+grown >= g.shortAt()
+}
+
+func (g *Governor) shortAt() int64 {
+	return min(g.budget.Heap*shortAbove/100, g.budget.Heap-leastRoom) - g.owedToCache() - g.trend.stillToCome()
+}
+
 func (g *Governor) judge(inUse uint64) {
-	shortAt := min(g.budget.Heap*shortAbove/100, g.budget.Heap-leastRoom) - g.owedToCache()
+	shortAt := g.shortAt()
 	room := g.budget.Heap*fullAt/100 - int64(inUse)
 	g.growth.Store(max(room/int64(fillWithin/time.Second), leastGrowthPerS))
 	switch {

@@ -24,9 +24,15 @@ type pacer struct {
 	wanted    float64 // The garbage of collectEvery, at the highest rate since the last collection.
 	cycles    uint64
 	percent   int
+
+	allocatedBefore uint64 // at the first look after the last collection
 }
 
 func (p *pacer) pace(h heap) {
+	if !collector.TryLock() {
+		return
+	}
+	defer collector.Unlock()
 	if since := h.at.Sub(p.measured.at); since >= measureFor {
 		if h.cycles != p.measured.cycles {
 			p.wanted = 0
@@ -44,7 +50,12 @@ func (p *pacer) pace(h heap) {
 		debug.SetGCPercent(percent)
 		p.percent = percent
 	}
-	p.cycles = h.cycles
+	if h.cycles != p.cycles {
+		p.cycles, p.allocatedBefore = h.cycles, h.allocated
+	}
+	if h.nearlyFull(h.allocated - p.allocatedBefore) {
+		go collect(h)
+	}
 }
 
 // allowedGarbage is what is wanted, within a size of the heap. That gives way to two thirds of what is

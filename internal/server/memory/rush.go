@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -19,8 +18,8 @@ func ExpectRush() {
 	}
 	time.AfterFunc(lullBeginsAfter, func() {
 		defer rushExpected.Store(false)
-		if readHeap().mayFillInRush() {
-			runtime.GC()
+		if h := readHeap(); h.mayFillInRush() {
+			collect(h)
 		}
 	})
 }

@@ -36,6 +36,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	s.collectWaiting(out)
 	s.collectDamage(out)
 	s.collectJobs(out)
+	s.collectAccounts(out)
 	out <- histogram(describe("log_sync_seconds", "Time to write a frame of the log and sync it."), &s.LogSyncs)
 
 	counter := func(name, help string, value uint64) {
@@ -61,6 +62,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	level("replicas_waiting", "Replicas here that may not take full part yet, as after a lost disk.", s.Waiting)
 	level("replicas_moving", "Replicas here whose group is changing its members.", s.Moving)
 	level("attempts_live", "Attempts that hold a lease at a leader here.", s.LiveAttempts)
+	out <- gauge(describe("standby_behind_seconds", "The partitions of a standby that are led here have every write that is older."), s.Behind.Seconds())
 }
 
 func (s *scrape) collectOperations(out chan<- prometheus.Metric) {

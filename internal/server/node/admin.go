@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/shard"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/wire"
 )
 
@@ -27,7 +28,15 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 	}
 	switch kind := c.Command.Kind.(type) {
 	case *wire.Command_Routes:
-		c.Finish(&wire.Reply{Routes: n.routes(kind.Routes)})
+		if standby.Follows(n.dir.Origin) {
+			c.Fail(connect.CodeUnavailable, "%s", standby.WhyIdle(n.dir.Directory))
+		} else {
+			c.Finish(&wire.Reply{Routes: n.routes(kind.Routes)})
+		}
+	case *wire.Command_Depart:
+		n.announceSwitch(c, c.Command)
+	case *wire.Command_Arrive:
+		n.takeOver(c, kind.Arrive.Number)
 	case *wire.Command_Inspect:
 		n.inspect(c)
 	case *wire.Command_ReleaseHold:
@@ -49,6 +58,11 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 
 func (n *control) routes(request *v1.GetRoutesRequest) *v1.GetRoutesResponse {
 	response := &v1.GetRoutesResponse{Cluster: n.dir.Cluster, Version: n.dir.Version, Generation: n.dir.Generation}
+	response.Predecessors = n.dir.Origin.GetPredecessors()
+	if n.dir.Departure.GetState() == standby.Moved {
+		response.Version, response.MovedTo = 0, n.dir.Departure.To
+		return response
+	}
 	if request.GetKnownCluster() == n.dir.Cluster && request.GetKnownVersion() == n.dir.Version {
 		return response
 	}

@@ -15,6 +15,7 @@ const slowWrite = 250 * time.Millisecond
 type balancing struct {
 	scales        balance.Scales
 	rest          balance.Rest
+	stalls        balance.Stalls
 	weighAt       time.Duration
 	weighing      bool
 	load          int
@@ -24,7 +25,7 @@ type balancing struct {
 
 func (n *control) health() peers.Health {
 	health := peers.Health{
-		Load: n.load, WriteTime: n.writeTime,
+		Load: n.load, WriteTime: n.writeTime, Stalled: n.stalls.Lately(n.Clock().Uptime),
 		MemoryShort: n.config.MemoryShort != nil && n.config.MemoryShort(),
 		Strained:    n.anyReport(func(r shard.Report) bool { return r.Strained }),
 	}
@@ -63,6 +64,15 @@ func (n *control) tickBalance() {
 		}
 		n.shedLeaders(n.set.Shards, n.scales.Weigh(n.health(), n.Peers.All()))
 	})
+}
+
+// A starved node that serves fewer requests a second than this holds few up, and leaves the verdict to the scales.
+const leastStarvedLoad = 50
+
+func (n *control) noteLateness(late time.Duration) {
+	if n.stalls.Note(n.Clock().Uptime, late) && n.load >= leastStarvedLoad {
+		n.shedLeaders(n.set.Shards, balance.Starved(n.Peers.All()))
+	}
 }
 
 // shedLeaders asks one shard after another, since only one partition may move to a lighter peer.

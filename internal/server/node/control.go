@@ -49,7 +49,7 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n.observer.Eager = c.SuspectEagerly
 	n.set = shard.NewSet(shard.Config{
 		Node: shardsNode{n}, Name: c.Self.Name, Run: c.Rand.Uint64(), Level: c.Level, Peers: &peers.Table{},
-		Probe: c.Probe, Log: c.Log, IdleBytes: c.IdleBytes, Ledger: c.Ledger, Replica: c.Replica, Sched: c.Sched,
+		Probe: c.Probe, Log: c.Log, IdleBytes: c.IdleBytes, DozeAbove: c.DozeAbove, Ledger: c.Ledger, Replica: c.Replica, Sched: c.Sched,
 		AdmitForward: c.AdmitForward, Restored: c.Restored,
 	}, lanes.New(c.Disk), c.Loops, uptime, c.Rand)
 	n.Shard = n.set.Shards[Control]
@@ -69,6 +69,7 @@ func (n *control) Advance(uptime time.Duration, wallMs int64) {
 	n.observer.RanLate(n.now, late)
 	n.readClock(wallMs)
 	n.followCopy()
+	n.noteLateness(late)
 }
 
 // Flush implements Loop.

@@ -70,6 +70,14 @@ func (n *control) draftCluster(c *Call) *wire.Directory {
 		c.Fail(connect.CodeFailedPrecondition, "%d replicas need as many nodes, and only %d have met; start the others with --join", replicas, len(members))
 		return nil
 	}
+	if len(request.Predecessors) > 0 && (level < wire.MoneyLevel || request.Restore == "") {
+		c.Fail(connect.CodeInvalidArgument, "predecessors: a standby needs a name in restore, and nodes that know level %d", wire.MoneyLevel)
+		return nil
+	}
+	if slices.ContainsFunc(request.PredecessorPartitions, func(n uint32) bool { return n == 0 || n > directory.MaxPartitions }) {
+		c.Fail(connect.CodeInvalidArgument, "predecessor_partitions: each must be from 1 to %d", directory.MaxPartitions)
+		return nil
+	}
 	for _, m := range members {
 		if level < wire.MoneyLevel { // Every founder must be able to lay the cluster out alike. See tellSite.
 			m.Site = ""
@@ -78,6 +86,9 @@ func (n *control) draftCluster(c *Call) *wire.Directory {
 	d := directory.Create(fmt.Sprintf("%016x%016x", n.config.Rand.Uint64(), n.config.Rand.Uint64()), members, int(request.Partitions), int(replicas))
 	d.Founders, d.RestoredFrom = runs, strings.Clone(request.Restore)
 	d.Level, d.FoundingLevel = level, level
+	if len(request.Predecessors) > 0 {
+		d.Origin = &v1.Origin{Predecessors: request.Predecessors, PredecessorPartitions: request.PredecessorPartitions}
+	}
 	return d
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -11,6 +12,7 @@ import (
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/shard"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/wire"
 )
 
@@ -20,12 +22,8 @@ func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 		c.Fail(connect.CodeNotFound, "stopped: the cluster has no member named %.64q", request.Stopped[i])
 		return
 	}
-	var partitions []uint32
-	for _, route := range n.dir.Routes {
-		partitions = append(partitions, route.Partition)
-	}
-	n.askPartitions(partitions, func(uint32) *wire.Command { return shard.Inspection() }, func(replies []*wire.Reply) {
-		held, refusal := listHolds(request, partitions, replies)
+	n.inspectPartitions(shard.Patiently, func(replies []*wire.Reply) {
+		held, refusal := listHolds(request, n.partitions(), replies)
 		switch {
 		case refusal != nil:
 			c.Finish(&wire.Reply{Result: refusal})
@@ -92,7 +90,7 @@ func (n *control) release(c *Call, held *v1.ReleaseHoldResponse, stopped []strin
 		return &wire.Command{Kind: &wire.Command_ReleasePartition{ReleasePartition: &wire.ReleaseHold{Floor: seen, Recount: recount}}}
 	}
 	n.spreadRecovery(c, stopped, func() {
-		n.askPartitions(held.Partitions, command, func(replies []*wire.Reply) {
+		n.askPartitions(held.Partitions, shard.Patiently, command, func(replies []*wire.Reply) {
 			if i := slices.IndexFunc(replies, func(r *wire.Reply) bool { return r.Result.GetError() != nil }); i >= 0 {
 				c.Finish(&wire.Reply{Result: replies[i].Result})
 				return
@@ -112,6 +110,10 @@ func (n *control) spreadRecovery(c *Call, stopped []string, then func()) {
 	n.AskGroup(directory.Group, read, shard.Patiently, func(reply *wire.Reply) {
 		if err := reply.Result.GetError(); err != nil {
 			c.Finish(&wire.Reply{Result: wire.Failed(err)})
+			return
+		}
+		if why := standby.WhyIdle(reply.Directory); why != "" { // A partition that is held may have forgotten its seal.
+			c.Fail(connect.CodeFailedPrecondition, "%s", why)
 			return
 		}
 		n.followCopy()
@@ -135,12 +137,19 @@ func (n *control) lacksMajority(partition uint32) bool {
 	return len(removed) > len(p.Target)/2
 }
 
+func (n *control) partitions() (all []uint32) {
+	for _, route := range n.dir.Routes {
+		all = append(all, route.Partition)
+	}
+	return all
+}
+
 // askPartitions gives then a reply from each, in order.
-func (n *control) askPartitions(partitions []uint32, command func(uint32) *wire.Command, then func([]*wire.Reply)) {
+func (n *control) askPartitions(partitions []uint32, within time.Duration, command func(uint32) *wire.Command, then func([]*wire.Reply)) {
 	replies := make([]*wire.Reply, len(partitions))
 	all := shard.NewGather(func() { then(replies) })
 	for i, partition := range partitions {
-		n.AskGroup(partition, command(partition), shard.Patiently, all.Part(func(reply *wire.Reply) { replies[i] = reply }))
+		n.AskGroup(partition, command(partition), within, all.Part(func(reply *wire.Reply) { replies[i] = reply }))
 	}
 	all.End()
 }

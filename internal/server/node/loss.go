@@ -43,9 +43,11 @@ func (n *control) tickShunning() {
 		n.forbear()
 	}
 	needsAll := func(r shard.Report) bool { return r.Unvouched }
-	mayShun := anyLossy && n.now >= n.forbearUntil && !n.anyReport(needsAll) && !slices.ContainsFunc(n.heldGroups(), n.lacksCleanMajority)
+	canSpare := anyLossy && !n.anyReport(needsAll) && !slices.ContainsFunc(n.heldGroups(), n.lacksCleanMajority)
+	forbears := n.now < n.forbearUntil
 	for _, p := range all {
-		if p.Shun(n.now, mayShun) {
+		p.Forborne = canSpare && forbears
+		if p.Shun(n.now, canSpare && !forbears) {
 			n.Log.Warn("the link to a peer loses many packets, and is not used until it is clean", "peer", n.dir.Name(p.ID))
 			n.tellShards(func(s *shard.Shard) { s.Suspect(p.ID) })
 		}

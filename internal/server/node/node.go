@@ -117,6 +117,7 @@ type Config struct {
 type Tuning struct {
 	// IdleBytes is the memory that a node spends on tasks with no work under way.
 	IdleBytes int
+	DozeAbove int // A shard with more replicas ticks them less often while all is calm.
 	Ledger    *ledger.Tuning
 	Replica   replica.Tuning
 	Sched     sched.Tuning

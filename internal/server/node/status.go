@@ -88,7 +88,7 @@ func (n *control) status(c *Call) {
 			warnOfAwaitedNodes(status)
 			n.warnOfKeys(status)
 			warnOfLevels(status)
-			c.Finish(&wire.Reply{Status: status})
+			n.describeSwitch(status, func() { c.Finish(&wire.Reply{Status: status}) })
 		})
 	})
 	for _, member := range n.dir.Present() {

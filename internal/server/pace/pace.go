@@ -1,46 +1,50 @@
 // Package pace gives background work the time that new work leaves.
 //
 // A job works in short pieces, and rests after each for some multiple of the time that the piece took. One Pacer for each
-// node sets that multiple by the delay that the jobs cause. Every two seconds it has them all pause for a quarter
-// of a second, and so learns how long writes take without them. If writes then take 4 ms in the pauses and 7 ms between,
-// the rests grow. If they take 4.5 ms between, the rests shrink. journal/pacing.md has the measurements.
+// node sets that multiple by the delay that the jobs cause. It learns how long writes take while no job
+// runs, and has them all pause for a quarter of a second now and then. If that p99 is 4 ms, one write in 100 may take over 6.1 ms.
+// The rests grow while more do, and shrink while fewer do. journal/pacing.md has the measurements.
 //
 // The package reads no clock, so the simulator runs it.
 package pace
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
 )
 
 const (
-	window     = 250 * time.Millisecond
-	pauseEvery = 8 // windows
+	window = 250 * time.Millisecond
+	// In windows. Jobs that are at their slowest lose little by a pause, and the load may have changed.
+	pauseEvery, pauseEveryAtSlowest = 16, 4
 
-	// Writes may take this much longer than in a pause, at their 98th percentile.
-	allowedFactor = 1.3
+	// This share of the writes may take this much longer than the calm p99.
+	allowedLate   = 0.01
+	allowedFactor = 1.4
 	allowedExtra  = 500 * time.Microsecond
 
 	// A job keeps a tenth of the time however much it delays writes, so that it ends.
 	leastRests, firstRests, mostRests = 0.1, 2, 9
-	slower, faster                    = 1.5, 0.8
+	// One window says little: it has a checkpoint in it, or not. With no late write it shrinks the rests by a seventh.
+	restsGain, calmGain = 0.15, 0.15
 	// No piece earns a longer rest, so one that sat through a stall does not put off the others for long.
 	longestRest = time.Second
 )
 
 // A Pacer may be used by any goroutine. The zero value is ready, and asks for no rests until it has seen writes.
 type Pacer struct {
-	mu       sync.Mutex
-	rests    float64 // For each unit of work.
-	calm     time.Duration
-	now      time.Duration // Of the last Tick.
-	endsAt   time.Duration // The present window.
-	busyFor  int           // Windows in a row with background work.
-	workedAt time.Duration
-	pausing  bool
-	shards   int
-	jobs     [jobCount]job
+	mu                sync.Mutex
+	rests             float64       // For each unit of work.
+	calm, trustedCalm time.Duration // The p99 of writes without jobs.
+	now               time.Duration // Of the last Tick.
+	endsAt            time.Duration // The present window.
+	busyFor           int           // Windows in a row with background work.
+	workedAt          time.Duration
+	pausing           bool
+	shards            int
+	jobs              [jobCount]job
 
 	// Of the present window.
 	waits              histogram
@@ -69,42 +73,53 @@ func (p *Pacer) Tick(now time.Duration) {
 	if p.now = now; now < p.endsAt {
 		return
 	}
-	slow, busy := p.waits.percentile(98), p.worked && !p.pausing
+	busy := p.worked && !p.pausing
 	switch {
 	case p.overloaded:
 		p.rests = mostRests
-	case slow == 0:
-		p.rests = 0
-	case p.calm == 0 || p.rests == 0:
-		p.calm, p.rests = slow, firstRests
+	case p.waits.total == 0:
+		p.rests, p.calm = 0, 0
 	case !busy:
-		p.calm += (min(slow, p.mostCalm()) - p.calm) / 4
-	case slow > time.Duration(allowedFactor*float64(p.calm))+allowedExtra:
-		p.rests = min(p.rests*slower, mostRests)
+		p.rests = cmp.Or(p.rests, firstRests)
+		p.learnCalm()
+	case p.calm == 0:
+		p.rests, p.busyFor = firstRests, pauseEvery
 	default:
-		p.rests, p.calm = max(p.rests*faster, leastRests), min(p.calm, 2*slow) // The first may have been a start's.
+		limit := time.Duration(allowedFactor*float64(p.calm)) + allowedExtra
+		p.rests = min(max(p.rests*p.correction(limit, restsGain), leastRests), mostRests)
 	}
-	if p.busyFor++; !busy || slow == 0 {
+	if p.busyFor++; !busy || p.waits.total == 0 {
 		p.busyFor = 0
 	}
 	if p.worked {
 		p.workedAt = now
 	}
-	p.endsAt, p.pausing = now+window, p.busyFor == pauseEvery-1
+	p.endsAt, p.pausing = now+window, p.busyFor >= pauseEvery-1 || p.atSlowest() && p.busyFor >= pauseEveryAtSlowest-1
 	p.waits, p.worked, p.overloaded = histogram{}, false, false
 	for j := range p.jobs {
 		p.jobs[j].endWindow(now)
 	}
 }
 
-// mostCalm bounds what one window without jobs may say of the calm wait. A job's effects outlast a pause, as when followers
-// apply its entries later. So only jobs that are already at their slowest, or have stopped, leave a wait that can be trusted.
-func (p *Pacer) mostCalm() time.Duration {
+// correction is above 1 if too many of the window's writes took longer than a limit, and below if few did. A value
+// that is multiplied by it in each window settles where, over time, just the allowed share is late.
+func (p *Pacer) correction(limit time.Duration, gain float64) float64 {
+	return min(math.Exp(gain*(p.waits.shareOver(limit)/allowedLate-1)), 2)
+}
+
+func (p *Pacer) atSlowest() bool { return p.rests >= mostRests/2 }
+
+// learnCalm takes a window without jobs. A job's effects outlast a pause, as when followers apply its entries later. So the
+// calm wait rises past its last trusted value only if the jobs are already at their slowest, or have stopped.
+func (p *Pacer) learnCalm() {
 	const afterEffects = 2 * time.Second
-	if p.rests < mostRests/2 && p.now-p.workedAt < afterEffects {
-		return p.calm + p.calm/8
+	first, p99 := p.calm == 0, p.waits.p99()
+	corrected := cmp.Or(time.Duration(float64(p.calm)*p.correction(p.calm, calmGain)), p99)
+	p.calm = min(max(corrected, min(p.calm, p99)), max(p.calm, p99), 8*p99) // The first may have been a start's.
+	if first || p.atSlowest() || p.now-p.workedAt >= afterEffects {
+		p.trustedCalm = p.calm
 	}
-	return 2 * p.calm
+	p.calm = min(p.calm, p.trustedCalm)
 }
 
 // RestAfter says how long a job must rest after a piece that took this long.
@@ -132,25 +147,33 @@ func (p *Pacer) Share() float64 {
 
 // A histogram has eight buckets for each doubling, from 64 µs to 4 s.
 type histogram struct {
-	counts [16 * perDoubling]int
-	total  int
+	counts [16 * perDoubling]float64
+	total  float64
 }
 
 const perDoubling, shortest = 8, 64 * time.Microsecond
 
-func (h *histogram) add(count int, d time.Duration) {
-	bucket := int(perDoubling * math.Log2(float64(max(d, shortest))/float64(shortest)))
-	h.counts[min(bucket, len(h.counts)-1)] += count
-	h.total += count
+func bucketOf(d time.Duration) int {
+	return min(int(perDoubling*math.Log2(float64(max(d, shortest))/float64(shortest))), len(histogram{}.counts)-1)
 }
 
-// percentile is 0 if nothing was added.
-func (h *histogram) percentile(percent int) time.Duration {
-	seen := 0
-	for bucket, count := range h.counts {
-		if seen += count; 100*seen > percent*h.total {
-			return time.Duration(float64(shortest) * math.Exp2(float64(bucket+1)/perDoubling))
-		}
+func (h *histogram) add(count int, d time.Duration) {
+	h.counts[bucketOf(d)] += float64(count)
+	h.total += float64(count)
+}
+
+func (h *histogram) shareOver(d time.Duration) (share float64) {
+	for _, count := range h.counts[bucketOf(d)+1:] {
+		share += count / h.total
 	}
-	return 0
+	return share
+}
+
+// p99 is the middle of a bucket.
+func (h *histogram) p99() time.Duration {
+	bucket := len(h.counts) - 1
+	for over := h.counts[bucket]; over < h.total/100 && bucket > 0; over += h.counts[bucket] {
+		bucket--
+	}
+	return time.Duration(float64(shortest) * math.Exp2((float64(bucket)+0.5)/perDoubling))
 }

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -35,15 +36,23 @@ func shareOfTime(partitions int, wait func(p *Pacer, busy float64) time.Duration
 
 func TestAJobTakesTheTimeThatDelaysNoWrites(t *testing.T) {
 	const usual = 4 * time.Millisecond
+	dice, stalls := rand.New(rand.NewPCG(1, 2)), 0
+	stallsNowAndThen := func(*Pacer, float64) time.Duration { // In about every other window, for 20 ms.
+		if stalls--; dice.IntN(5000) == 0 {
+			stalls = 200
+		}
+		return usual + time.Duration(max(stalls, 0))*100*time.Microsecond
+	}
 	for name, c := range map[string]struct {
 		wait        func(*Pacer, float64) time.Duration
 		least, most float64
 	}{
-		"no writes":                   {func(*Pacer, float64) time.Duration { return 0 }, 0.97, 3.01},
-		"writes that are slow anyway": {func(*Pacer, float64) time.Duration { return 20 * usual }, 0.75, 0.85},
-		"writes that it delays":       {func(_ *Pacer, busy float64) time.Duration { return usual + time.Duration(2*busy*float64(usual)) }, 0.15, 0.4},
-		"writes that any work delays": {func(_ *Pacer, busy float64) time.Duration { return usual * time.Duration(1+min(1000*busy, 9)) }, 0.08, 0.11},
-		"writes that are shed":        {func(p *Pacer, _ float64) time.Duration { p.Observe(1, usual, true); return usual }, 0.08, 0.11},
+		"no writes":                       {func(*Pacer, float64) time.Duration { return 0 }, 0.97, 3.01},
+		"writes that are slow anyway":     {func(*Pacer, float64) time.Duration { return 20 * usual }, 0.8, 0.9},
+		"writes that stall by themselves": {stallsNowAndThen, 0.7, 0.9},
+		"writes that it delays":           {func(_ *Pacer, busy float64) time.Duration { return usual + time.Duration(2*busy*float64(usual)) }, 0.15, 0.4},
+		"writes that any work delays":     {func(_ *Pacer, busy float64) time.Duration { return usual * time.Duration(1+min(1000*busy, 9)) }, 0.08, 0.11},
+		"writes that are shed":            {func(p *Pacer, _ float64) time.Duration { p.Observe(1, usual, true); return usual }, 0.08, 0.11},
 	} {
 		for _, partitions := range []int{1, 3} {
 			if share := shareOfTime(partitions, c.wait); share < c.least || share > c.most {

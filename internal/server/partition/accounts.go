@@ -11,6 +11,7 @@ import (
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
 
@@ -43,6 +44,8 @@ func (d *accountDesk) Routes() []*v1.Route { return d.p.host.Routes() }
 func (d *accountDesk) Held() bool          { return d.p.tasks.Env.Held }
 func (d *accountDesk) WantCheckpoint()     { d.p.replica.CheckpointSoon() }
 func (d *accountDesk) WantEntry()          { d.p.judgeSomething() }
+
+func (d *accountDesk) Counts() *tally.AccountCounts { return d.p.host.AccountCounts() }
 
 func (d *accountDesk) Send(to uint32, mail *wire.AccountMail, done func(*wire.AccountMailReply)) {
 	d.p.host.SendTo(to, &wire.Command{Kind: &wire.Command_AccountMail{AccountMail: mail}}, func(reply *wire.Reply) {

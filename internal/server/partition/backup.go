@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,6 +34,10 @@ func (p *Partition) readBackup(q *call.Request) {
 		p.previewRetention(q)
 		return
 	}
+	if ends := q.Command.GetBackup().GetEvents(); ends != nil {
+		p.lead.exportEvents(q, ends)
+		return
+	}
 	stamp := p.stamp()
 	answer := func(reply *wire.BackupReply, err error) {
 		if err != nil {
@@ -49,7 +54,11 @@ func (p *Partition) readBackup(q *call.Request) {
 		return
 	}
 	if log := request.GetLog(); log != nil {
-		p.replica.ReadLog(log.After, func(page *v1.ReadLogResponse, err error) { answer(&wire.BackupReply{Log: page}, err) })
+		read := p.replica.ReadLog
+		if log.ForStandby {
+			read = p.readLogForStandby
+		}
+		read(log.After, func(page *v1.ReadLogResponse, err error) { answer(&wire.BackupReply{Log: page}, err) })
 		return
 	}
 	err := p.replica.CheckReached(request.GetTasks().GetMinIndex())
@@ -58,8 +67,13 @@ func (p *Partition) readBackup(q *call.Request) {
 		return
 	}
 	p.replica.SaveThrough(request.GetTasks().GetMinIndex())
+	if wanted := request.GetTasks().GetByTime(); wanted != nil && wanted.Cursor == nil {
+		// What is stored later shares a write with newer changes, and so the next backup would be sent it again.
+		p.replica.SaveThrough(p.replica.Applied().Index)
+		p.replica.CheckpointSoon()
+	}
 	var page *v1.ReadTasksResponse
-	began, after := p.host.Now(), request.GetTasks().GetByTime().GetAfter()
+	began, after := p.host.Now(), cmp.Or(request.GetTasks().GetContinues(), request.GetTasks().GetByTime().GetAfter())
 	recovered := after != nil && p.replica.RecoveredSince(after.Term)
 	p.replica.ReadStore(func(store *storage.GroupState) { page, err = readStoredTasks(store, request.GetTasks(), recovered) }, func() {
 		if err == nil {
@@ -102,6 +116,8 @@ func readStoredTasks(store *storage.GroupState, request *v1.ReadTasksRequest, re
 		return nil, errors.New("its leader has yet to store what the backup has")
 	}
 	switch wanted := request.ByTime; {
+	case request.Continues != nil:
+		page, err = &v1.ReadTasksResponse{}, checkContinues(store, request.Continues, recovered)
 	case wanted == nil:
 		page, err = readTaskPage(store, request, taskPageBytes)
 	case recovered || !replica.Continues(store, wanted.After): // Only a comparison can show that nothing was lost.

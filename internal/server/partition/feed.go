@@ -56,6 +56,14 @@ func (l *leadership) tendFeeds(now time.Duration) {
 	})
 }
 
+// noteStamps tells the feeds of the latest time in an entry's facts.
+func (p *Partition) noteStamps(j *judgement) {
+	if j.entry.Level >= wire.MoneyLevel {
+		j.entry.Feeds = p.feeds.Stamped(j.entry.Feeds, max(j.unixMs, p.tasks.Env.FollowedMs))
+	}
+	p.feeds.NoteFacts()
+}
+
 func (l *leadership) proposeToFeeds(commands []*wire.FeedChange) {
 	for _, command := range commands {
 		l.propose(call.For(&wire.Command{Kind: &wire.Command_TendFeed{TendFeed: command}}))
@@ -65,14 +73,20 @@ func (l *leadership) proposeToFeeds(commands []*wire.FeedChange) {
 func (l *leadership) readFeed(q *call.Request) {
 	query, f := q.Command.GetReview().GetFeed(), l.feeds.On(q.Command.Namespace)
 	page, size := &wire.FeedPage{Place: query.Place.CloneVT(), More: true}, int(query.Bytes)
-	if f != nil && page.Place.GetRun() == 0 {
+	reply := &wire.Reply{Result: &v1.Result{}, Review: &wire.ReviewReply{Feed: page}}
+	switch {
+	case query.Archive != "":
+		l.readArchive(q, reply)
+		return
+	case f != nil && page.Place.GetAtOpening():
+		page.Place = f.AtOpening()
+	case f != nil && page.Place.GetRun() == 0:
 		page.Place, size = f.Begin(l.committedHold.Floor, l.replica.Applied().Index, query.SkipReplay), 0
 	}
 	if f == nil || page.Place == nil || l.holdChanging() {
 		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "partition %d has yet to start the feed, or to log a hold", l.replica.Group())})
 		return
 	}
-	reply := &wire.Reply{Result: &v1.Result{}, Review: &wire.ReviewReply{Feed: page}}
 	switch page.Lost = f.Lost(page.Place, l.committedHold.Floor); {
 	case page.Lost != v1.ReplayReason_REPLAY_REASON_UNSPECIFIED:
 	case page.Place.Replay != nil:
@@ -82,19 +96,55 @@ func (l *leadership) readFeed(q *call.Request) {
 			l.walkStore(page.Place.Replay.Index, func(store *storage.GroupState) { feed.Replay(store, tuning, namespace, page) }, func() { q.Answer(reply) })
 			return
 		}
-	case !f.ReadRecent(page, size):
-		store, stored := l.tasks.Env.Store, f.Stored()
-		l.replica.Fetch(func() { feed.ReadStored(store, stored, page, size) }, func() {
-			if l.lead != l {
-				q.Bounce()
-				return
-			}
-			f.ReadRecent(page, size)
-			l.replica.AnswerOnceCommitted(q, reply)
-		})
+	default:
+		l.readBatches(q, f, reply, size)
 		return
 	}
 	l.replica.AnswerOnceCommitted(q, reply)
+}
+
+// switched is the number of the switch that brought the ledger here, or 0.
+func (p *Partition) switched() uint64 { return p.host.Directory().GetOrigin().GetArrival().GetNumber() }
+
+func (l *leadership) readArchive(q *call.Request, reply *wire.Reply) {
+	query, page := q.Command.GetReview().GetFeed(), reply.Review.Feed
+	f := l.feeds.Sealed(query.Archive, l.switched())
+	switch {
+	case page.Place.GetRun() == 0 && !page.Place.GetAtOpening(): // The reader is owed a replay anyway.
+	case f == nil:
+		page.Lost = v1.ReplayReason_REPLAY_REASON_RESTORED
+	default:
+		if page.Place.AtOpening {
+			page.Place = f.AtOpening()
+		}
+		if page.Place, page.Lost = f.EnterArchive(page.Place, l.committedHold.Floor); page.Lost == v1.ReplayReason_REPLAY_REASON_UNSPECIFIED {
+			l.readBatches(q, f, reply, int(query.Bytes))
+			return
+		}
+	}
+	page.Place, page.More = &wire.FeedPlace{}, false
+	q.Answer(reply)
+}
+
+func (l *leadership) readBatches(q *call.Request, f *feed.Feed, reply *wire.Reply, size int) {
+	page := reply.Review.Feed
+	answer := func() {
+		f.ShowPlace(page.Place)
+		l.replica.AnswerOnceCommitted(q, reply)
+	}
+	if f.ReadRecent(page, size) {
+		answer()
+		return
+	}
+	store, stored := l.tasks.Env.Store, f.Stored()
+	l.replica.Fetch(func() { feed.ReadStored(store, stored, page, size) }, func() {
+		if l.lead != l {
+			q.Bounce()
+			return
+		}
+		f.ReadRecent(page, size)
+		answer()
+	})
 }
 
 func (l *leadership) mayWalk() bool { return !l.feedWork.walking && l.host.Now() >= l.feedWork.walkAt }

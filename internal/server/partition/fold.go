@@ -51,6 +51,9 @@ func (p *Partition) Fold(term uint64, data []byte, mayRepeat bool) error {
 			}
 			p.tasks.WarmChanges(p.decoded.Changes, func(int) {})
 		}
+		if len(p.decoded.Changes) > 0 {
+			p.feeds.NoteFacts()
+		}
 		if err := p.feeds.Fold(p.decoded.Feeds); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"intentledger/internal/server/sched"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
+	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
 
@@ -289,23 +290,23 @@ func (m *member) Apply(_ *ledger.Env, t *ledger.Task, c *wire.Command, unixMs in
 func (m *member) Judged(uint32, uint64, int64) {}
 
 type chargedStore struct {
-	ledger.Store
+	ledger.KeyedStore
 	member *member
 }
 
 func (s chargedStore) Get(key []byte) []byte {
 	s.charge()
-	return s.Store.Get(key)
+	return s.KeyedStore.Get(key)
 }
 
 func (s chargedStore) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	s.charge()
-	s.Store.Scan(lo, hi, visit)
+	s.KeyedStore.Scan(lo, hi, visit)
 }
 
 func (s chargedStore) ScanBack(lo, hi []byte, visit func(key, value []byte) bool) {
 	s.charge()
-	s.Store.ScanBack(lo, hi, visit)
+	s.KeyedStore.ScanBack(lo, hi, visit)
 }
 
 func (s chargedStore) charge() {
@@ -331,6 +332,7 @@ func (h partitionHost) DirectorySettings(chores.Provider) *v1.SetProviderRequest
 func (h partitionHost) DirectoryGeneration() uint64                     { return 0 }
 func (h partitionHost) Level() uint32                                   { return cmp.Or(h.member.level, release.Level) }
 func (h partitionHost) MadeForRestore() bool                            { return false }
+func (h partitionHost) Directory() *wire.Directory                      { return nil }
 func (h partitionHost) Routes() []*v1.Route                             { return nil }
 func (h partitionHost) SendTo(uint32, *wire.Command, func(*wire.Reply)) {}
 
@@ -353,5 +355,7 @@ func (h partitionHost) LineOverrun() time.Duration { return 0 }
 func (h partitionHost) LeaseExpired() { h.member.spent += workTime }
 
 func (h partitionHost) EffectCameLate() {}
+
+func (h partitionHost) AccountCounts() *tally.AccountCounts { return &tally.AccountCounts{} }
 
 func (m *member) Placement(uint32) *wire.Placement { return placement }

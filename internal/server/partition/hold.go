@@ -11,6 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -38,6 +39,9 @@ func (p *Partition) loadHold() {
 	}
 	if record == nil && p.host.MadeForRestore() {
 		hold.State = v1.HoldState_HOLD_STATE_RESTORING
+		if p.host.Directory().GetOrigin() != nil {
+			hold.State = v1.HoldState_HOLD_STATE_STANDBY
+		}
 	}
 	p.setHold(hold)
 	p.committedHold, p.holdUnsaved = hold, false
@@ -56,6 +60,9 @@ func (p *Partition) setHold(hold *wire.Hold) {
 	}
 	p.hold, p.holdUnsaved = hold, true
 	p.tasks.Env.Floor, p.tasks.Env.Held = hold.Floor, hold.State != v1.HoldState_HOLD_STATE_UNSPECIFIED
+	if p.tasks.Env.InheritedFloor = nil; len(hold.InheritedFloors) > 0 {
+		p.tasks.Env.InheritedFloor = standby.Floors(hold.InheritedFloors).Of
+	}
 }
 
 func (p *Partition) foldHold(record []byte) error {
@@ -94,11 +101,13 @@ func (p *Partition) newCauses() (causes []uint64) {
 }
 
 // holdChanging reports that a hold is owed or on its way through the log. No chore may go out.
-func (p *Partition) holdChanging() bool { return p.hold != p.committedHold || len(p.newCauses()) > 0 }
+func (p *Partition) holdChanging() bool {
+	return changesService(p.committedHold, p.hold) || len(p.newCauses()) > 0
+}
 
 // tickHold makes sure that an idle partition judges something, and so logs the hold that it owes, or goes on fencing.
 func (p *Partition) tickHold() {
-	if len(p.newCauses()) > 0 || p.fencing() {
+	if len(p.newCauses()) > 0 || p.fencing() || p.sealIsDue() || p.openingIsDue() {
 		p.judgeSomething()
 	}
 }
@@ -118,7 +127,7 @@ func (p *Partition) holdIfOwed(j *judgement) {
 	}
 	hold := p.hold.CloneVT()
 	hold.Causes = append(hold.Causes, causes...)
-	if p.restoring() {
+	if p.restoring() || follows(p.hold) {
 		p.logHold(j, hold) // It will be held once it is whole.
 		return
 	}
@@ -138,11 +147,13 @@ func nextFloor(hold *wire.Hold, unixMs int64) uint64 {
 
 // beginHold raises the floor, and begins to fence every attempt.
 func (p *Partition) beginHold(j *judgement, hold *wire.Hold) {
+	hold.Floor, hold.InheritedFloors = max(hold.Floor, standby.Floors(hold.InheritedFloors).Highest()), nil
 	hold.State, hold.Floor = v1.HoldState_HOLD_STATE_HELD, nextFloor(hold, j.unixMs)
 	for e := range p.tasks.Busy() {
 		hold.Floor = max(hold.Floor, e.Task.LastFence())
 	}
 	p.logHold(j, hold)
+	j.entry.Feeds = p.feeds.Uncover(j.entry.Feeds, j.unixMs)
 	p.fencedBy = nil
 	p.fenceSome(j)
 }
@@ -199,7 +210,7 @@ func importReply(outcome ledger.Outcome) *wire.Reply {
 
 // shownHold counts a hold as soon as it is owed, and until its release is committed.
 func (p *Partition) shownHold() v1.HoldState {
-	if p.committedHold.State == v1.HoldState_HOLD_STATE_UNSPECIFIED && p.holdChanging() {
+	if p.committedHold.State == v1.HoldState_HOLD_STATE_UNSPECIFIED && (p.tasks.Env.Held || len(p.newCauses()) > 0) {
 		return v1.HoldState_HOLD_STATE_HELD
 	}
 	return p.committedHold.State

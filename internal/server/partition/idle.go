@@ -29,7 +29,8 @@ type idleWalk struct {
 	periodMs    uint64
 	cursor      []byte
 	at          time.Duration
-	startsAgain time.Duration // To look once more at the tasks that it has passed over.
+	beganAt     time.Duration
+	startsAgain time.Duration // To look once more at the tasks that it has passed over. It is 0 until the walk first waits.
 
 	closed, firstBornMs int64 // Since it last waited.
 }
@@ -94,10 +95,13 @@ func (s *idleSweep) nextWalk(lengths []uint64, now time.Duration) (next *idleWal
 func (w *idleWalk) advance(step retention.Step, now time.Duration) {
 	period := time.Duration(w.periodMs) * time.Millisecond
 	if w.cursor == nil {
-		w.startsAgain = now + min(period/10, longestWalk)
+		w.beganAt, w.startsAgain = now, 0
 	}
 	if w.cursor, w.at = step.Next, now; !step.Waits {
 		return
+	}
+	if w.startsAgain == 0 { // A new start reads every key, which must not take most of a short period's time.
+		w.startsAgain = w.beganAt + min(max(period/10, 10*(now-w.beganAt)), longestWalk)
 	}
 	if w.at += min(max(period/1000, sweepEvery), longestWalkPause); w.at >= w.startsAgain {
 		w.cursor = nil

@@ -109,6 +109,7 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	j.lead, j.unixMs, j.entry.Level = p.lead, p.host.UnixMs(), p.level()
 	j.scratch, p.lead.judging = wire.NewScratch(), j
 	p.holdIfOwed(j)
+	p.switchIfDue(j)
 	for q := range requests {
 		i := len(j.verdicts)
 		// The node that took the request may have heard of a new level before this one.
@@ -120,6 +121,9 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	j.scratch.Free()
 	j.scratch, p.lead.judging = nil, nil
 	j.entry.Accounts = p.desk.EndEntry(j.entry.Accounts)
+	if len(j.entry.Changes) > 0 {
+		p.noteStamps(j)
+	}
 	j.entry.Stamp, j.entry.Feeds = p.stamp(), p.feeds.Seal(j.entry.Feeds, j.unixMs)
 	if p.probe != nil {
 		p.probe.Judged(p.replica.Group(), p.lead.term, j.unixMs)
@@ -130,18 +134,12 @@ func (p *Partition) Judge(requests iter.Seq[*call.Request]) ([]byte, func(answer
 	}
 }
 
-// Warm implements replica.Warmer.
-func (p *Partition) Warm(requests []*call.Request) {
-	for _, q := range requests {
-		q.PrefetchCommand()
-	}
-	taskOf := func(q *call.Request) ledger.Key { return q.Task }
-	tasks.Warm(p.tasks, requests, taskOf, func(e *tasks.Entry) byte { return e.Task.Warm() })
-}
-
 func (p *Partition) judge(j *judgement, v *verdict) {
 	command, task := v.request.Peek(j.scratch), v.request.Task
 	switch {
+	case p.hold.SealedFor != 0 && !p.servesDormant(command):
+		v.reply = p.dormantReply()
+		return
 	case command.GetRestore() != nil:
 		v.reply = p.restore(j, command.GetRestore())
 		return
@@ -172,7 +170,8 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		}
 		task = taskKey(command)
 	}
-	e, answer := p.tasks.Get(task), v.request.Owner != nil
+	e, answer := p.tasks.GetAgain(hintOf(v.request), task), v.request.Owner != nil
+	v.request.Hint = nil // A parked request must not keep its task in memory.
 	p.tasks.BeforeChange(e)
 	before := e.Task.End()
 	p.tasks.Env.MayLinger = v.request.WaitMs > 0 && mayLinger(v.request, p.host.Now())
@@ -195,7 +194,7 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 	case review.GetSetAccount() != nil:
 		v.reply = p.desk.answerSet(v)
 	case review != nil:
-		v.reply = &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: e.Task.Describe()}}
+		v.reply = &wire.Reply{Result: result, Review: &wire.ReviewReply{Task: p.lead.describe(&e.Task)}}
 	default:
 		p.showNeedsToken(command, result)
 		if v.request.Encoded() && j.encodeAtOnce(v) {
@@ -234,12 +233,13 @@ func (p *Partition) commit(j *judgement, answer bool) {
 		c.entry.Uncommitted--
 		c.entry.CommittedEnd = c.end
 	}
+	leadsAfresh := j.hold != nil && changesService(p.committedHold, j.hold)
 	if j.hold != nil {
 		p.committedHold = j.hold
 	}
 	switch {
 	case !answer:
-	case j.hold != nil:
+	case leadsAfresh:
 		// Leases and chores depend on the hold, so they are built again from the tasks.
 		for i := range j.verdicts {
 			j.answer(&j.verdicts[i])
@@ -285,7 +285,7 @@ func (l *leadership) deliver(j *judgement, v *verdict) {
 		if settlement.NeverHandedOut {
 			l.tracker.DropJudged(now, e.Task.Key(), settlement.Finding.Token)
 		}
-		l.stuck.found(&e.Task, settlement.Finding)
+		l.noteFinding(&e.Task, settlement.Finding)
 	}
 	if v.outcome.Asks != nil && q.Owner != nil {
 		l.waiters.answered(q)

@@ -22,6 +22,8 @@ type leadership struct {
 	id uint64
 
 	judging *judgement // during Judge
+	// A dormant leader serves no client, and has no leases or chores. See mayWake.
+	dormant bool
 
 	leases *leases.Table
 
@@ -71,7 +73,7 @@ func (l *leadership) Claim(task ledger.Key, token string) (c *v1.Claim, onlyCall
 		unkeyed := c.Grouped && !l.Settings(chores.Provider{Namespace: task.Namespace, Name: c.Provider}).GetKeysPerItem()
 		// A repeat of a void claim's call would make the effect that the ledger has taken never to exist.
 		void := c.State == v1.ClaimState_CLAIM_STATE_VOID
-		unsafe := void || c.Pending || unkeyed || l.tasks.Env.Restored(c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
+		unsafe := void || c.Pending || unkeyed || l.tasks.Env.Restored(task.Name, c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
 		onlyCalledOff = c.SearchOnly && !unsafe && !c.AmountUnknown && t.CalledOff(token)
 		c.SearchOnly = c.SearchOnly || unsafe
 	}

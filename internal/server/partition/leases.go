@@ -64,7 +64,9 @@ func (l *leadership) renewOne(namespace string, a *v1.Attempt) leases.Renewal {
 }
 
 func (l *leadership) expireLeases(now time.Duration) {
-	l.replica.Start(replica.JobLeases, func() bool { return l.leases.Check(now) })
+	if !l.leases.Check(now) {
+		l.replica.Start(replica.JobLeases, func() bool { return l.leases.Check(now) })
+	}
 }
 
 // StillRunning implements leases.Owner.

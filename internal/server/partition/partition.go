@@ -16,6 +16,7 @@ import (
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/search"
+	"intentledger/internal/server/tally"
 	"intentledger/internal/server/tasks"
 	"intentledger/internal/server/wire"
 )
@@ -50,6 +51,8 @@ type Host interface {
 	LeaseExpired()
 	// EffectCameLate reports that an effect turned up after its claim was voided.
 	EffectCameLate()
+	// AccountCounts are the loop's own, for its partitions to add to.
+	AccountCounts() *tally.AccountCounts
 	// Overloaded reports whether the partition's loop has lately had more work than it could take.
 	Overloaded() bool
 	// LineOverrun is as in leases.LineNews.
@@ -61,6 +64,8 @@ type Host interface {
 	Level() uint32
 	// MadeForRestore reports whether the cluster began as the target of a restore.
 	MadeForRestore() bool
+	// Directory is the node's copy.
+	Directory() *wire.Directory
 	// Holds reports whether a task belongs to a partition.
 	Holds(partition uint32, task string) bool
 }
@@ -92,8 +97,11 @@ type Partition struct {
 }
 
 // New returns the machine of a replica whose records are in store.
-func New(cluster string, r *replica.Replica, store ledger.Store, tuning *ledger.Tuning, probe Probe, host Host) *Partition {
+func New(cluster string, r *replica.Replica, store ledger.KeyedStore, tuning *ledger.Tuning, probe Probe, host Host) *Partition {
 	p := &Partition{host: host, replica: r, probe: probe}
+	if origin := host.Directory().GetOrigin(); origin != nil {
+		cluster = origin.Predecessors[0] // Tokens are derived from it, and a claim that is repeated after a switch must get its old one.
+	}
 	p.tasks = tasks.New(&ledger.Env{
 		Cluster: cluster, Store: store, Tuning: tuning,
 		MemoryShort:   host.MemoryShort,
@@ -115,10 +123,15 @@ func (p *Partition) Lead(term uint64, inherited *wire.Handoff) {
 	p.loader = tasks.NewLoader(p.tasks, loadHost{p.replica}, p.host.Logger(), p.evict, p.replica.Resume)
 	p.waiters = newWaiters(cachedTasks{p.tasks}, p.propose, p.replica.Start)
 	p.desk = newAccountDesk(p, p.lead.id)
-	if p.restoring() {
-		return // Its tasks are not whole yet, so they get no leases or chores.
+	p.wakeIfDue()
+}
+
+func (p *Partition) wakeIfDue() {
+	if p.lead.dormant = !p.mayWake(); p.lead.dormant {
+		return
 	}
-	p.tasks.Env.Observer = p.lead
+	p.tasks.Env.Observer, p.lead.beganAt = p.lead, p.host.Now()
+	p.lead.indexWork.wokeAt = 0
 	p.lead.beginReplay()
 }
 
@@ -145,8 +158,12 @@ func (p *Partition) Tick() {
 	p.evict()
 	p.loader.Schedule()
 	p.lead.dropUnwantedPage()
+	if p.lead.dormant {
+		p.wakeIfDue()
+		return
+	}
 	p.desk.Tick()
-	if p.restoring() || p.holdChanging() || p.replica.TakingOver() {
+	if p.holdChanging() || p.replica.TakingOver() {
 		return
 	}
 	if p.host.Level() < release.LowestServed {

@@ -9,6 +9,7 @@ import (
 	"intentledger/internal/server/accounts"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/feed"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -65,6 +66,10 @@ func (p *Partition) loadProviders() {
 		return true
 	})
 	p.unsavedProviders = nil
+	p.tasks.Env.Store.(ledger.KeyedStore).ScanKeys([]byte{ledger.TaskTag}, []byte{ledger.TaskTag + 1}, func([]byte) bool {
+		p.feeds.NoteFacts()
+		return false
+	})
 }
 
 func (p *Partition) saveProviders(b *storage.Batch) {

@@ -11,6 +11,9 @@ import (
 
 // restore loads part of a backup. The histories go through the log like any other facts.
 func (p *Partition) restore(j *judgement, r *wire.Restore) *wire.Reply {
+	if r.Copy != nil {
+		return p.copyTasks(j, r)
+	}
 	if !p.restoring() {
 		if r.Finish && len(r.Changes) == 0 && p.host.MadeForRestore() {
 			return &wire.Reply{} // a repeat
@@ -46,6 +49,8 @@ func (p *Partition) restoreFacts(j *judgement, c *wire.RestoredFacts) error {
 		return nil
 	case ledger.IsTombstone(facts):
 		from = end
+	case !e.Task.Agrees(from, facts):
+		return fmt.Errorf("task %q has another history at offset %d", c.Task, from)
 	case from+uint64(len(facts)) <= end:
 		return nil // a repeat
 	case from < end:

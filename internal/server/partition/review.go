@@ -21,5 +21,5 @@ func (p *Partition) readReview(c *wire.Command) *wire.Reply {
 		page, refusal := task.History(request)
 		return &wire.Reply{Result: refusal, Review: &wire.ReviewReply{History: page}}
 	}
-	return &wire.Reply{Review: &wire.ReviewReply{Task: task.Describe()}}
+	return &wire.Reply{Review: &wire.ReviewReply{Task: p.lead.describe(task)}}
 }

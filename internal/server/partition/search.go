@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
+	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/rights"
 	"intentledger/internal/server/search"
@@ -24,6 +25,7 @@ type indexWork struct {
 	// By an index's name and run: the entry that the store must show before the tasks from before the index are read.
 	readFrom map[indexRun]uint64
 	purgeAt  map[indexRun]time.Duration
+	wokeAt   uint64 // See inheritedThrough.
 }
 
 type indexRun struct {
@@ -34,8 +36,16 @@ type indexRun struct {
 // purgeEvery is how long erasures gather, after an index has been purged of some.
 const purgeEvery = 10 * time.Minute
 
+// inheritedThrough is the last entry at the leader's first tick or search. The store must show it before it is searched. Earlier
+// entries may have brought claims of any age, as those of a restore do, while a later one's are at most 10 s old when they are saved.
+func (l *leadership) inheritedThrough() uint64 {
+	l.indexWork.wokeAt = cmp.Or(l.indexWork.wokeAt, l.replica.Applied().Index)
+	return l.indexWork.wokeAt
+}
+
 // tendIndexes looks at one index in each tick, and does one step at a time.
 func (l *leadership) tendIndexes(now time.Duration) {
+	l.inheritedThrough()
 	w, all := &l.indexWork, l.feeds.All()
 	if len(all) == 0 || w.stepping || !l.mayWalk() {
 		return
@@ -76,10 +86,15 @@ func (l *leadership) survey(q *call.Request) {
 	query, namespace := q.Command.GetReview().GetSurvey().CloneVT(), strings.Clone(q.Command.Namespace)
 	page, tuning := &wire.SurveyPage{Place: query.Place}, l.tasks.Env.Tuning
 	answer := func() { q.Answer(&wire.Reply{Result: &v1.Result{}, Review: &wire.ReviewReply{Survey: page}}) }
-	if page.Place.GetRun() == 0 {
-		page.Place = l.beginSurvey(namespace, query.Spending)
+	f := l.feeds.On(namespace)
+	if query.Archive != "" {
+		f = l.feeds.Sealed(query.Archive, l.switched())
 	}
-	switch f, at := l.feeds.On(namespace), page.Place.Replay; {
+	if page.Place.GetRun() == 0 {
+		page.Place = l.beginSurvey(f, query)
+	}
+	switch at := page.Place.Replay; {
+	case query.Sounding:
 	case page.Place.Floor != l.committedHold.Floor, at == nil && (query.Spending == nil || f == nil || f.Stored().Run != page.Place.Run):
 		page.Place = nil
 	case at == nil && page.Place.Until > f.Stored().Last:
@@ -88,8 +103,8 @@ func (l *leadership) survey(q *call.Request) {
 		if f.Covers(query.Spending.FromMs) { // So what has been dropped meanwhile is from before the period.
 			page.Place.After = max(page.Place.After, f.Stored().Dropped)
 		}
-		store := l.tasks.Env.Store
-		l.replica.Fetch(func() { search.AddUpBatches(store, namespace, query.Spending, page) }, answer)
+		store, name := l.tasks.Env.Store, f.Stored().Namespace
+		l.replica.Fetch(func() { search.AddUpBatches(store, name, query.Spending, page) }, answer)
 		return
 	case query.Spending == nil:
 		l.search(search.Search{Query: search.NewQuery(query.Text), Namespace: namespace}, q.Command.Scope, page, answer)
@@ -101,12 +116,17 @@ func (l *leadership) survey(q *call.Request) {
 	answer()
 }
 
-func (l *leadership) beginSurvey(namespace string, spending *v1.ListSpendingRequest) *wire.FeedPlace {
-	floor := l.committedHold.Floor // It is the time of the hold, in microseconds. The batches from before may not fit the tasks.
-	// If the time has gone back, an entry from before the feed may be stamped after its start.
-	doubtfulMs := max(int64(floor/1000), l.host.SeenTime().GetSteps().GetBackFromMs())
-	if f := l.feeds.On(namespace); f != nil && spending != nil && f.Covers(spending.FromMs) && spending.FromMs > doubtfulMs {
+func (l *leadership) beginSurvey(f *feed.Feed, query *wire.SurveyQuery) *wire.FeedPlace {
+	// The feed's ceiling does not know of stamps from before level 5, if the time has gone far back since.
+	floor, doubtfulMs := l.committedHold.Floor, l.host.SeenTime().GetSteps().GetBackFromMs()
+	switch spending := query.Spending; {
+	case f == nil || spending == nil || spending.FromMs <= doubtfulMs:
+	case f.Covers(spending.FromMs):
 		return f.AllKept(floor)
+	case query.Sounding && f.HasAllSinceOpening(floor):
+		place := f.AllKept(floor)
+		place.AtOpening = true
+		return place
 	}
 	return &wire.FeedPlace{Run: 1, Floor: floor, Replay: &wire.ReplayPlace{Index: l.replica.Applied().Index}}
 }
@@ -124,7 +144,7 @@ func (l *leadership) search(s search.Search, scope *v1.Scope, page *wire.SurveyP
 		read = l.walkStore
 	}
 	l.nameSearches++
-	read(0, func(store *storage.GroupState) { s.Run(store, tuning, page) }, func() {
+	read(l.inheritedThrough(), func(store *storage.GroupState) { s.Run(store, tuning, page) }, func() {
 		l.nameSearches--
 		page.Claims = slices.DeleteFunc(page.Claims, func(c *v1.Claim) bool {
 			return l.lead == l && l.justErased(ledger.Key{Namespace: s.Namespace, Name: c.Task})

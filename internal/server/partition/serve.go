@@ -3,8 +3,6 @@ package partition
 import (
 	"strings"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
@@ -22,8 +20,8 @@ const (
 
 // Serve implements replica.Machine.
 func (p *Partition) Serve(q *call.Request) {
-	if c := q.Command; p.restoring() && c.GetRestore() == nil && c.GetInspect() == nil && c.GetLogProvider() == nil {
-		q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the ledger is being restored from a backup")})
+	if p.lead.dormant && !p.servesDormant(q.Command) {
+		q.Answer(p.dormantReply())
 		return
 	}
 	if q.Encoded() {
@@ -116,6 +114,9 @@ func classOfOpening(e *tasks.Entry, q *call.Request) call.Class {
 	if e == nil || e.Task.Empty() {
 		return call.NewTask
 	}
+	if e.Task.BetweenSteps() {
+		return call.NextStep
+	}
 	scratch := wire.NewScratch()
 	defer scratch.Free()
 	switch begin := q.Peek(scratch).GetOp().GetBegin(); {
@@ -140,7 +141,7 @@ func (p *Partition) read(q *call.Request) {
 // AtHand implements replica.Machine. A task is fetched only once for a request. If it is still not
 // in memory after that, it is read on the loop, which reports any damage.
 func (p *Partition) AtHand(q *call.Request) bool {
-	if q.Task.Name == "" || p.tasks.AtHand(q.Task) {
+	if q.Task.Name == "" || p.tasks.StillHas(hintOf(q), q.Task) || p.tasks.AtHand(q.Task) {
 		return true
 	}
 	if !q.Fetched {
@@ -183,7 +184,10 @@ func (p *Partition) Read(q *call.Request) {
 		p.replica.Read(q) // Until the hold is committed, it has no floor that a release could name.
 	case op == nil:
 		knownMs := uint64((p.host.Now() - p.holdKnownAt).Milliseconds())
-		q.Answer(&wire.Reply{Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs, Recount: p.desk.LatestRecount()})
+		q.Answer(&wire.Reply{
+			Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs,
+			Recount: p.desk.LatestRecount(), WholeBeforeMs: p.wholeBeforeMs(p.committedHold),
+		})
 	case op.GetRenew() != nil:
 		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
 	default:

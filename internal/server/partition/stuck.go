@@ -24,6 +24,7 @@ type stuck struct {
 	claims map[claimKey]*stuckClaim
 	// Each claim is in two lists: its provider's, and its namespace's, which has no provider name.
 	lists    map[listName]*btree.BTreeG[*stuckClaim]
+	misses   misses
 	polledAt map[chores.Provider]time.Duration // when a poll last ended
 	began    time.Duration
 	host     Host
@@ -47,6 +48,7 @@ type stuckClaim struct {
 	sinceMs         int64
 	learntAt        time.Duration // The late-call bound runs from here.
 	last            v1.Outcome
+	miss            miss
 	state           v1.ClaimState
 	onlyPending     bool
 }
@@ -60,6 +62,7 @@ func newStuck(host Host) stuck {
 	return stuck{
 		claims:   map[claimKey]*stuckClaim{},
 		lists:    map[listName]*btree.BTreeG[*stuckClaim]{},
+		misses:   misses{},
 		polledAt: map[chores.Provider]time.Duration{},
 		began:    host.Now(),
 		host:     host, uptimeToUnixMs: earliestUnixMs(host) - host.SteadyUptime().Milliseconds(),
@@ -120,6 +123,7 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 		}
 		delete(s.claims, key)
 		s.count(old, -1)
+		s.misses.set(old, miss{})
 		for _, name := range old.listNames() {
 			s.lists[name].Delete(old)
 		}
@@ -161,9 +165,10 @@ func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, on
 	}
 }
 
-func (s *stuck) found(t *ledger.Task, f *v1.Finding) {
-	if c := s.claims[claimKey{t.Key(), f.Token}]; c != nil && !f.Manual && f.ChoreId != "" {
+func (l *leadership) noteFinding(t *ledger.Task, f *v1.Finding) {
+	if c := l.stuck.claims[claimKey{t.Key(), f.Token}]; c != nil && !f.Manual && f.ChoreId != "" {
 		c.last = f.Outcome
+		l.stuck.misses.set(c, l.missOf(c))
 	}
 }
 
@@ -199,7 +204,7 @@ func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 		Held:   l.tasks.Env.Held,
 	}
 	w.NoCancel = l.Cancels(c.fullProvider()) == wire.Cancels_CANCELS_NO
-	w.Restored = l.tasks.Env.Restored(w.Claim.Claim.Fence)
+	w.Restored = l.tasks.Env.Restored(w.Claim.Claim.Task, w.Claim.Claim.Fence)
 	if s := l.Settings(c.fullProvider()); s != nil && s.LateCallBoundMs != nil {
 		w.BoundMs = s.LateCallBoundMs
 		w.BoundLeftMs = uint32(max(int64(*w.BoundMs)-(now-c.learntAt).Milliseconds(), 0))

@@ -15,7 +15,9 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 		return
 	}
 	v.Led++
-	if p.shownHold() != v1.HoldState_HOLD_STATE_UNSPECIFIED {
+	if follows(p.committedHold) {
+		v.Behind = max(v.Behind, time.Duration(p.host.UnixMs()-p.wholeBeforeMs(p.committedHold))*time.Millisecond)
+	} else if p.shownHold() != v1.HoldState_HOLD_STATE_UNSPECIFIED {
 		v.OnHold++
 	}
 	v.LiveAttempts += l.leases.Live()
@@ -23,6 +25,7 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 		v.Claims[state] += count
 	}
 	v.PendingEffects += l.stuck.pending
+	v.AccountRows += p.desk.Rows()
 	for name, list := range l.stuck.lists {
 		provider := name.Provider
 		if provider.Name == "" || name.pending {

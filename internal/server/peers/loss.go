@@ -27,6 +27,10 @@ const (
 
 // loss is what both ends know of a link's lost packets.
 type loss struct {
+	// Forborne says that the node would shun a lossy link, if a group had not just gone without a leader. It still
+	// votes such a peer out. Otherwise nodes that forbear by turns would never all be without it at once.
+	Forborne bool
+
 	evidence       [len(lossTests)]float64
 	arrived        int // since the last that was lost
 	lossy, shunned bool

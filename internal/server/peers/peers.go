@@ -38,6 +38,7 @@ type Status struct {
 type Health struct {
 	Leaving     bool // It is stopping, and will lead nothing.
 	Strained    bool // It has been overloaded of late.
+	Stalled     bool // Its control loop has just stood still.
 	MemoryShort bool
 	GrowthPerS  int           // Bytes that its live tasks may gain, or 0 for any number.
 	Load        int           // Requests a second at its leaders.

@@ -162,7 +162,7 @@ func (p *Peer) publish(now time.Duration) {
 		Silent:       p.down || unanswered || p.eitherShuns(),
 		Shunned:      p.eitherShuns(),
 		Suspected:    p.suspected,
-		Overdue:      p.OwesFor(now) > cautiousPatience && now-p.busyAt >= busyFor,
+		Overdue:      p.OwesFor(now) > cautiousPatience && now-p.busyAt >= busyFor || p.Forborne && p.Lossy(),
 		Unsteady:     p.unsteady(now) || p.Lossy(),
 		Deaf:         p.UnansweredFor(now) > deafAfter,
 		Absent:       p.Neighbour && p.UnansweredFor(now) > absentAfter,

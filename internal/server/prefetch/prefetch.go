@@ -17,3 +17,8 @@ func Bytes(b []byte) { lines(uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintp
 
 // Text loads a string.
 func Text(s string) { lines(uintptr(unsafe.Pointer(unsafe.StringData(s))), uintptr(len(s))) }
+
+// Slice loads a slice's items, and the place of the next.
+func Slice[T any](s []T) {
+	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s)+1)*unsafe.Sizeof(s[0]))
+}

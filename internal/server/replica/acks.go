@@ -15,7 +15,7 @@ func (r *Replica) holdAck(m *pb.Message) bool {
 	accepts := r.leads() && m.GetTerm() == r.term && !m.GetReject()
 	hold := accepts && behind(r.synced, storage.Point{Term: r.term, Index: m.GetIndex()})
 	if hold {
-		r.heldAcks = append(r.heldAcks, m)
+		r.heldAcks = append(r.heldAcks, r.raft.Keep(m))
 	}
 	return hold
 }

@@ -64,6 +64,11 @@ func (r *Replica) AwaitFlush() func() {
 // CheckpointSoon has the next checkpoint begin at the first tick at which none is under way.
 func (r *Replica) CheckpointSoon() { r.checkpointAt = 0 }
 
+// HurryCheckpoint is for a node that is short of memory, since only a saved task can be dropped.
+func (r *Replica) HurryCheckpoint() {
+	r.checkpointAt = min(r.checkpointAt, r.host.Now()+r.tuning.CheckpointEvery/8)
+}
+
 func (r *Replica) tickCheckpoint(now time.Duration) {
 	// A newcomer waits for a snapshot that shows it as a member, and so does any follower that is
 	// far behind. If the leader can commit nothing without them, it must checkpoint without its proposals.
@@ -108,7 +113,7 @@ func aheadIn(config *wire.Config) storage.Point {
 func (r *Replica) commitCheckpoint(batch *storage.Batch) {
 	batch.Reaches(max(r.applied.Index, r.ahead.Index))
 	r.unwritten = &markedBatch{batch, r.nextMark()}
-	r.stamps.save(batch, r.unwritten.mark.Index)
+	r.stamps.save(batch, r.saved, r.unwritten.mark.Index)
 	r.writeCheckpointIfReady()
 }
 

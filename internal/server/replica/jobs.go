@@ -41,7 +41,10 @@ const (
 type jobs [jobKinds]func() (done bool)
 
 // Start has step called until it reports that it is done. It replaces a job of the same kind.
-func (r *Replica) Start(job Job, step func() (done bool)) { r.jobs[job] = step }
+func (r *Replica) Start(job Job, step func() (done bool)) {
+	r.jobs[job] = step
+	r.host.Wake(r)
+}
 
 func (j *jobs) underway(job Job) bool { return j[job] != nil }
 

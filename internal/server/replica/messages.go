@@ -15,7 +15,9 @@ func (r *Replica) sendRaft(m *pb.Message) {
 	if m.GetType() == pb.MsgApp && len(m.Entries) == 0 && !r.needsProbe(m.GetTo()) {
 		return // it only bears the commit index, and so will the next append or heartbeat
 	}
-	out := raftdriver.Encode(m)
+	message := wire.NewRaftMessage()
+	out := message.GetRaft()
+	raftdriver.Encode(m, out)
 	out.Damaged = r.couldNotServe()
 	switch m.GetType() {
 	case pb.MsgAppResp:
@@ -39,7 +41,7 @@ func (r *Replica) sendRaft(m *pb.Message) {
 	case pb.MsgSnap:
 		r.sender.Offered(m.GetTo())
 	}
-	r.send(m.GetTo(), &wire.GroupMessage{Kind: &wire.GroupMessage_Raft{Raft: out}})
+	r.send(m.GetTo(), message)
 }
 
 // needsProbe reports whether an empty append could find out something: that the follower's
@@ -49,7 +51,7 @@ func (r *Replica) needsProbe(id uint64) bool {
 	return p.State != tracker.StateReplicate || p.Match < r.heartbeat.last
 }
 
-// receiveRaft applies the rules that the library lacks, and then steps the message.
+// receiveRaft applies the rules that the library lacks, and then steps the message. That is reused afterwards.
 func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	m := r.raft.Decode(from, in)
 	current := in.Term >= r.term
@@ -105,7 +107,7 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 		candidate := storage.Point{Index: in.Index, Term: in.LogTerm}
 		r.heardCandidate(from, in.Term, candidate)
 		if m.GetType() == pb.MsgPreVote && r.leader != 0 {
-			r.ignoredPreVote = preVote{from, in}
+			r.ignoredPreVote = preVote{from, in.CloneVT()}
 		}
 		if !r.standing.MayVoteFor(candidate) || m.GetType() == pb.MsgPreVote && r.winsTie(from, candidate) {
 			return

@@ -64,11 +64,6 @@ type proposal struct {
 	checkpoint *storage.Batch
 }
 
-// A Warmer is a Machine that can load what requests need into the processor's cache, ahead of their turn.
-type Warmer interface {
-	Warm(requests []*call.Request)
-}
-
 // Serve gives the machine a request. The replica must be Serving.
 func (r *Replica) Serve(q *call.Request) { r.machine.Serve(q) }
 
@@ -310,8 +305,8 @@ func (r *Replica) serveIfReady() {
 	}
 	r.serving = true
 	r.logger.Info("leading", "term", r.term)
-	if machine, ok := r.machine.(Warmer); ok {
-		r.queued.Warm, r.confirmed.Warm = machine.Warm, machine.Warm
+	if machine, ok := r.machine.(sched.Warmer); ok {
+		r.queued.Warmer, r.confirmed.Warmer = machine, machine
 	}
 	r.machine.Lead(r.term, r.takeHandoff())
 	r.host.LeaderChanged(r)

@@ -43,13 +43,14 @@ func stampOf(entry []byte) uint64 {
 	return stamp
 }
 
-func (runs *stampRuns) save(b *storage.Batch, mark uint64) {
+// save first drops the runs that the store shows. A snapshot may have brought it further with their leaders than they go.
+func (runs *stampRuns) save(b *storage.Batch, saved, mark uint64) {
+	*runs = slices.DeleteFunc(*runs, func(run stampRun) bool { return run.last <= saved })
 	for _, run := range *runs {
 		if run.first <= mark {
 			b.Put(stampKey(run.stamp), binary.AppendUvarint(nil, min(run.last, mark)))
 		}
 	}
-	*runs = slices.DeleteFunc(*runs, func(run stampRun) bool { return run.last <= mark })
 }
 
 // Continues reports whether a store is known to show the log that a backup has copied, up to a position.

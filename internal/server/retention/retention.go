@@ -21,8 +21,8 @@ import (
 const (
 	// A page has about 45 small tasks, or 250 keys.
 	pageBytes = 16 << 10
-	// Pages with nothing to examine are read so many at once.
-	mostEmptyPages = 16
+	// A step reads pages until it has examined so many tasks.
+	mostPages, enoughTasks = 16, 32
 	// Most tasks are idle this long after their birth, and so are due when the walk first meets them.
 	usualLife = 5 * time.Minute
 	// A preview's page holds the lane for a few milliseconds.
@@ -70,7 +70,7 @@ func Walk(store *storage.GroupState, cursor []byte, periods Periods, periodMs ui
 	examined := map[ledger.Key]bool{}
 	ripeMs := int64(periodMs) + min(int64(periodMs)/10, usualLife.Milliseconds())
 	step.Next = cursor
-	for pages := 0; pages < mostEmptyPages && len(examined) == 0 && !step.Waits && err == nil; pages++ {
+	for pages := 0; pages < mostPages && len(examined) < enoughTasks && !step.Waits && err == nil; pages++ {
 		page, readErr := store.ReadChunks(0, step.Next, pageBytes)
 		switch {
 		case errors.Is(readErr, storage.ErrNotByTime) || page.Foreign:

@@ -88,12 +88,12 @@ func (j *judge) request(request any) {
 	// Their handlers also check which namespaces the operator has.
 	case *v1.ListKeysRequest, *v1.ListAuditRequest:
 		j.everywhere(operator, audit)
-	case *v1.ReadCatalogRequest, *v1.ReadTasksRequest, *v1.ReadLogRequest, *v1.ReportLossRequest, *v1.EndorseSignerRequest:
+	case *v1.ReadCatalogRequest, *v1.ReadTasksRequest, *v1.ReadLogRequest, *v1.ReadEventsRequest, *v1.ReportLossRequest, *v1.EndorseSignerRequest:
 		j.everywhere(operator, backup)
 	case *v1.CreateKeyRequest, *v1.NarrowKeyRequest, *v1.RevokeKeyRequest, *v1.ConfirmKeyRequest,
 		*v1.InitRequest, *v1.VouchRequest, *v1.ReleaseHoldRequest, *v1.DrainRequest, *v1.RemoveRequest, *v1.SetLeadingSitesRequest,
 		*v1.PreviewRetentionRequest, *v1.SetRetentionRequest, *v1.SetFeedRequest, *v1.SetIndexRequest,
-		*v1.RestoreCatalogRequest, *v1.RestoreTasksRequest:
+		*v1.RestoreCatalogRequest, *v1.RestoreTasksRequest, *v1.CopyCatalogRequest, *v1.CopyTasksRequest, *v1.DepartRequest, *v1.TakeOverRequest:
 		j.administers()
 	default:
 		j.lacksRule(request)

@@ -139,7 +139,7 @@ func TestEveryPayloadOfEveryAnswerIsWithheld(t *testing.T) {
 	key := &v1.Key{Name: "hotel-agent", Role: agent, Scope: scopeOf("read,claim,amend,cancel,chores,report:hotels set-task close")}
 	withheld := 0
 	for _, method := range unaryMethods() {
-		if method.Parent().Name() == "Backup" {
+		if method.Parent().Name() == "Backup" || method.Parent().Name() == "Standby" {
 			continue
 		}
 		for _, p := range append(pathsIn(method.Output(), nil), pathsIn((&v1.Result{}).ProtoReflect().Descriptor(), nil)...) {

@@ -8,6 +8,14 @@ import (
 // WarmAtOnce calls of a line are loaded into the processor's cache together.
 const WarmAtOnce = 32
 
+// A Warmer loads what calls need into the processor's cache, ahead of their turn.
+type Warmer interface {
+	// Warm finds the tasks of up to WarmAtOnce calls that will probably be pulled soon.
+	Warm(calls []*call.Request)
+	// WarmNext starts to load all the rest for one of those, which arrives while the call before it is carried out.
+	WarmNext(*call.Request)
+}
+
 // mostSparePlaces bounds the memory that an empty line keeps.
 const mostSparePlaces = 4096
 
@@ -71,10 +79,27 @@ func (l *line) takeCold() []place {
 
 // warm loads a line's next calls, a layer at a time, so that their waits for memory overlap.
 func (q *Queue) warm(n *namespace, l *line) {
-	places := l.takeCold()
-	if len(places) < 2 || q.Warm == nil {
+	if q.Warmer == nil {
 		return
 	}
+	if places := l.takeCold(); len(places) > 1 {
+		q.warmAll(n, places)
+		q.Warmer.WarmNext(places[0].flow.calls.First())
+	}
+	if next := l.second(); next != nil {
+		q.Warmer.WarmNext(next.calls.First())
+	}
+}
+
+// second is the flow after the first, if it is in the next place and has been warmed.
+func (l *line) second() *flow {
+	if next := l.front + 1; next < l.cold && next-l.first < len(l.places) {
+		return l.places[next-l.first].flow
+	}
+	return nil
+}
+
+func (q *Queue) warmAll(n *namespace, places []place) {
 	for _, p := range places {
 		prefetch.Value(p.flow)
 		p.call.Prefetch()
@@ -85,6 +110,6 @@ func (q *Queue) warm(n *namespace, l *line) {
 			calls = append(calls, p.flow.calls.First())
 		}
 	}
-	q.Warm(calls)
+	q.Warmer.Warm(calls)
 	clear(calls)
 }

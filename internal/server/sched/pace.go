@@ -116,7 +116,9 @@ func (q *Queue) pay(r *call.Request, l lane) {
 		return
 	}
 	s, price := q.scheduler, 1
-	s.writes++
+	if r.Class != call.Exempt {
+		s.writes++
+	}
 	switch l {
 	case retry, returning:
 		s.retries++

@@ -44,8 +44,8 @@ type Queue struct {
 	MemoryShort bool
 	// GrowsFreely exempts it from LimitGrowth.
 	GrowsFreely bool
-	// Warm, which may be nil, is shown up to WarmAtOnce calls that will probably be pulled soon.
-	Warm    func([]*call.Request)
+	// Warmer may be nil.
+	Warmer  Warmer
 	warming [WarmAtOnce]*call.Request
 }
 

@@ -71,5 +71,6 @@ func (s *Scheduler) Tick() {
 // Len counts the calls that wait.
 func (s *Scheduler) Len() int { return s.waiting }
 
-// WritesPerS is how many were pulled in the last second, or in this one if that is more.
+// WritesPerS is how many were pulled in the last second, or in this one if that is more. It leaves out Exempt ones. A claim
+// that names accounts brings three of those, and would otherwise lengthen the gap between rounds, which it waits for three times.
 func (s *Scheduler) WritesPerS() int { return max(s.writesPerS, s.writes) }

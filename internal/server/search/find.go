@@ -50,7 +50,7 @@ func (s Search) lookUp(store ledger.Store, from []byte) (tasks []ledger.Key, nex
 	}
 	name := wire.IndexName(s.Namespace)
 	bySubject, narrowedWords := candidates(store, name, termsOf(s.words))
-	byReceipt, narrowedReferences := candidates(store, name, termsOf(s.references))
+	byReceipt, narrowedReferences := s.candidatesByReceipt(store, name)
 	if !narrowedWords || !narrowedReferences {
 		return nil, nil, false
 	}
@@ -69,6 +69,20 @@ func (s Search) lookUp(store ledger.Store, from []byte) (tasks []ledger.Key, nex
 		}
 	}
 	return tasks, nil, true
+}
+
+func (q Query) candidatesByReceipt(store ledger.Store, name string) (tasks []uint64, narrowed bool) {
+	if len(q.numbered) > 0 {
+		return candidates(store, name, termsOf(q.numbered))
+	}
+	for _, reference := range q.lettered {
+		having, ok := tasksWith(store, name, termOf(reference))
+		if !ok {
+			return nil, false
+		}
+		tasks = append(tasks, having...)
+	}
+	return tasks, true
 }
 
 // mostTerms are looked up. The rest of a long query is only compared.

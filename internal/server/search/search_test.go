@@ -100,6 +100,11 @@ func mentions(i int) (subject string, receipt []byte) {
 }
 
 func (l *leader) book(i int) {
+	subject, receipt := mentions(i)
+	l.bookWith(i, subject, receipt)
+}
+
+func (l *leader) bookWith(i int, subject string, receipt []byte) {
 	task := ledger.New(&ledger.Env{Store: l, Level: wire.MoneyLevel, Indexer: Indexer{&l.feeds}}, trip(i))
 	apply := func(request any) *v1.Result {
 		op := wire.OpOf(request)
@@ -108,7 +113,6 @@ func (l *leader) book(i int) {
 		}
 		return task.Apply(wire.ForOp(namespace, op), 1e12, true).Result
 	}
-	subject, receipt := mentions(i)
 	attempt := apply(&v1.BeginRequest{Task: trip(i).Name, Step: "hotel", AttemptId: "a"}).GetBegin().Attempt
 	claim := apply(&v1.ClaimRequest{Attempt: attempt, ClaimId: "c", Provider: "hotels", Intent: &v1.Intent{Kind: "lodging", Subject: subject}})
 	apply(&v1.CommitRequest{Attempt: attempt, Token: claim.GetClaim().Claim.Token, Receipt: receipt, Finish: true})
@@ -185,5 +189,39 @@ func TestReferences(t *testing.T) {
 		if got := fmt.Sprintf("%s", slices.Collect(references([]byte(receipt)))); got != want {
 			t.Errorf("%q has %s", receipt, got)
 		}
+	}
+}
+
+func TestAReferenceIsFoundAsAPersonWouldQuoteIt(t *testing.T) {
+	for text, receipt := range map[string]string{
+		"order_44711":  `{"id": "order_44711"}`,
+		"order-qxjzlm": `order-QXJZLM`,
+		"44701":        `"Confirmation:\n44701"`,
+		"QXJZLM":       `"PNR:\tQXJZLM"`,
+		"Zürich/4471":  `"Z\u00fcrich\/4471"`,
+		"t4471":        `C:\t4471`,
+	} {
+		l := &leader{}
+		l.setIndex(1)
+		l.bookWith(0, "", []byte(receipt))
+		for _, indexed := range []bool{false, true} {
+			if found, _ := l.search(text, indexed); len(found) != 1 {
+				t.Errorf("%q does not find %s (with the index: %v)", text, receipt, indexed)
+			}
+		}
+	}
+}
+
+func TestTotalsKeepNoPartOfTheStoresBuffer(t *testing.T) {
+	batch, page := wire.AppendFeedEvent(nil, &v1.FeedEvent{Provider: "bank", Currency: "eur", Paid: 5}), &wire.SurveyPage{}
+	addUp(batch, &v1.ListSpendingRequest{}, page)
+	if clear(batch); page.Totals[0].Provider != "bank" || page.Totals[0].Currency != "eur" {
+		t.Errorf("the totals are %v", page.Totals)
+	}
+}
+
+func TestFoldDropsStrokesToo(t *testing.T) {
+	if got := Fold("Søren ŁUKASZ Yılmaz Zoë"); got != "soren lukasz yilmaz zoe" {
+		t.Error(got)
 	}
 }

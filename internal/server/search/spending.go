@@ -15,6 +15,11 @@ func AddUpTasks(store ledger.KeyedStore, tuning *ledger.Tuning, namespace string
 	replayed := &wire.FeedPage{Place: page.Place}
 	feed.Replay(store, tuning, namespace, replayed)
 	addUp(replayed.Batch, r, page)
+	for e := range wire.FeedEvents(replayed.Batch) {
+		if e.Kind == v1.FeedKind_FEED_KIND_ERASED && e.AtMs >= r.FromMs {
+			page.ErasedTasks++
+		}
+	}
 	page.Place.Done = page.Place.Replay == nil
 }
 

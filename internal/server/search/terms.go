@@ -8,8 +8,10 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/runes"
@@ -23,8 +25,11 @@ func Fold(text string) string {
 		return strings.ToLower(text)
 	}
 	plain, _, _ := transform.String(transform.Chain(norm.NFKD, runes.Remove(runes.In(unicode.Mn)), cases.Fold(), norm.NFC), text)
-	return plain
+	return strokes.Replace(plain)
 }
+
+// strokes has the letters that Unicode does not split into a plain one and an accent.
+var strokes = strings.NewReplacer("ø", "o", "ł", "l", "ı", "i", "đ", "d", "ð", "d", "ħ", "h", "æ", "ae", "œ", "oe", "þ", "th")
 
 // Indexes hold hashes of words and references. So if these rules change, indexes must be built again.
 
@@ -38,10 +43,37 @@ const mostReferences, mostReceiptBytes = 32, 8 << 10
 
 // references yields the parts of a receipt that look like an id, whatever its format. Each is a run of ASCII letters and digits that
 // has a digit and four characters, or is five or more capitals. So {"id": "ch_3Nk9", "pnr": "QXJZLM", "nights": 2} has 3Nk9 and QXJZLM.
+// A backslash may or may not begin an escape, so \n4471 has both n4471 and 4471.
 func references(receipt []byte) iter.Seq[[]byte] {
+	receipt = receipt[:min(len(receipt), mostReceiptBytes)]
+	if end := slices.IndexFunc(receipt, isControl); end >= 0 {
+		receipt = receipt[:end]
+	}
+	if bytes.IndexByte(receipt, '\\') < 0 {
+		return plainReferences(receipt)
+	}
+	both := slices.AppendSeq(slices.Collect(plainReferences(receipt)), plainReferences(unescaped(receipt)))
+	slices.SortFunc(both, bytes.Compare)
+	return slices.Values(slices.CompactFunc(both, bytes.Equal))
+}
+
+// unescaped reads backslashes as JSON does.
+func unescaped(text []byte) (plain []byte) {
+	for rest := string(text); rest != ""; {
+		r, _, tail, err := strconv.UnquoteChar(rest, 0)
+		if err != nil { // A backslash that only shields the next character, as in \" and \/.
+			rest = rest[1:]
+			continue
+		}
+		plain, rest = utf8.AppendRune(plain, r), tail
+	}
+	return plain
+}
+
+func plainReferences(text []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		found := 0
-		for run := range runs(receipt[:min(len(receipt), mostReceiptBytes)]) {
+		for run := range runs(text) {
 			if len(run) < 4 || !hasDigit(run) && (len(run) < 5 || slices.ContainsFunc(run, func(b byte) bool { return b >= 'a' })) {
 				continue
 			}
@@ -56,6 +88,8 @@ func hasDigit(run []byte) bool {
 	return slices.ContainsFunc(run, func(b byte) bool { return b <= '9' })
 }
 
+func isControl(b byte) bool { return b < '\t' }
+
 // runs ends at a control character, since what follows is not text.
 func runs(text []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
@@ -64,7 +98,7 @@ func runs(text []byte) iter.Seq[[]byte] {
 			if b-'0' < 10 || (b|0x20)-'a' < 26 {
 				continue
 			}
-			if i > start && !yield(text[start:i]) || b < '\t' {
+			if i > start && !yield(text[start:i]) || isControl(b) {
 				return
 			}
 			start = i + 1
@@ -75,15 +109,23 @@ func runs(text []byte) iter.Seq[[]byte] {
 
 // A Query is what somebody has typed. It may be words of a subject, or a reference.
 type Query struct {
-	words      []string
-	references [][]byte
-	whole      []byte // In capitals.
+	words []string
+	// A receipt that has the text has all the numbered references. A word such as ORDER is one only if the receipt has it in capitals.
+	numbered, lettered [][]byte
+	whole              []byte // In capitals.
 }
 
 // NewQuery takes any text.
 func NewQuery(text string) Query {
-	whole := bytes.ToUpper([]byte(strings.TrimSpace(text)))
-	return Query{slices.Collect(words(text)), slices.Collect(references(whole)), whole}
+	q := Query{words: slices.Collect(words(text)), whole: bytes.ToUpper([]byte(strings.TrimSpace(text)))}
+	for reference := range plainReferences(q.whole) {
+		if hasDigit(reference) {
+			q.numbered = append(q.numbered, reference)
+		} else {
+			q.lettered = append(q.lettered, reference)
+		}
+	}
+	return q
 }
 
 func (q Query) isInSubject(subject string) bool {
@@ -93,12 +135,14 @@ func (q Query) isInSubject(subject string) bool {
 
 // isInReceipt also compares the parts that are too short to be references, so HX-4471 does not find PO-4471.
 func (q Query) isInReceipt(receipt []byte) bool {
-	if len(q.references) == 0 || len(receipt) == 0 {
+	if len(q.numbered)+len(q.lettered) == 0 || len(receipt) == 0 {
 		return false
 	}
 	has := slices.Collect(references(receipt))
 	lacks := func(wanted []byte) bool {
 		return !slices.ContainsFunc(has, func(reference []byte) bool { return bytes.EqualFold(reference, wanted) })
 	}
-	return !slices.ContainsFunc(q.references, lacks) && bytes.Contains(bytes.ToUpper(receipt), q.whole)
+	hasAny := len(q.numbered) > 0 || slices.ContainsFunc(q.lettered, func(wanted []byte) bool { return !lacks(wanted) })
+	return hasAny && !slices.ContainsFunc(q.numbered, lacks) &&
+		(bytes.Contains(bytes.ToUpper(receipt), q.whole) || bytes.Contains(bytes.ToUpper(unescaped(receipt)), q.whole))
 }

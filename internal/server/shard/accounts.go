@@ -6,10 +6,13 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
 
 func (h partitionHost) Routes() []*v1.Route { return h.s.dir.Routes }
+
+func (h partitionHost) AccountCounts() *tally.AccountCounts { return &h.s.counts.Accounts }
 
 func (h partitionHost) SendTo(partition uint32, command *wire.Command, done func(*wire.Reply)) {
 	h.s.askLater(partition, command, done)

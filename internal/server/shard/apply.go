@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"intentledger/internal/server/replica"
@@ -14,7 +13,10 @@ import (
 const followersYieldFor = time.Second
 
 type applier struct {
-	applyTurn  int
+	// The groups at which the next slices begin. Each goes on where the last one stopped, so a leader's
+	// requests gather while all the others have their turns, and then share one entry.
+	judgeFrom, applyFrom, followFrom uint32
+
 	followedAt time.Duration // when followers last had nothing left to apply
 }
 
@@ -25,8 +27,7 @@ const appliedPerJudged = 4
 // bound, requests bunch into one convoy that is at the loop, the disk or the client in turn,
 // and keeps only one of them busy. What is ready for the disk or a peer leaves before each slice.
 func (s *Shard) runSlices() (more bool) {
-	slice := cmp.Or(s.Replica.MessageBytes, replica.SliceBytes)
-	s.applyTurn++
+	slice := cmp.Or(s.Replica.MessageBytes, replica.SliceBytes) * s.scheduler.Slices()
 	if !s.roundIsFull() {
 		s.judgeSlice(slice) // So few gain more from sharing this pass's sync and packets.
 	}
@@ -38,14 +39,17 @@ func (s *Shard) runSlices() (more bool) {
 	s.sendEnvelopes()
 	leadersBusy := unapplied || unjudged
 	followersBehind := s.follow(slice, leadersBusy)
-	return leadersBusy || followersBehind || slices.ContainsFunc(s.replicas, (*replica.Replica).Due) // Following can start a job.
+	return leadersBusy || followersBehind || s.working.any((*replica.Replica).Due) // Following can start a job.
 }
 
 func (s *Shard) judgeSlice(budget int) (more bool) {
-	replicas := s.replicas
-	for i := range replicas {
-		r := replicas[(s.applyTurn+i)%len(replicas)]
-		budget = r.Judge(budget)
+	for r := range s.working.from(s.judgeFrom) {
+		if budget <= 0 && s.manyAndCalm() {
+			return true // The others' reads and jobs wait for their turns too.
+		}
+		if left := r.Judge(budget); left < budget {
+			budget, s.judgeFrom = left, r.Group()+1
+		}
 		more = more || r.Due()
 	}
 	return more
@@ -70,12 +74,19 @@ func (s *Shard) follow(slice int, leadersBusy bool) (behind bool) {
 
 // applySlice counts a replica that has just been elected as leading.
 func (s *Shard) applySlice(leading bool, budget int) (behind bool) {
-	replicas := s.replicas
-	for i := range replicas {
-		if r := replicas[(s.applyTurn+i)%len(replicas)]; r.Behind() && (r.Leader() == s.id) == leading {
-			budget = r.Apply(budget)
-			behind = behind || r.Behind()
+	from := &s.followFrom
+	if leading {
+		from = &s.applyFrom
+	}
+	for r := range s.working.from(*from) {
+		if (r.Leader() == s.id) != leading || !r.Behind() {
+			continue
 		}
+		if budget <= 0 {
+			return true
+		}
+		budget, *from = r.Apply(budget), r.Group()+1
+		behind = behind || r.Behind()
 	}
 	return behind
 }

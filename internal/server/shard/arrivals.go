@@ -8,7 +8,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/prefetch"
-	"intentledger/internal/server/replica"
 	"intentledger/internal/server/sched"
 )
 
@@ -60,10 +59,13 @@ func (s *Shard) warmOpenings(calls []*Call) {
 			c.group.opening = append(c.group.opening, &c.request)
 		}
 	}
-	for _, r := range s.replicas {
-		g := &s.groups[r.Group()]
+	for _, c := range calls {
+		g := c.group
+		if g == nil || g.shard != s {
+			continue
+		}
 		for some := range slices.Chunk(g.opening, sched.WarmAtOnce) {
-			r.Machine().(replica.Warmer).Warm(some)
+			g.replica.Machine().(sched.Warmer).Warm(some)
 		}
 		clear(g.opening)
 		g.opening = g.opening[:0]

@@ -8,17 +8,27 @@ import (
 
 // This file tells the scheduler what the node knows, and the node what the scheduler has found.
 
-func (s *Shard) tickScheduler() {
+func (s *Shard) limitGrowth() {
 	growthPerS := 0
 	for _, r := range s.replicas {
 		short, groupsGrowth := s.memoryFor(r)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
 		growthPerS = slower(growthPerS, groupsGrowth)
+		if s.Node.Condition().MemoryShort {
+			r.HurryCheckpoint()
+			s.stayAlert()
+		}
 	}
 	if growthPerS > 0 {
 		growthPerS = max(growthPerS/s.partitionShards(), 1)
 	}
 	s.scheduler.LimitGrowth(growthPerS)
+}
+
+func (s *Shard) tickScheduler() {
+	if !s.dozing {
+		s.limitGrowth()
+	}
 	s.scheduler.Tick()
 
 	overloaded := s.scheduler.Overloaded()

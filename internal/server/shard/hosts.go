@@ -48,6 +48,7 @@ func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 
 func (h replicaHost) LeaderChanged(r *replica.Replica) {
 	g := &h.s.groups[r.Group()]
+	h.s.stayAlert()
 	g.hint.Store(r.Leader())
 	h.s.noteLeaderless(g)
 	h.s.noteLeader(g, r.Leader())
@@ -59,6 +60,7 @@ func (h replicaHost) LeaderChanged(r *replica.Replica) {
 }
 
 func (h replicaHost) MayPull(group uint32) bool {
+	h.s.stayAlert()
 	return h.s.pulls.Turn(group, max(maxPulls/h.s.partitionShards(), 1))
 }
 

@@ -64,7 +64,7 @@ func (s *Shard) envelope(l *link) *wire.Envelope {
 		s.send(l)
 	}
 	if l.out == nil {
-		l.out = &wire.Envelope{}
+		l.out = wire.NewEnvelope()
 		s.toSend = append(s.toSend, l)
 	}
 	return l.out
@@ -98,7 +98,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	own := s.Node.Condition()
 	e.Run, e.WallMs, e.Leaving = s.Run, s.wallMs, s.leaving
 	e.Load, e.WriteUs, e.Strained, e.MemoryShort = uint32(own.Load), uint32(own.WriteTime.Microseconds()), own.Strained, own.MemoryShort
-	e.GrowthPerS = uint32(min(uint64(own.GrowthPerS), math.MaxUint32))
+	e.GrowthPerS, e.Stalled = uint32(min(uint64(own.GrowthPerS), math.MaxUint32)), own.Stalled
 	e.LineMs, e.ToldLineMs = uint32(own.Line.Own.Milliseconds()), uint32(own.Line.Told.Milliseconds())
 	if own.Resting {
 		e.Load = peers.RestingLoad // So nobody offers it a leadership.
@@ -112,7 +112,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 // HealthOf reads what SendTo has added.
 func HealthOf(e *wire.Envelope) peers.Health {
 	return peers.Health{
-		Leaving: e.Leaving, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS),
+		Leaving: e.Leaving, Strained: e.Strained, Stalled: e.Stalled, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS),
 		Load: int(e.Load), WriteTime: time.Duration(e.WriteUs) * time.Microsecond,
 	}
 }
@@ -156,6 +156,9 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 		return
 	}
 	s.noteReport(e.From, m)
+	if m.GetRaft() == nil {
+		s.stayAlert()
+	}
 	// By this level every member numbers its starts, so this is from a process that has been replaced.
 	// Before it, a node may be rolled back to a release that does not.
 	if m.GetRaft() != nil && m.Start == 0 && s.level() >= numberedStartsLevel {
@@ -181,6 +184,7 @@ func (s *Shard) receiveMessage(e *wire.Envelope, m *wire.GroupMessage) {
 
 // Suspect says that a member is probably gone: its port is closed, or its answer is long overdue.
 func (s *Shard) Suspect(member uint64) {
+	s.stayAlert()
 	s.recheckForwards()
 	for _, r := range s.replicas {
 		r.Suspect(member)

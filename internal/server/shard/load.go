@@ -67,6 +67,9 @@ func (s *Shard) tickLoad() {
 	perTick := cmp.Or(s.Replica.CopyBytesPerS, copyBytesPerS) / int(time.Second/loop.TickEvery)
 	s.copyCredit = min(s.copyCredit, 0) + perTick + 2*s.landedBytes
 	s.landedBytes = 0
+	if s.dozing {
+		return
+	}
 
 	turns := max(maxUnpaced/s.partitionShards(), 1)
 	for _, r := range s.replicas {

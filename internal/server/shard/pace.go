@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"intentledger/internal/server/partition"
@@ -18,9 +17,9 @@ const roundAtMost = 3 * time.Millisecond
 // caller never waits, and the gap never holds a shard below 5,000 calls a second.
 const gapPerCall = 200 * time.Microsecond
 
-// That bound is usualGap up to 4,000 writes a second, and grows with them to longestGap. A busy shard's calls
+// That bound is usualGap up to 8,000 writes a second, and grows with them to longestGap. A busy shard's calls
 // wait no longer for that, and it has a tenth more time to spare for a collection or a rush.
-const usualGap, gapPerWritePerS, longestGap = time.Millisecond, 250 * time.Nanosecond, 2800 * time.Microsecond
+const usualGap, gapPerWritePerS, longestGap = time.Millisecond, 125 * time.Nanosecond, 2800 * time.Microsecond
 
 // Callers who do nothing but wait for their answers gain no companions in a gap, and only lose its time.
 // So the gap is at most this part of the usual time between two writes of one attempt.
@@ -31,6 +30,8 @@ const gapPerThought = 20
 const fullRound = 96
 
 type rounds struct {
+	working working
+
 	inRound  bool
 	arrived  int           // calls since the last round began
 	roundAt  time.Duration // when that was, as uptime
@@ -48,7 +49,7 @@ func (s *Shard) NextRound(uptime time.Duration) time.Duration {
 		return 0
 	case since < s.roundGap:
 		return s.roundGap - since
-	case s.disk.Writing() && slices.ContainsFunc(s.replicas, proposedLately):
+	case s.disk.Writing() && s.working.any(proposedLately):
 		return roundAtMost - since
 	}
 	return 0
@@ -74,15 +75,17 @@ func (s *Shard) endPass() {
 		s.roundGap = min((3*s.roundGap+wanted)/4, s.mostGap)
 		s.roundAt, s.arrived = s.clock.Uptime, 0
 	}
+	s.working.dropIdle()
 	s.pace()
 }
 
 // pace sets inRound, which keeps the replicas from proposing.
 func (s *Shard) pace() {
+	s.working.add(s.awake)
 	was := s.inRound
 	s.inRound = s.NextRound(s.clock.Uptime) > 0
 	if was && !s.inRound {
-		for _, r := range s.replicas {
+		for r := range s.working.from(0) {
 			if r.Queued() {
 				s.wake(&s.groups[r.Group()])
 			}
@@ -90,12 +93,11 @@ func (s *Shard) pace() {
 	}
 }
 
-func (s *Shard) roundIsFull() bool { return s.gathered()*s.partitionShards() >= fullRound }
-
-// gathered counts the writes that have yet to be judged.
-func (s *Shard) gathered() (writes int) {
-	for _, r := range s.replicas {
+// roundIsFull counts the writes that have yet to be judged.
+func (s *Shard) roundIsFull() bool {
+	writes := 0
+	return s.working.any(func(r *replica.Replica) bool {
 		writes += r.Gathered()
-	}
-	return writes
+		return writes*s.partitionShards() >= fullRound
+	})
 }

@@ -8,6 +8,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/wire"
 )
 
@@ -172,6 +173,8 @@ func (s *Shard) askDirectory() {
 				s.deferred = append(s.deferred, c)
 			case reply.Directory == nil:
 				c.Fail(connect.CodeUnavailable, "provider %q is not known to this node, and the directory has no majority", p.Name)
+			case standby.WhyIdle(reply.Directory) != "": // It may have been set in the other cluster.
+				c.Fail(connect.CodeUnavailable, "%s", standby.WhyIdle(reply.Directory))
 			default:
 				c.Fail(connect.CodeNotFound, "provider %q has not been set in the namespace %q; call SetProvider there first", p.Name, p.Namespace)
 			}

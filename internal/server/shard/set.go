@@ -77,6 +77,7 @@ type Config struct {
 	AdmitForward AdmitForward
 	// IdleBytes is the memory that all shards together spend on tasks with no work under way.
 	IdleBytes int
+	DozeAbove int // replicas; see doze.go
 	Ledger    *ledger.Tuning
 	Replica   replica.Tuning
 	Sched     sched.Tuning

@@ -72,6 +72,7 @@ type Shard struct {
 	rounds
 	applier
 	loads
+	doze
 
 	scheduler     *sched.Scheduler
 	wasOverloaded bool
@@ -97,6 +98,7 @@ func (s *Shard) Advance(uptime time.Duration, wallMs int64) {
 // Flush ends a pass: it runs the timers, and starts the writes and messages that the pass
 // has caused. If it returns true, the next pass should follow at once.
 func (s *Shard) Flush() (more bool) {
+	s.advanceCommits()
 	s.startArrivals()
 	s.disk.RunSynced()
 	ticks := s.clock.Tick()
@@ -121,20 +123,18 @@ func (s *Shard) Flush() (more bool) {
 }
 
 func (s *Shard) tick() {
+	s.tickDoze()
 	s.tickLinks()
 	s.tickLoad()
 	s.tickScheduler()
-	s.tickRounds()
-	s.resignIfCutOff()
-	// They take turns at being first, and so at the credit for followers that are behind.
-	first := int(s.clock.Now / loop.TickEvery)
-	for i := 0; i < len(s.replicas); i++ {
-		s.replicas[(first+i)%len(s.replicas)].Tick()
-	}
+	s.tickReplicas()
 	s.tickRouter()
 	s.tickLog()
 	s.tickMoves()
-	s.publishReport()
+	if !s.dozing {
+		s.tickRounds()
+		s.publishReport()
+	}
 }
 
 // Leave starts or continues handing the shard's leaderships over, and reports whether that is done.

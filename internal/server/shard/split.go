@@ -32,14 +32,17 @@ func (s *Shard) renewHere(namespace string, attempts []*v1.Attempt) (others []*v
 	return others
 }
 
+// allRenewed is the usual answer. A call that gets it encoded is reused.
+var allRenewed = wire.Encode(&v1.Result{Response: &v1.Result_Renew{Renew: &v1.RenewResponse{}}})
+
 func (s *Shard) renew(c *Call, request *v1.RenewRequest) {
-	response := &v1.RenewResponse{}
-	reply := &wire.Reply{Result: &v1.Result{Response: &v1.Result_Renew{Renew: response}}}
 	others := s.renewHere(c.Command.Namespace, request.Attempts)
-	if len(others) == 0 {
-		c.Finish(reply)
+	if len(others) == 0 && c.Reuser != nil {
+		(*owner)(c).Changed(allRenewed)
 		return
 	}
+	response := &v1.RenewResponse{}
+	reply := &wire.Reply{Result: &v1.Result{Response: &v1.Result_Renew{Renew: response}}}
 	var order []uint32
 	parts := map[uint32]*v1.RenewRequest{}
 	for _, a := range others {

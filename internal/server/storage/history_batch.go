@@ -2,9 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // historyBatch only gathers changes. Where a chunk goes is decided in Commit, under the lock.
@@ -87,6 +90,7 @@ type historyChange struct {
 	dropped []uint32                  // Spaces.
 	reach   uint64
 	imports bool
+	stored  *pebble.Iterator // For all of its deletions, since opening the tables costs more than a seek. It may be nil.
 
 	writer  *historyWriter
 	growing historyFile // The writer's file, without the records below.
@@ -106,6 +110,9 @@ func (h *histories) change(fill func(*historyChange) error) error {
 	buffer := recordBuffers.Get().(*[]byte)
 	c := &historyChange{histories: h, batch: h.pebbleKV.NewBatch(), changed: map[[2]uint32]historyFile{}, records: (*buffer)[:0]}
 	err := fill(c)
+	if c.stored != nil {
+		err = cmp.Or(h.noticed(closeIterator(c.stored, nil)), err)
+	}
 	if err == nil {
 		err = c.commit()
 	}
@@ -262,9 +269,14 @@ func (c *historyChange) delete(key []byte) error {
 }
 
 // deleteAll looks at every key, but reads no history file.
-func (c *historyChange) deleteAll(keys KeyRange) error {
+func (c *historyChange) deleteAll(keys KeyRange) (err error) {
+	if c.stored == nil {
+		if c.stored, err = c.db.NewIter(nil); err != nil {
+			return classify(err)
+		}
+	}
 	deletion, named := namedDeletion{batch: c.batch, hi: keys.Hi}, true
-	return c.scanSmall(keys, func(key, small []byte, size int) {
+	return scanSmallWith(c.stored, keys, func(key, small []byte, size int) {
 		c.bury(key, small)
 		named = named && deletion.add(key, size)
 	})

@@ -11,13 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// mostReplaced files wait for a flush, after which they can be removed. So a round needs 256 MiB of free space.
+// Replaced files wait for a flush, after which they can be removed. It comes once their new editions are as large as
+// mostReplaced whole files, so a round needs 256 MiB of free space.
 const mostReplaced = 8
 
 // rewrites is the state of the work that takes dead records out of history files.
 type rewrites struct {
 	rewriting sync.Mutex  // Held through each rewrite, and each removal.
 	replaced  []historyID // No longer in the catalog, but still on the disk.
+	editions  int64       // The bytes that have replaced them.
 }
 
 // eraseFiles leaves alone the files of the spared spaces. A record whose pointer was lost to damage may be the last copy.
@@ -63,7 +65,7 @@ func (h *histories) reclaimSpace(space uint32) {
 
 func (h *histories) rewriteAll(files []historyFile, progress *Progress) error {
 	for _, f := range files {
-		if err := errors.Join(h.reclaimer.ctx.Err(), h.removeReplaced(mostReplaced)); err != nil {
+		if err := errors.Join(h.reclaimer.ctx.Err(), h.removeReplaced(mostReplaced*h.fileSize)); err != nil {
 			return err
 		}
 		if err := h.rewrite(f.space, f.number); err != nil {
@@ -71,7 +73,7 @@ func (h *histories) rewriteAll(files []historyFile, progress *Progress) error {
 		}
 		progress.advance(f.size)
 	}
-	return h.removeReplaced(1)
+	return h.removeReplaced(0)
 }
 
 // rewrite replaces a file by an edition with only its live records, or by nothing.
@@ -106,7 +108,7 @@ func (h *histories) rewrite(space, number uint32) error {
 		return nil
 	})
 	if err == nil && s.changed {
-		h.replaced = append(h.replaced, f.historyID)
+		h.replaced, h.editions = append(h.replaced, f.historyID), h.editions+next.size
 	}
 	return err
 }
@@ -275,11 +277,11 @@ func (h *histories) writeEdition(f historyFile, records []historyRecord) (histor
 	return f, errors.Join(err, w.file.Close())
 }
 
-// removeReplaced removes the files that were replaced, if there are at least so many.
-func (h *histories) removeReplaced(least int) error {
+// removeReplaced removes the files that were replaced, if their new editions have at least so many bytes.
+func (h *histories) removeReplaced(least int64) error {
 	h.rewriting.Lock()
 	defer h.rewriting.Unlock()
-	if len(h.replaced) < least {
+	if len(h.replaced) == 0 || h.editions < least {
 		return nil
 	}
 	if err := h.flushNow(); err != nil {
@@ -294,7 +296,7 @@ func (h *histories) removeReplaced(least int) error {
 		}
 		work.restIfDue()
 	}
-	h.replaced = nil
+	h.replaced, h.editions = nil, 0
 	return h.dir.Sync()
 }
 

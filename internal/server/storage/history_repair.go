@@ -98,7 +98,7 @@ func (h *histories) salvageFiles(r *repair, broken []historyFile) error {
 			}
 		}
 		if err == nil {
-			err = h.removeReplaced(1)
+			err = h.removeReplaced(0)
 		}
 		if err != nil {
 			return err

@@ -125,6 +125,8 @@ func (p *pebbleKV) openDB(o *pebble.Options) error {
 		defer cache.Unref() // The store takes a reference of its own.
 		o = o.Clone()
 		o.Cache = cache.Cache
+		p.guarded.opening.Store(true)
+		defer p.guarded.opening.Store(false)
 		p.db, err = pebble.Open(p.dir.path, o)
 		return err
 	})
@@ -335,12 +337,17 @@ func (r pebbleReader) ScanKeys(lo, hi []byte, visit func(key []byte) bool) (err 
 }
 
 // scanSmall visits each key with the size of its value, and with the value too if that could be a pointer. It reads no blob file.
-func (r pebbleReader) scanSmall(keys KeyRange, visit func(key, small []byte, size int)) (err error) {
-	const longestPointer = 1 + 3*binary.MaxVarintLen64
-	it, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: keys.Lo, UpperBound: keys.Hi})
+func (r pebbleReader) scanSmall(keys KeyRange, visit func(key, small []byte, size int)) error {
+	it, err := r.reader.NewIter(nil)
 	if err != nil {
 		return classify(err)
 	}
+	return r.kv.noticed(closeIterator(it, scanSmallWith(it, keys, visit)))
+}
+
+func scanSmallWith(it *pebble.Iterator, keys KeyRange, visit func(key, small []byte, size int)) (err error) {
+	const longestPointer = 1 + 3*binary.MaxVarintLen64
+	it.SetBounds(keys.Lo, keys.Hi)
 	for ok := it.First(); ok && err == nil; ok = it.Next() {
 		var small []byte
 		value := it.LazyValue()
@@ -349,7 +356,7 @@ func (r pebbleReader) scanSmall(keys KeyRange, visit func(key, small []byte, siz
 		}
 		visit(it.Key(), small, value.Len())
 	}
-	return r.kv.noticed(closeIterator(it, err))
+	return cmp.Or(err, it.Error())
 }
 
 func closeIterator(it *pebble.Iterator, err error) error {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,9 +35,9 @@ type guardedFS struct {
 	halt    func(error)
 	suspect func(name string, damage error) error
 	// beforeFlush makes durable what the flushed keys point to. It may be nil.
-	beforeFlush func() error
-	flushIsNew  atomic.Bool // It has created no file yet.
-	closing     atomic.Bool
+	beforeFlush      func() error
+	flushIsNew       atomic.Bool // It has created no file yet.
+	opening, closing atomic.Bool
 
 	mu        sync.Mutex // Held while the file below is checked.
 	rewriting string     // A blob file that Pebble is about to rewrite, until it is found intact.
@@ -93,6 +94,10 @@ func (fs *guardedFS) setRewriting(name string) {
 // Create is where a rewrite's input is checked: the rewrite creates its output before it reads,
 // and holds none of Pebble's locks by then.
 func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble's Open starts a compaction that is due, and then waits for it, which can take minutes. It is started again afterwards.
+	if category == compactionWrites && isTable(name) && fs.opening.Load() {
+		return nil, pebble.ErrCancelledCompaction
+	}
 	if category == flushCategory && fs.beforeFlush != nil && fs.flushIsNew.Load() {
 		if err := fs.beforeFlush(); err != nil {
 			return nil, err

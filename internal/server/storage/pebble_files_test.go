@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -40,6 +42,42 @@ func TestDamageEndsTheCompactionThatIsUnderWay(t *testing.T) {
 	compacting.Store(nil)
 	d, err = OpenOn(fs, "data", Options{})
 	check(t, err)
+	check(t, d.Close())
+}
+
+func TestAnOpeningDoesNotWaitForTheCompactionThatIsDue(t *testing.T) {
+	var holds atomic.Bool
+	released := make(chan struct{})
+	mem := vfs.NewMem()
+	fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if holds.Load() && op.Kind == errorfs.OpCreate && isTable(op.Path) {
+			select {
+			case <-released:
+			case <-time.After(20 * time.Second):
+				t.Error("the opening waits for a compaction")
+			}
+		}
+		return nil
+	}))
+	d, err := OpenOn(fs, "data", Options{})
+	check(t, err)
+	check(t, d.Close())
+	o := pebbleOptions()
+	o.FS, o.DisableAutomaticCompactions, o.Logger = mem, true, pebbleLogger{}
+	db, err := pebble.Open("data/"+stateDir, o)
+	check(t, err)
+	for range o.L0CompactionThreshold {
+		check(t, errors.Join(db.Set([]byte("z"), nil, pebble.NoSync), db.Flush()))
+	}
+	check(t, db.Close())
+
+	holds.Store(true)
+	d, err = OpenOn(fs, "data", Options{})
+	check(t, err)
+	close(released)
+	for d.State.files.db.Metrics().Levels[0].Sublevels > 1 {
+		time.Sleep(time.Millisecond)
+	}
 	check(t, d.Close())
 }
 

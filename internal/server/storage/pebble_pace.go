@@ -120,3 +120,15 @@ func (f pacedFile) Write(p []byte) (int, error) {
 	}
 	return f.File.Write(p)
 }
+
+// Timed runs a read, and returns how long it took, or 0 on a simulated disk. The loop's clock would add the waits for the
+// lane and for the next pass, which are most of the time, and which delay nobody. LANE.
+func (g *GroupState) Timed(read func()) time.Duration {
+	if g.state.files == nil {
+		read()
+		return 0
+	}
+	began := time.Now()
+	read()
+	return time.Since(began)
+}

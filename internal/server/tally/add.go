@@ -9,11 +9,13 @@ func (v *Vitals) AddShard(shard *Vitals) {
 	v.Held += shard.Held
 	v.Led += shard.Led
 	v.OnHold += shard.OnHold
+	v.Behind = max(v.Behind, shard.Behind)
 	v.Leaderless += shard.Leaderless
 	v.Waiting += shard.Waiting
 	v.Moving += shard.Moving
 	v.LiveAttempts += shard.LiveAttempts
 	v.PendingEffects += shard.PendingEffects
+	v.AccountRows += shard.AccountRows
 	addEach(v.Claims[:], shard.Claims[:])
 	for provider, backlog := range shard.Providers {
 		v.Providers[provider] = v.Providers[provider].Plus(backlog)
@@ -23,13 +25,18 @@ func (v *Vitals) AddShard(shard *Vitals) {
 func (c *Counts) add(other *Counts) {
 	for method := range c.Operations {
 		addEach(c.Operations[method][:], other.Operations[method][:])
-		addEach(c.Latency[method].Counts[:], other.Latency[method].Counts[:])
-		c.Latency[method].Seconds += other.Latency[method].Seconds
+		c.Latency[method].add(&other.Latency[method])
 	}
 	c.Elections += other.Elections
 	c.LeaseExpiries += other.LeaseExpiries
 	c.LateEffects += other.LateEffects
 	c.Shed += other.Shed
+	c.Accounts.add(&other.Accounts)
+}
+
+func (h *Histogram) add(other *Histogram) {
+	addEach(h.Counts[:], other.Counts[:])
+	h.Seconds += other.Seconds
 }
 
 func addEach[T int | uint64](sums, more []T) {

@@ -39,6 +39,8 @@ type Vitals struct {
 	Partitions, Held, Led, Leaderless int
 	DirectoryLed                      bool
 	OnHold                            int // Of those that are led here.
+	// Those that are led here for a standby have every write that is older than this.
+	Behind time.Duration
 	// Of the replicas here, the directory's included.
 	Waiting, Moving int
 
@@ -46,6 +48,7 @@ type Vitals struct {
 	LiveAttempts   int
 	Claims         ClaimCounts
 	PendingEffects int
+	AccountRows    int
 	Providers      map[chores.Provider]Backlog
 }
 
@@ -55,6 +58,7 @@ type Counts struct {
 	Latency                        [len(Methods)]Histogram
 	Elections, LeaseExpiries, Shed uint64
 	LateEffects                    uint64
+	Accounts                       AccountCounts
 }
 
 // ClaimCounts are numbers of claims, by state.

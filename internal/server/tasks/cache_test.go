@@ -142,3 +142,14 @@ func TestTheRoomOfTasksThatWentIdleIsKeptForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleTaskIsSavedAtOnceOnlyWhileMemoryIsShort(t *testing.T) {
+	for _, short := range []bool{false, true} {
+		c := newStoredCache(t)
+		c.short = short
+		c.setBudget(ledger.Key{Namespace: namespace, Name: "trip"}, 100)
+		if left := c.BeginSave(c.state.NewBatch(), 5); (left == 0) != short {
+			t.Errorf("short of memory: %v, and the save leaves out %d", short, left)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package tasks
 
 import (
 	"fmt"
+	"time"
 
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
@@ -99,7 +100,7 @@ func (c *Cache) appendPacked(s *slot, change facts.Change) error {
 	c.saveIfOwed(s)
 	size := int(s.end) + len(change.Facts)
 	if size > bufferSizes[s.bufferClass] {
-		larger := c.buffers.take(size, s.id)
+		larger := c.buffers.take(c.roomToGrow(s, size), s.id)
 		copy(c.buffers.bytes(larger), c.packed(s))
 		c.release(s)
 		s.setBuffer(larger)
@@ -109,6 +110,16 @@ func (c *Cache) appendPacked(s *slot, change facts.Change) error {
 	s.live = change.Listing == facts.Live
 	c.makeDirty(s)
 	return nil
+}
+
+// roomToGrow doubles the buffer of a task that is changing fast. Size by size, five steps would copy 11 KB for a history of 4.
+// A task that waits for a model or a provider gets no more than it needs, since tens of thousands of those stay in memory.
+func (c *Cache) roomToGrow(s *slot, size int) int {
+	const fastWithin = 100 * time.Millisecond
+	if c.owner.Now()-s.usedAt < fastWithin && c.begun-s.dirtyAfter <= 1 && s.savedBytes() == 0 {
+		return min(2*size, mostPackedBytes)
+	}
+	return size
 }
 
 // packIfUnneeded takes a task that is in no idle list, and that the store shows as it is.

@@ -49,7 +49,7 @@ func (c *Cache) makeDirty(s *slot) {
 }
 
 // idleAfter is how long a task that is not live must have had no change before it is worth saving. An agent's
-// next step mostly begins sooner.
+// next step mostly begins sooner. A node that is short of memory does not wait, since only a saved task can be dropped.
 const idleAfter = 500 * time.Millisecond
 
 // BeginSave starts to write dirty tasks as they are now. SaveStep does the writing, so whoever
@@ -61,11 +61,11 @@ const idleAfter = 500 * time.Millisecond
 func (c *Cache) BeginSave(w ledger.Writer, n int) (left int) {
 	c.batch, c.savedUpTo = w, 0
 	c.begun++
-	now, stillDirty := c.owner.Now(), c.dirty[:0]
+	now, short, stillDirty := c.owner.Now(), c.owner.MemoryShort(), c.dirty[:0]
 	for i, task := range c.dirty {
 		prefetch.Value(c.slot(c.dirty[min(i+WarmAtOnce, len(c.dirty)-1)].id))
 		s := c.slot(task.id)
-		age, atWork := int(c.begun-s.dirtyAfter), s.live || now-s.usedAt < idleAfter
+		age, atWork := int(c.begun-s.dirtyAfter), s.live || now-s.usedAt < idleAfter && !short
 		if age <= n && atWork && s.small && !s.relist {
 			stillDirty, left = append(stillDirty, task), max(left, age)
 			continue

@@ -16,6 +16,11 @@ const WarmAtOnce = 32
 // Warm prepares the processor for work on the tasks of a list's first items.
 // deeper touches what that work needs beyond the entry itself; see ledger.Touch.
 func Warm[T any](c *Cache, items []T, key func(T) ledger.Key, deeper func(*Entry) byte) {
+	Locate(c, items, key, func(_ T, e *Entry) { c.sum += deeper(e) })
+}
+
+// Locate is Warm that tells found of each item's entry, if it has one. It compares only hashes, so that may be another task's.
+func Locate[T any](c *Cache, items []T, key func(T) ledger.Key, found func(T, *Entry)) {
 	var hashes [WarmAtOnce]uint32
 	var slots [WarmAtOnce]*slot
 	items = items[:min(len(items), WarmAtOnce)]
@@ -23,11 +28,24 @@ func Warm[T any](c *Cache, items []T, key func(T) ledger.Key, deeper func(*Entry
 		hashes[i] = hashKey(key(item))
 	}
 	c.warmSlots(hashes[:len(items)], slots[:])
-	for _, s := range slots[:len(items)] {
+	for i, s := range slots[:len(items)] {
 		if s != nil && s.entry != nil {
-			c.sum += deeper(s.entry)
+			found(items[i], s.entry)
 		}
 	}
+}
+
+// StillHas reports whether an entry, which may be nil, is that of a task in this cache.
+func (c *Cache) StillHas(e *Entry, key ledger.Key) bool {
+	return e != nil && e.slot != nil && e.slot.id <= c.last && c.slot(e.slot.id) == e.slot && e.Task.Key() == key
+}
+
+// GetAgain is Get, without a lookup if the cache StillHas the entry.
+func (c *Cache) GetAgain(e *Entry, key ledger.Key) *Entry {
+	if c.StillHas(e, key) {
+		return c.fetch(e.slot, key, false)
+	}
+	return c.Get(key)
 }
 
 // WarmChanges prepares the processor for Follow, and calls absent for each change whose task is not in memory.

@@ -125,8 +125,8 @@ func decodeFrame(header, body []byte) (*wire.Envelope, error) {
 	if crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, body) != binary.LittleEndian.Uint32(header) {
 		return nil, fmt.Errorf("%w: a frame with a wrong checksum", errProtocol)
 	}
-	e := &wire.Envelope{}
-	if err := e.UnmarshalVTUnsafe(body); err != nil {
+	e, err := wire.DecodeEnvelope(body)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errProtocol, err)
 	}
 	for _, f := range e.Forwards {

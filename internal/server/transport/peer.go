@@ -71,6 +71,7 @@ func (p *peer) claim(size int) bool {
 func (p *peer) sendAtOnce(e *wire.Envelope, size int) {
 	defer p.sending.Unlock()
 	p.buffer = appendFrame(p.buffer[:0], e, size)
+	e.Free()
 	if !p.ready.TrySend(p.buffer) {
 		p.ready = nil
 		p.signal()
@@ -216,6 +217,7 @@ func (p *peer) flush(l *link) bool {
 	b := p.buffer[:0]
 	for _, q := range batch {
 		b = appendFrame(b, q.envelope, q.size)
+		q.envelope.Free()
 	}
 	clear(batch)
 	if cap(b) <= maxIdleBuffer {

@@ -25,26 +25,29 @@ func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
 	if !hasSigns || e.Cluster == "" {
 		return nil, e
 	}
+	if e.Directory == nil && e.Delta == nil && e.Greeting == nil && all(e.Messages, isRaftSign) && all(e.Forwards, isRenewal) && all(e.Answers, answersRenewal) {
+		return e, nil
+	}
 	signs, data = headerOf(e), headerOf(e)
 	signs.Ping, signs.Pong, signs.Busy, signs.Receiving, signs.Successions = e.Ping, e.Pong, e.Busy, e.Receiving, e.Successions
 	signs.Clock, signs.Link = e.Clock, e.Link
 	data.Directory, data.Delta, data.Greeting = e.Directory, e.Delta, e.Greeting
-	signs.Messages, data.Messages = partition(e.Messages, isRaftSign)
-	signs.Forwards, data.Forwards = partition(e.Forwards, isRenewal)
-	signs.Answers, data.Answers = partition(e.Answers, answersRenewal)
-	if data.Directory == nil && data.Delta == nil && data.Greeting == nil && len(data.Messages)+len(data.Forwards)+len(data.Answers) == 0 {
-		return e, nil
-	}
+	partition(e.Messages, isRaftSign, &signs.Messages, &data.Messages)
+	partition(e.Forwards, isRenewal, &signs.Forwards, &data.Forwards)
+	partition(e.Answers, answersRenewal, &signs.Answers, &data.Answers)
 	return signs, data
 }
 
 // headerOf copies what every envelope says of its sender.
 func headerOf(e *wire.Envelope) *wire.Envelope {
-	return &wire.Envelope{
+	header := wire.NewEnvelope()
+	*header = wire.Envelope{
 		Cluster: e.Cluster, From: e.From, To: e.To, ToRemoved: e.ToRemoved, Run: e.Run, DirectoryVersion: e.DirectoryVersion, WallMs: e.WallMs,
 		Load: e.Load, Leaving: e.Leaving, WriteUs: e.WriteUs, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: e.GrowthPerS,
-		LineMs: e.LineMs, ToldLineMs: e.ToldLineMs,
+		LineMs: e.LineMs, ToldLineMs: e.ToldLineMs, Stalled: e.Stalled,
+		Messages: header.Messages, Forwards: header.Forwards, Answers: header.Answers,
 	}
+	return header
 }
 
 func isRaftSign(m *wire.GroupMessage) bool {
@@ -64,13 +67,16 @@ func answersRenewal(a *wire.Answer) bool {
 	return a.Reply.GetResult().GetRenew() != nil && a.SizeVT() <= socket.LightBytes
 }
 
-func partition[T any](all []T, test func(T) bool) (passed, others []T) {
-	for _, each := range all {
+func all[T any](list []T, test func(T) bool) bool {
+	return !slices.ContainsFunc(list, func(each T) bool { return !test(each) })
+}
+
+func partition[T any](list []T, test func(T) bool, passed, others *[]T) {
+	for _, each := range list {
 		if test(each) {
-			passed = append(passed, each)
+			*passed = append(*passed, each)
 		} else {
-			others = append(others, each)
+			*others = append(*others, each)
 		}
 	}
-	return passed, others
 }

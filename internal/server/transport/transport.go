@@ -148,23 +148,23 @@ func (t *Transport) Addr() string { return t.config.Advertise }
 // Sockets are the connections from peers, which a loop may read itself.
 func (t *Transport) Sockets() *socket.Set { return t.sockets }
 
-// Send sends or queues e for the node at addr, or drops it. It never blocks. e may be encoded later,
-// so it must not be changed afterwards.
+// Send sends or queues e for the node at addr, or drops it. It never blocks. It frees e once that is encoded,
+// which may be later, so the caller must not use e again or change its calls.
 func (t *Transport) Send(addr string, e *wire.Envelope) {
 	signs, data := Split(e)
+	switch {
+	case e.Cluster != "" && t.isFar(addr):
+		t.sendOnLanes(addr, e, signs, data)
+	case data != nil:
+		t.send(route{addr: addr}, data)
+	case !t.inUse(route{addr: addr}): // The connection for data stays open as long as the other, so that a new leader need not dial.
+		t.send(route{addr: addr}, headerOf(e))
+	}
 	if signs != nil {
 		t.send(route{addr: addr, signs: true}, signs)
 	}
-	if e.Cluster != "" && t.isFar(addr) {
-		t.sendOnLanes(addr, e, signs, data)
-		return
-	}
-	// The connection for data stays open as long as the other, so that a new leader need not dial.
-	if data == nil && !t.inUse(route{addr: addr}) {
-		data = headerOf(e)
-	}
-	if data != nil {
-		t.send(route{addr: addr}, data)
+	if signs != nil && data != nil { // Otherwise it is one of the two.
+		e.FreeEmptied()
 	}
 }
 

@@ -31,7 +31,7 @@ func TestEnvelopesArriveInOrderAndStayIntact(t *testing.T) {
 			sent = append(sent, envelope(7, 5<<20))
 			var got []delivery
 			for _, e := range sent {
-				a.Send(b.Addr(), e)
+				a.Send(b.Addr(), e.CloneVT())
 			}
 			for range sent {
 				got = append(got, receive(t, b.got))
@@ -90,7 +90,7 @@ func TestASlowPeerCostsBoundedMemoryAndHoldsUpNoOther(t *testing.T) {
 	a, slow, other := start(t, Config{}, l), plain(t), plain(t)
 	e := envelope(1, 100<<10)
 	for range 5000 {
-		a.Send(slow.Addr(), e)
+		a.Send(slow.Addr(), e.CloneVT())
 		a.mu.Lock()
 		queued := len(a.peers[route{addr: slow.Addr()}].queue)
 		a.mu.Unlock()
@@ -236,10 +236,10 @@ func BenchmarkStream(b *testing.B) {
 			e := envelope(1, 64<<10)
 			b.SetBytes(int64(e.SizeVT()))
 			for range 8 {
-				from.Send(to.Addr(), e)
+				from.Send(to.Addr(), e.CloneVT())
 			}
 			for b.Loop() {
-				from.Send(to.Addr(), e)
+				from.Send(to.Addr(), e.CloneVT())
 				<-to.got
 			}
 		})

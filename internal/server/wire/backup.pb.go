@@ -34,6 +34,7 @@ type Backup struct {
 	//	*Backup_Loss
 	//	*Backup_Preview
 	//	*Backup_Calls
+	//	*Backup_Events
 	Kind          isBackup_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +129,15 @@ func (x *Backup) GetCalls() *CallsQuery {
 	return nil
 }
 
+func (x *Backup) GetEvents() *ArchivePages {
+	if x != nil {
+		if x, ok := x.Kind.(*Backup_Events); ok {
+			return x.Events
+		}
+	}
+	return nil
+}
+
 type isBackup_Kind interface {
 	isBackup_Kind()
 }
@@ -152,6 +162,10 @@ type Backup_Calls struct {
 	Calls *CallsQuery `protobuf:"bytes,160,opt,name=calls,proto3,oneof"` // So does this.
 }
 
+type Backup_Events struct {
+	Events *ArchivePages `protobuf:"bytes,170,opt,name=events,proto3,oneof"` // Without batches.
+}
+
 func (*Backup_Tasks) isBackup_Kind() {}
 
 func (*Backup_Log) isBackup_Kind() {}
@@ -161,6 +175,8 @@ func (*Backup_Loss) isBackup_Kind() {}
 func (*Backup_Preview) isBackup_Kind() {}
 
 func (*Backup_Calls) isBackup_Kind() {}
+
+func (*Backup_Events) isBackup_Kind() {}
 
 type CallsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -282,6 +298,8 @@ type BackupReply struct {
 	Preview       *v1.PreviewRetentionResponse `protobuf:"bytes,140,opt,name=preview,proto3" json:"preview,omitempty"`
 	Calls         *v1.ListCallsResponse        `protobuf:"bytes,160,opt,name=calls,proto3" json:"calls,omitempty"`
 	LossKnown     bool                         `protobuf:"varint,80,opt,name=loss_known,json=lossKnown,proto3" json:"loss_known,omitempty"` // After a report of a loss.
+	Copies        []*v1.SourceCopy             `protobuf:"bytes,170,rep,name=copies,proto3" json:"copies,omitempty"`
+	Events        *ArchivePages                `protobuf:"bytes,171,opt,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +376,20 @@ func (x *BackupReply) GetLossKnown() bool {
 	return false
 }
 
+func (x *BackupReply) GetCopies() []*v1.SourceCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *BackupReply) GetEvents() *ArchivePages {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // How busy the node is that took a call.
 type NodeLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -415,14 +447,15 @@ var File_wire_backup_proto protoreflect.FileDescriptor
 
 const file_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\x1a\x1bintentledger/v1/calls.proto\x1a\x1fintentledger/v1/retention.proto\"\xd7\x02\n" +
+	"\x11wire/backup.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/backup.proto\x1a\x1bintentledger/v1/calls.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x0fwire/feed.proto\"\x93\x03\n" +
 	"\x06Backup\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x129\n" +
 	"\x05tasks\x18\x02 \x01(\v2!.intentledger.v1.ReadTasksRequestH\x00R\x05tasks\x123\n" +
 	"\x03log\x18\x03 \x01(\v2\x1f.intentledger.v1.ReadLogRequestH\x00R\x03log\x128\n" +
 	"\x04loss\x18P \x01(\v2\".intentledger.v1.ReportLossRequestH\x00R\x04loss\x12E\n" +
 	"\apreview\x18\x8c\x01 \x01(\v2(.intentledger.v1.PreviewRetentionRequestH\x00R\apreview\x126\n" +
-	"\x05calls\x18\xa0\x01 \x01(\v2\x1d.intentledger.wire.CallsQueryH\x00R\x05callsB\x06\n" +
+	"\x05calls\x18\xa0\x01 \x01(\v2\x1d.intentledger.wire.CallsQueryH\x00R\x05calls\x12:\n" +
+	"\x06events\x18\xaa\x01 \x01(\v2\x1f.intentledger.wire.ArchivePagesH\x00R\x06eventsB\x06\n" +
 	"\x04kind\"}\n" +
 	"\n" +
 	"CallsQuery\x12;\n" +
@@ -431,7 +464,7 @@ const file_wire_backup_proto_rawDesc = "" +
 	"\vCallsCursor\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\xb1\x02\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\xa1\x03\n" +
 	"\vBackupReply\x128\n" +
 	"\x05tasks\x18\x01 \x01(\v2\".intentledger.v1.ReadTasksResponseR\x05tasks\x122\n" +
 	"\x03log\x18\x02 \x01(\v2 .intentledger.v1.ReadLogResponseR\x03log\x12\x14\n" +
@@ -439,7 +472,9 @@ const file_wire_backup_proto_rawDesc = "" +
 	"\apreview\x18\x8c\x01 \x01(\v2).intentledger.v1.PreviewRetentionResponseR\apreview\x129\n" +
 	"\x05calls\x18\xa0\x01 \x01(\v2\".intentledger.v1.ListCallsResponseR\x05calls\x12\x1d\n" +
 	"\n" +
-	"loss_known\x18P \x01(\bR\tlossKnown\"Q\n" +
+	"loss_known\x18P \x01(\bR\tlossKnown\x124\n" +
+	"\x06copies\x18\xaa\x01 \x03(\v2\x1b.intentledger.v1.SourceCopyR\x06copies\x128\n" +
+	"\x06events\x18\xab\x01 \x01(\v2\x1f.intentledger.wire.ArchivePagesR\x06events\"Q\n" +
 	"\bNodeLoad\x12 \n" +
 	"\fwrites_per_s\x18\x01 \x01(\x04R\n" +
 	"writesPerS\x12#\n" +
@@ -468,11 +503,13 @@ var file_wire_backup_proto_goTypes = []any{
 	(*v1.ReadLogRequest)(nil),           // 6: intentledger.v1.ReadLogRequest
 	(*v1.ReportLossRequest)(nil),        // 7: intentledger.v1.ReportLossRequest
 	(*v1.PreviewRetentionRequest)(nil),  // 8: intentledger.v1.PreviewRetentionRequest
-	(*v1.ListCallsRequest)(nil),         // 9: intentledger.v1.ListCallsRequest
-	(*v1.ReadTasksResponse)(nil),        // 10: intentledger.v1.ReadTasksResponse
-	(*v1.ReadLogResponse)(nil),          // 11: intentledger.v1.ReadLogResponse
-	(*v1.PreviewRetentionResponse)(nil), // 12: intentledger.v1.PreviewRetentionResponse
-	(*v1.ListCallsResponse)(nil),        // 13: intentledger.v1.ListCallsResponse
+	(*ArchivePages)(nil),                // 9: intentledger.wire.ArchivePages
+	(*v1.ListCallsRequest)(nil),         // 10: intentledger.v1.ListCallsRequest
+	(*v1.ReadTasksResponse)(nil),        // 11: intentledger.v1.ReadTasksResponse
+	(*v1.ReadLogResponse)(nil),          // 12: intentledger.v1.ReadLogResponse
+	(*v1.PreviewRetentionResponse)(nil), // 13: intentledger.v1.PreviewRetentionResponse
+	(*v1.ListCallsResponse)(nil),        // 14: intentledger.v1.ListCallsResponse
+	(*v1.SourceCopy)(nil),               // 15: intentledger.v1.SourceCopy
 }
 var file_wire_backup_proto_depIdxs = []int32{
 	5,  // 0: intentledger.wire.Backup.tasks:type_name -> intentledger.v1.ReadTasksRequest
@@ -480,17 +517,20 @@ var file_wire_backup_proto_depIdxs = []int32{
 	7,  // 2: intentledger.wire.Backup.loss:type_name -> intentledger.v1.ReportLossRequest
 	8,  // 3: intentledger.wire.Backup.preview:type_name -> intentledger.v1.PreviewRetentionRequest
 	1,  // 4: intentledger.wire.Backup.calls:type_name -> intentledger.wire.CallsQuery
-	9,  // 5: intentledger.wire.CallsQuery.request:type_name -> intentledger.v1.ListCallsRequest
-	2,  // 6: intentledger.wire.CallsQuery.from:type_name -> intentledger.wire.CallsCursor
-	10, // 7: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
-	11, // 8: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
-	12, // 9: intentledger.wire.BackupReply.preview:type_name -> intentledger.v1.PreviewRetentionResponse
-	13, // 10: intentledger.wire.BackupReply.calls:type_name -> intentledger.v1.ListCallsResponse
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 5: intentledger.wire.Backup.events:type_name -> intentledger.wire.ArchivePages
+	10, // 6: intentledger.wire.CallsQuery.request:type_name -> intentledger.v1.ListCallsRequest
+	2,  // 7: intentledger.wire.CallsQuery.from:type_name -> intentledger.wire.CallsCursor
+	11, // 8: intentledger.wire.BackupReply.tasks:type_name -> intentledger.v1.ReadTasksResponse
+	12, // 9: intentledger.wire.BackupReply.log:type_name -> intentledger.v1.ReadLogResponse
+	13, // 10: intentledger.wire.BackupReply.preview:type_name -> intentledger.v1.PreviewRetentionResponse
+	14, // 11: intentledger.wire.BackupReply.calls:type_name -> intentledger.v1.ListCallsResponse
+	15, // 12: intentledger.wire.BackupReply.copies:type_name -> intentledger.v1.SourceCopy
+	9,  // 13: intentledger.wire.BackupReply.events:type_name -> intentledger.wire.ArchivePages
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_wire_backup_proto_init() }
@@ -498,12 +538,14 @@ func file_wire_backup_proto_init() {
 	if File_wire_backup_proto != nil {
 		return
 	}
+	file_wire_feed_proto_init()
 	file_wire_backup_proto_msgTypes[0].OneofWrappers = []any{
 		(*Backup_Tasks)(nil),
 		(*Backup_Log)(nil),
 		(*Backup_Loss)(nil),
 		(*Backup_Preview)(nil),
 		(*Backup_Calls)(nil),
+		(*Backup_Events)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

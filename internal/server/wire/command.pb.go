@@ -62,6 +62,9 @@ type Command struct {
 	//	*Command_NarrowKey
 	//	*Command_PutAudit
 	//	*Command_SetRetention
+	//	*Command_CopyCatalog
+	//	*Command_Depart
+	//	*Command_Arrive
 	//	*Command_Init
 	//	*Command_Status
 	//	*Command_Vouch
@@ -410,6 +413,33 @@ func (x *Command) GetSetRetention() *v1.StoredRetention {
 	return nil
 }
 
+func (x *Command) GetCopyCatalog() *v1.CopyCatalogRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CopyCatalog); ok {
+			return x.CopyCatalog
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDepart() *v1.DepartRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Depart); ok {
+			return x.Depart
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetArrive() *v1.Arrival {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Arrive); ok {
+			return x.Arrive
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetInit() *v1.InitRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Init); ok {
@@ -635,6 +665,18 @@ type Command_SetRetention struct {
 	SetRetention *v1.StoredRetention `protobuf:"bytes,140,opt,name=set_retention,json=setRetention,proto3,oneof"` // With the version that it replaces.
 }
 
+type Command_CopyCatalog struct {
+	CopyCatalog *v1.CopyCatalogRequest `protobuf:"bytes,170,opt,name=copy_catalog,json=copyCatalog,proto3,oneof"`
+}
+
+type Command_Depart struct {
+	Depart *v1.DepartRequest `protobuf:"bytes,171,opt,name=depart,proto3,oneof"`
+}
+
+type Command_Arrive struct {
+	Arrive *v1.Arrival `protobuf:"bytes,172,opt,name=arrive,proto3,oneof"` // The node that takes it fills in all but the number.
+}
+
 type Command_Init struct {
 	// For a node.
 	Init *v1.InitRequest `protobuf:"bytes,9,opt,name=init,proto3,oneof"`
@@ -728,6 +770,12 @@ func (*Command_PutAudit) isCommand_Kind() {}
 
 func (*Command_SetRetention) isCommand_Kind() {}
 
+func (*Command_CopyCatalog) isCommand_Kind() {}
+
+func (*Command_Depart) isCommand_Kind() {}
+
+func (*Command_Arrive) isCommand_Kind() {}
+
 func (*Command_Init) isCommand_Kind() {}
 
 func (*Command_Status) isCommand_Kind() {}
@@ -757,11 +805,12 @@ type Reply struct {
 	HoldKnownMs   *uint64                 `protobuf:"varint,10,opt,name=hold_known_ms,json=holdKnownMs,proto3,oneof" json:"hold_known_ms,omitempty"` // For how long its leader has known that floor. Nodes before 0.5.0 do not say.
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
-	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                                // After a Backup or a Restore.
-	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"`                     // A write that changed nothing, as a repeat does.
-	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"`        // After a SetProvider: every partition must log this before the client is answered.
-	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`                      // After a revocation: the nodes that have not stored it.
-	LevelStamp    uint64                  `protobuf:"varint,51,opt,name=level_stamp,json=levelStamp,proto3" json:"level_stamp,omitempty"` // After a KnownLevel. A word that repeats it was sent after it was made.
+	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                                            // After a Backup or a Restore.
+	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"`                                 // A write that changed nothing, as a repeat does.
+	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"`                    // After a SetProvider: every partition must log this before the client is answered.
+	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`                                  // After a revocation: the nodes that have not stored it.
+	LevelStamp    uint64                  `protobuf:"varint,51,opt,name=level_stamp,json=levelStamp,proto3" json:"level_stamp,omitempty"`             // After a KnownLevel. A word that repeats it was sent after it was made.
+	WholeBeforeMs int64                   `protobuf:"varint,170,opt,name=whole_before_ms,json=wholeBeforeMs,proto3" json:"whole_before_ms,omitempty"` // With the status of a partition of a standby; see SourceCopy.
 	AccountMail   *AccountMailReply       `protobuf:"bytes,110,opt,name=account_mail,json=accountMail,proto3" json:"account_mail,omitempty"`
 	Recount       *uint64                 `protobuf:"varint,111,opt,name=recount,proto3,oneof" json:"recount,omitempty"` // With a partition's status: its latest. Absent if it has had nothing to do with accounts.
 	unknownFields protoimpl.UnknownFields
@@ -913,6 +962,13 @@ func (x *Reply) GetUnreached() []string {
 func (x *Reply) GetLevelStamp() uint64 {
 	if x != nil {
 		return x.LevelStamp
+	}
+	return 0
+}
+
+func (x *Reply) GetWholeBeforeMs() int64 {
+	if x != nil {
+		return x.WholeBeforeMs
 	}
 	return 0
 }
@@ -1661,7 +1717,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\xcb\x13\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\x86\x15\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1702,7 +1758,10 @@ const file_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"narrow_key\x18\x7f \x01(\v2!.intentledger.v1.NarrowKeyRequestH\x00R\tnarrowKey\x12B\n" +
 	"\tput_audit\x18\x80\x01 \x01(\v2\".intentledger.v1.ListAuditResponseH\x00R\bputAudit\x12H\n" +
-	"\rset_retention\x18\x8c\x01 \x01(\v2 .intentledger.v1.StoredRetentionH\x00R\fsetRetention\x122\n" +
+	"\rset_retention\x18\x8c\x01 \x01(\v2 .intentledger.v1.StoredRetentionH\x00R\fsetRetention\x12I\n" +
+	"\fcopy_catalog\x18\xaa\x01 \x01(\v2#.intentledger.v1.CopyCatalogRequestH\x00R\vcopyCatalog\x129\n" +
+	"\x06depart\x18\xab\x01 \x01(\v2\x1e.intentledger.v1.DepartRequestH\x00R\x06depart\x123\n" +
+	"\x06arrive\x18\xac\x01 \x01(\v2\x18.intentledger.v1.ArrivalH\x00R\x06arrive\x122\n" +
 	"\x04init\x18\t \x01(\v2\x1c.intentledger.v1.InitRequestH\x00R\x04init\x128\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1e.intentledger.v1.StatusRequestH\x00R\x06status\x125\n" +
@@ -1715,7 +1774,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06key_id\x18} \x01(\aR\x05keyId\x12,\n" +
 	"\x05scope\x18~ \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x121\n" +
 	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendantsB\x06\n" +
-	"\x04kind\"\xd6\a\n" +
+	"\x04kind\"\xff\a\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1736,7 +1795,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\x12\x1c\n" +
 	"\tunreached\x182 \x03(\tR\tunreached\x12\x1f\n" +
 	"\vlevel_stamp\x183 \x01(\x04R\n" +
-	"levelStamp\x12F\n" +
+	"levelStamp\x12'\n" +
+	"\x0fwhole_before_ms\x18\xaa\x01 \x01(\x03R\rwholeBeforeMs\x12F\n" +
 	"\faccount_mail\x18n \x01(\v2#.intentledger.wire.AccountMailReplyR\vaccountMail\x12\x1d\n" +
 	"\arecount\x18o \x01(\x04H\x01R\arecount\x88\x01\x01B\x10\n" +
 	"\x0e_hold_known_msB\n" +
@@ -1841,27 +1901,30 @@ var file_wire_command_proto_goTypes = []any{
 	(*v1.NarrowKeyRequest)(nil),       // 29: intentledger.v1.NarrowKeyRequest
 	(*v1.ListAuditResponse)(nil),      // 30: intentledger.v1.ListAuditResponse
 	(*v1.StoredRetention)(nil),        // 31: intentledger.v1.StoredRetention
-	(*v1.InitRequest)(nil),            // 32: intentledger.v1.InitRequest
-	(*v1.StatusRequest)(nil),          // 33: intentledger.v1.StatusRequest
-	(*v1.VouchRequest)(nil),           // 34: intentledger.v1.VouchRequest
-	(*v1.GetRoutesRequest)(nil),       // 35: intentledger.v1.GetRoutesRequest
-	(*v1.ReleaseHoldRequest)(nil),     // 36: intentledger.v1.ReleaseHoldRequest
-	(*v1.Scope)(nil),                  // 37: intentledger.v1.Scope
-	(*v1.Result)(nil),                 // 38: intentledger.v1.Result
-	(*AnnouncementAck)(nil),           // 39: intentledger.wire.AnnouncementAck
-	(*Directory)(nil),                 // 40: intentledger.wire.Directory
-	(*v1.InitResponse)(nil),           // 41: intentledger.v1.InitResponse
-	(*v1.StatusResponse)(nil),         // 42: intentledger.v1.StatusResponse
-	(*v1.VouchResponse)(nil),          // 43: intentledger.v1.VouchResponse
-	(*v1.GetRoutesResponse)(nil),      // 44: intentledger.v1.GetRoutesResponse
-	(*v1.ReleaseHoldResponse)(nil),    // 45: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),               // 46: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),               // 47: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),                  // 48: intentledger.wire.NodeLoad
-	(*AccountMailReply)(nil),          // 49: intentledger.wire.AccountMailReply
-	(*v1.Attempt)(nil),                // 50: intentledger.v1.Attempt
-	(*v1.Finding)(nil),                // 51: intentledger.v1.Finding
-	(*Placement)(nil),                 // 52: intentledger.wire.Placement
+	(*v1.CopyCatalogRequest)(nil),     // 32: intentledger.v1.CopyCatalogRequest
+	(*v1.DepartRequest)(nil),          // 33: intentledger.v1.DepartRequest
+	(*v1.Arrival)(nil),                // 34: intentledger.v1.Arrival
+	(*v1.InitRequest)(nil),            // 35: intentledger.v1.InitRequest
+	(*v1.StatusRequest)(nil),          // 36: intentledger.v1.StatusRequest
+	(*v1.VouchRequest)(nil),           // 37: intentledger.v1.VouchRequest
+	(*v1.GetRoutesRequest)(nil),       // 38: intentledger.v1.GetRoutesRequest
+	(*v1.ReleaseHoldRequest)(nil),     // 39: intentledger.v1.ReleaseHoldRequest
+	(*v1.Scope)(nil),                  // 40: intentledger.v1.Scope
+	(*v1.Result)(nil),                 // 41: intentledger.v1.Result
+	(*AnnouncementAck)(nil),           // 42: intentledger.wire.AnnouncementAck
+	(*Directory)(nil),                 // 43: intentledger.wire.Directory
+	(*v1.InitResponse)(nil),           // 44: intentledger.v1.InitResponse
+	(*v1.StatusResponse)(nil),         // 45: intentledger.v1.StatusResponse
+	(*v1.VouchResponse)(nil),          // 46: intentledger.v1.VouchResponse
+	(*v1.GetRoutesResponse)(nil),      // 47: intentledger.v1.GetRoutesResponse
+	(*v1.ReleaseHoldResponse)(nil),    // 48: intentledger.v1.ReleaseHoldResponse
+	(*ReviewReply)(nil),               // 49: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),               // 50: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),                  // 51: intentledger.wire.NodeLoad
+	(*AccountMailReply)(nil),          // 52: intentledger.wire.AccountMailReply
+	(*v1.Attempt)(nil),                // 53: intentledger.v1.Attempt
+	(*v1.Finding)(nil),                // 54: intentledger.v1.Finding
+	(*Placement)(nil),                 // 55: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1894,36 +1957,39 @@ var file_wire_command_proto_depIdxs = []int32{
 	29, // 27: intentledger.wire.Command.narrow_key:type_name -> intentledger.v1.NarrowKeyRequest
 	30, // 28: intentledger.wire.Command.put_audit:type_name -> intentledger.v1.ListAuditResponse
 	31, // 29: intentledger.wire.Command.set_retention:type_name -> intentledger.v1.StoredRetention
-	32, // 30: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
-	33, // 31: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
-	34, // 32: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
-	35, // 33: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
-	6,  // 34: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
-	36, // 35: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
-	37, // 36: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
-	38, // 37: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
-	39, // 38: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
-	40, // 39: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
-	41, // 40: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
-	42, // 41: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
-	43, // 42: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
-	44, // 43: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
-	45, // 44: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	46, // 45: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	47, // 46: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	48, // 47: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	21, // 48: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	49, // 49: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
-	0,  // 50: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	50, // 51: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	51, // 52: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 53: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	52, // 54: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	32, // 30: intentledger.wire.Command.copy_catalog:type_name -> intentledger.v1.CopyCatalogRequest
+	33, // 31: intentledger.wire.Command.depart:type_name -> intentledger.v1.DepartRequest
+	34, // 32: intentledger.wire.Command.arrive:type_name -> intentledger.v1.Arrival
+	35, // 33: intentledger.wire.Command.init:type_name -> intentledger.v1.InitRequest
+	36, // 34: intentledger.wire.Command.status:type_name -> intentledger.v1.StatusRequest
+	37, // 35: intentledger.wire.Command.vouch:type_name -> intentledger.v1.VouchRequest
+	38, // 36: intentledger.wire.Command.routes:type_name -> intentledger.v1.GetRoutesRequest
+	6,  // 37: intentledger.wire.Command.inspect:type_name -> intentledger.wire.Inspect
+	39, // 38: intentledger.wire.Command.release_hold:type_name -> intentledger.v1.ReleaseHoldRequest
+	40, // 39: intentledger.wire.Command.scope:type_name -> intentledger.v1.Scope
+	41, // 40: intentledger.wire.Reply.result:type_name -> intentledger.v1.Result
+	42, // 41: intentledger.wire.Reply.ack:type_name -> intentledger.wire.AnnouncementAck
+	43, // 42: intentledger.wire.Reply.directory:type_name -> intentledger.wire.Directory
+	44, // 43: intentledger.wire.Reply.init:type_name -> intentledger.v1.InitResponse
+	45, // 44: intentledger.wire.Reply.status:type_name -> intentledger.v1.StatusResponse
+	46, // 45: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
+	47, // 46: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
+	48, // 47: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
+	49, // 48: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	50, // 49: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	51, // 50: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	21, // 51: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	52, // 52: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
+	0,  // 53: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	53, // 54: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	54, // 55: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 56: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	55, // 57: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -1971,6 +2037,9 @@ func file_wire_command_proto_init() {
 		(*Command_NarrowKey)(nil),
 		(*Command_PutAudit)(nil),
 		(*Command_SetRetention)(nil),
+		(*Command_CopyCatalog)(nil),
+		(*Command_Depart)(nil),
+		(*Command_Arrive)(nil),
 		(*Command_Init)(nil),
 		(*Command_Status)(nil),
 		(*Command_Vouch)(nil),

@@ -99,6 +99,8 @@ type Directory struct {
 	FirstKeys     []*FirstKeyUse    `protobuf:"bytes,15,rep,name=first_keys,json=firstKeys,proto3" json:"first_keys,omitempty"` // From level 2, and only in a secured cluster.
 	Feeds         []*v1.StoredFeed  `protobuf:"bytes,126,rep,name=feeds,proto3" json:"feeds,omitempty"`                         // From level 5.
 	Audit         []*v1.AuditRecord `protobuf:"bytes,125,rep,name=audit,proto3" json:"audit,omitempty"`                         // From level 5. A new record may take an old one's place.
+	Origin        *v1.Origin        `protobuf:"bytes,170,opt,name=origin,proto3" json:"origin,omitempty"`                       // From level 5, as is the next.
+	Departure     *v1.Departure     `protobuf:"bytes,171,opt,name=departure,proto3" json:"departure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,20 @@ func (x *Directory) GetFeeds() []*v1.StoredFeed {
 func (x *Directory) GetAudit() []*v1.AuditRecord {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *Directory) GetOrigin() *v1.Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Directory) GetDeparture() *v1.Departure {
+	if x != nil {
+		return x.Departure
 	}
 	return nil
 }
@@ -679,7 +695,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\"\x97\x06\n" +
+	"\x14wire/directory.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\"\x84\a\n" +
 	"\tDirectory\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
@@ -706,7 +722,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"first_keys\x18\x0f \x03(\v2\x1e.intentledger.wire.FirstKeyUseR\tfirstKeys\x121\n" +
 	"\x05feeds\x18~ \x03(\v2\x1b.intentledger.v1.StoredFeedR\x05feeds\x122\n" +
-	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\"4\n" +
+	"\x05audit\x18} \x03(\v2\x1c.intentledger.v1.AuditRecordR\x05audit\x120\n" +
+	"\x06origin\x18\xaa\x01 \x01(\v2\x17.intentledger.v1.OriginR\x06origin\x129\n" +
+	"\tdeparture\x18\xab\x01 \x01(\v2\x1a.intentledger.v1.DepartureR\tdeparture\"4\n" +
 	"\bVersions\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\";\n" +
@@ -775,8 +793,10 @@ var file_wire_directory_proto_goTypes = []any{
 	(*v1.StoredRetention)(nil),    // 9: intentledger.v1.StoredRetention
 	(*v1.StoredFeed)(nil),         // 10: intentledger.v1.StoredFeed
 	(*v1.AuditRecord)(nil),        // 11: intentledger.v1.AuditRecord
-	(*v1.SetProviderRequest)(nil), // 12: intentledger.v1.SetProviderRequest
-	(*v1.Key)(nil),                // 13: intentledger.v1.Key
+	(*v1.Origin)(nil),             // 12: intentledger.v1.Origin
+	(*v1.Departure)(nil),          // 13: intentledger.v1.Departure
+	(*v1.SetProviderRequest)(nil), // 14: intentledger.v1.SetProviderRequest
+	(*v1.Key)(nil),                // 15: intentledger.v1.Key
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 0: intentledger.wire.Directory.members:type_name -> intentledger.v1.Member
@@ -788,15 +808,17 @@ var file_wire_directory_proto_depIdxs = []int32{
 	3,  // 6: intentledger.wire.Directory.first_keys:type_name -> intentledger.wire.FirstKeyUse
 	10, // 7: intentledger.wire.Directory.feeds:type_name -> intentledger.v1.StoredFeed
 	11, // 8: intentledger.wire.Directory.audit:type_name -> intentledger.v1.AuditRecord
-	1,  // 9: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
-	12, // 10: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
-	0,  // 11: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
-	13, // 12: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 9: intentledger.wire.Directory.origin:type_name -> intentledger.v1.Origin
+	13, // 10: intentledger.wire.Directory.departure:type_name -> intentledger.v1.Departure
+	1,  // 11: intentledger.wire.Delta.changed:type_name -> intentledger.wire.Directory
+	14, // 12: intentledger.wire.Provider.settings:type_name -> intentledger.v1.SetProviderRequest
+	0,  // 13: intentledger.wire.Provider.cancels:type_name -> intentledger.wire.Cancels
+	15, // 14: intentledger.wire.StoredKey.key:type_name -> intentledger.v1.Key
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

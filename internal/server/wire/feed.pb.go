@@ -36,6 +36,8 @@ type FeedHead struct {
 	HighMs        int64                  `protobuf:"varint,7,opt,name=high_ms,json=highMs,proto3" json:"high_ms,omitempty"`                     // The latest time of any batch so far. A new leader's clock may be behind.
 	WholeAfterMs  int64                  `protobuf:"varint,8,opt,name=whole_after_ms,json=wholeAfterMs,proto3" json:"whole_after_ms,omitempty"` // The kept batches have every event that is later than this. 0: unknown.
 	Index         *IndexState            `protobuf:"bytes,9,opt,name=index,proto3" json:"index,omitempty"`                                      // Only if the batches hold an index's postings, and it is on. See package search.
+	Archive       *FeedArchive           `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`                                // Only if the batches are another cluster's.
+	SinceOpening  bool                   `protobuf:"varint,171,opt,name=since_opening,json=sinceOpening,proto3" json:"since_opening,omitempty"` // The run began in the entry with which a standby's partition opened.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,250 @@ func (x *FeedHead) GetIndex() *IndexState {
 	return nil
 }
 
+func (x *FeedHead) GetArchive() *FeedArchive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *FeedHead) GetSinceOpening() bool {
+	if x != nil {
+		return x.SinceOpening
+	}
+	return false
+}
+
+// It is about the partition that the batches come from.
+type FeedArchive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Skipped       uint64                 `protobuf:"fixed64,1,opt,name=skipped,proto3" json:"skipped,omitempty"` // A batch's number there, less its number here.
+	Dropped       uint64                 `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Floor         uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	SealedFor     uint64                 `protobuf:"varint,4,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"` // The archive has every batch before the seal of this switch.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedArchive) Reset() {
+	*x = FeedArchive{}
+	mi := &file_wire_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedArchive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedArchive) ProtoMessage() {}
+
+func (x *FeedArchive) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedArchive.ProtoReflect.Descriptor instead.
+func (*FeedArchive) Descriptor() ([]byte, []int) {
+	return file_wire_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FeedArchive) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *FeedArchive) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *FeedArchive) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *FeedArchive) GetSealedFor() uint64 {
+	if x != nil {
+		return x.SealedFor
+	}
+	return 0
+}
+
+type ArchivePages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"` // A partition of the first cluster.
+	Pages         []*ArchivePage         `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	SealedFor     uint64                 `protobuf:"varint,4,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivePages) Reset() {
+	*x = ArchivePages{}
+	mi := &file_wire_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePages) ProtoMessage() {}
+
+func (x *ArchivePages) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePages.ProtoReflect.Descriptor instead.
+func (*ArchivePages) Descriptor() ([]byte, []int) {
+	return file_wire_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchivePages) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *ArchivePages) GetPages() []*ArchivePage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *ArchivePages) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ArchivePages) GetSealedFor() uint64 {
+	if x != nil {
+		return x.SealedFor
+	}
+	return 0
+}
+
+type ArchivePage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	From      *FeedPlace             `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Batches   [][]byte               `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	KeepMs    uint64                 `protobuf:"varint,4,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
+	Dropped   uint64                 `protobuf:"varint,5,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// As in the head:
+	WholeAfterMs  int64 `protobuf:"varint,215,opt,name=whole_after_ms,json=wholeAfterMs,proto3" json:"whole_after_ms,omitempty"`
+	SinceOpening  bool  `protobuf:"varint,216,opt,name=since_opening,json=sinceOpening,proto3" json:"since_opening,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivePage) Reset() {
+	*x = ArchivePage{}
+	mi := &file_wire_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivePage) ProtoMessage() {}
+
+func (x *ArchivePage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
+func (*ArchivePage) Descriptor() ([]byte, []int) {
+	return file_wire_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArchivePage) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ArchivePage) GetFrom() *FeedPlace {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ArchivePage) GetBatches() [][]byte {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *ArchivePage) GetKeepMs() uint64 {
+	if x != nil {
+		return x.KeepMs
+	}
+	return 0
+}
+
+func (x *ArchivePage) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *ArchivePage) GetWholeAfterMs() int64 {
+	if x != nil {
+		return x.WholeAfterMs
+	}
+	return 0
+}
+
+func (x *ArchivePage) GetSinceOpening() bool {
+	if x != nil {
+		return x.SinceOpening
+	}
+	return false
+}
+
 type IndexState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         uint64                 `protobuf:"varint,1,opt,name=steps,proto3" json:"steps,omitempty"`                                      // Of its upkeep, so far.
@@ -149,7 +395,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_wire_feed_proto_msgTypes[1]
+	mi := &file_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +407,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[1]
+	mi := &file_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +420,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{1}
+	return file_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IndexState) GetSteps() uint64 {
@@ -237,7 +483,7 @@ type FeedRecord struct {
 
 func (x *FeedRecord) Reset() {
 	*x = FeedRecord{}
-	mi := &file_wire_feed_proto_msgTypes[2]
+	mi := &file_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +495,7 @@ func (x *FeedRecord) String() string {
 func (*FeedRecord) ProtoMessage() {}
 
 func (x *FeedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[2]
+	mi := &file_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +508,7 @@ func (x *FeedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRecord.ProtoReflect.Descriptor instead.
 func (*FeedRecord) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{2}
+	return file_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedRecord) GetKey() []byte {
@@ -300,7 +546,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_wire_feed_proto_msgTypes[3]
+	mi := &file_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +558,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[3]
+	mi := &file_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +571,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeedChange) GetHead() *FeedHead {
@@ -374,7 +620,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_wire_feed_proto_msgTypes[4]
+	mi := &file_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +632,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[4]
+	mi := &file_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +645,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{4}
+	return file_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedBatch) GetEvents() []*v1.FeedEvent {
@@ -423,13 +669,14 @@ type FeedCursor struct {
 	Places        []*FeedPlace           `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`        // One for each partition.
 	Replaying     bool                   `protobuf:"varint,4,opt,name=replaying,proto3" json:"replaying,omitempty"` // Its reader is owed a REPLAYED.
 	CaughtUp      bool                   `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	Sounding      bool                   `protobuf:"varint,215,opt,name=sounding,proto3" json:"sounding,omitempty"` // A survey after a switch is finding out whether the feeds cover its period. Archives have further places.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedCursor) Reset() {
 	*x = FeedCursor{}
-	mi := &file_wire_feed_proto_msgTypes[5]
+	mi := &file_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +688,7 @@ func (x *FeedCursor) String() string {
 func (*FeedCursor) ProtoMessage() {}
 
 func (x *FeedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[5]
+	mi := &file_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +701,7 @@ func (x *FeedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCursor.ProtoReflect.Descriptor instead.
 func (*FeedCursor) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{5}
+	return file_wire_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedCursor) GetCluster() string {
@@ -492,6 +739,13 @@ func (x *FeedCursor) GetCaughtUp() bool {
 	return false
 }
 
+func (x *FeedCursor) GetSounding() bool {
+	if x != nil {
+		return x.Sounding
+	}
+	return false
+}
+
 type FeedPlace struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    uint64                 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`      // 0 if the reader has yet to begin in this partition.
@@ -499,15 +753,17 @@ type FeedPlace struct {
 	After  uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`  // The last batch that was read.
 	Replay *ReplayPlace           `protobuf:"bytes,4,opt,name=replay,proto3" json:"replay,omitempty"` // Absent once the replay has ended.
 	// Only in a survey:
-	Until         uint64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"` // The last batch to read.
-	Done          bool   `protobuf:"varint,6,opt,name=done,proto3" json:"done,omitempty"`
+	Until uint64 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"` // The last batch to read.
+	Done  bool   `protobuf:"varint,6,opt,name=done,proto3" json:"done,omitempty"`
+	// Only after a switch:
+	AtOpening     bool `protobuf:"varint,171,opt,name=at_opening,json=atOpening,proto3" json:"at_opening,omitempty"` // With no run: the reader begins with the first batch. In a survey: the period begins before that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_wire_feed_proto_msgTypes[6]
+	mi := &file_wire_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +775,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[6]
+	mi := &file_wire_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +788,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{6}
+	return file_wire_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedPlace) GetRun() uint64 {
@@ -577,6 +833,13 @@ func (x *FeedPlace) GetDone() bool {
 	return false
 }
 
+func (x *FeedPlace) GetAtOpening() bool {
+	if x != nil {
+		return x.AtOpening
+	}
+	return false
+}
+
 type ReplayPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`   // The store must show the log up to here.
@@ -588,7 +851,7 @@ type ReplayPlace struct {
 
 func (x *ReplayPlace) Reset() {
 	*x = ReplayPlace{}
-	mi := &file_wire_feed_proto_msgTypes[7]
+	mi := &file_wire_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +863,7 @@ func (x *ReplayPlace) String() string {
 func (*ReplayPlace) ProtoMessage() {}
 
 func (x *ReplayPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[7]
+	mi := &file_wire_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +876,7 @@ func (x *ReplayPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayPlace.ProtoReflect.Descriptor instead.
 func (*ReplayPlace) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{7}
+	return file_wire_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplayPlace) GetIndex() uint64 {
@@ -644,14 +907,15 @@ type FeedQuery struct {
 	SkipReplay bool                   `protobuf:"varint,2,opt,name=skip_replay,json=skipReplay,proto3" json:"skip_replay,omitempty"`
 	// For one partition, in place of the cursor:
 	Place         *FeedPlace `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
-	Bytes         uint32     `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"` // About the most that it may send. 0: it only checks the place.
+	Bytes         uint32     `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`      // About the most that it may send. 0: it only checks the place.
+	Archive       string     `protobuf:"bytes,215,opt,name=archive,proto3" json:"archive,omitempty"` // Unless it is empty, the place is in this archive.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedQuery) Reset() {
 	*x = FeedQuery{}
-	mi := &file_wire_feed_proto_msgTypes[8]
+	mi := &file_wire_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +927,7 @@ func (x *FeedQuery) String() string {
 func (*FeedQuery) ProtoMessage() {}
 
 func (x *FeedQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[8]
+	mi := &file_wire_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +940,7 @@ func (x *FeedQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedQuery.ProtoReflect.Descriptor instead.
 func (*FeedQuery) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{8}
+	return file_wire_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedQuery) GetCursor() *FeedCursor {
@@ -707,6 +971,13 @@ func (x *FeedQuery) GetBytes() uint32 {
 	return 0
 }
 
+func (x *FeedQuery) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
 type FeedPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"` // An encoded FeedBatch.
@@ -723,7 +994,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_wire_feed_proto_msgTypes[9]
+	mi := &file_wire_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +1006,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_feed_proto_msgTypes[9]
+	mi := &file_wire_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +1019,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_wire_feed_proto_rawDescGZIP(), []int{9}
+	return file_wire_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedPage) GetBatch() []byte {
@@ -797,7 +1068,7 @@ var File_wire_feed_proto protoreflect.FileDescriptor
 
 const file_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/feed.proto\x12\x11intentledger.wire\x1a\x1aintentledger/v1/feed.proto\"\x8f\x02\n" +
+	"\x0fwire/feed.proto\x12\x11intentledger.wire\x1a\x1aintentledger/v1/feed.proto\"\xf0\x02\n" +
 	"\bFeedHead\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x04R\x06keepMs\x12\x18\n" +
@@ -807,7 +1078,29 @@ const file_wire_feed_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\x04R\x04last\x12\x17\n" +
 	"\ahigh_ms\x18\a \x01(\x03R\x06highMs\x12$\n" +
 	"\x0ewhole_after_ms\x18\b \x01(\x03R\fwholeAfterMs\x123\n" +
-	"\x05index\x18\t \x01(\v2\x1d.intentledger.wire.IndexStateR\x05index\"\xeb\x01\n" +
+	"\x05index\x18\t \x01(\v2\x1d.intentledger.wire.IndexStateR\x05index\x129\n" +
+	"\aarchive\x18\xaa\x01 \x01(\v2\x1e.intentledger.wire.FeedArchiveR\aarchive\x12$\n" +
+	"\rsince_opening\x18\xab\x01 \x01(\bR\fsinceOpening\"v\n" +
+	"\vFeedArchive\x12\x18\n" +
+	"\askipped\x18\x01 \x01(\x06R\askipped\x12\x18\n" +
+	"\adropped\x18\x02 \x01(\x04R\adropped\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x1d\n" +
+	"\n" +
+	"sealed_for\x18\x04 \x01(\x04R\tsealedFor\"\x8f\x01\n" +
+	"\fArchivePages\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x124\n" +
+	"\x05pages\x18\x02 \x03(\v2\x1e.intentledger.wire.ArchivePageR\x05pages\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1d\n" +
+	"\n" +
+	"sealed_for\x18\x04 \x01(\x04R\tsealedFor\"\xf7\x01\n" +
+	"\vArchivePage\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x120\n" +
+	"\x04from\x18\x02 \x01(\v2\x1c.intentledger.wire.FeedPlaceR\x04from\x12\x18\n" +
+	"\abatches\x18\x03 \x03(\fR\abatches\x12\x17\n" +
+	"\akeep_ms\x18\x04 \x01(\x04R\x06keepMs\x12\x18\n" +
+	"\adropped\x18\x05 \x01(\x04R\adropped\x12%\n" +
+	"\x0ewhole_after_ms\x18\xd7\x01 \x01(\x03R\fwholeAfterMs\x12$\n" +
+	"\rsince_opening\x18\xd8\x01 \x01(\bR\fsinceOpening\"\xeb\x01\n" +
 	"\n" +
 	"IndexState\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\x04R\x05steps\x126\n" +
@@ -831,31 +1124,35 @@ const file_wire_feed_proto_rawDesc = "" +
 	"\fsorted_bytes\x18\x05 \x01(\x04R\vsortedBytes\"X\n" +
 	"\tFeedBatch\x122\n" +
 	"\x06events\x18\x01 \x03(\v2\x1a.intentledger.v1.FeedEventR\x06events\x12\x17\n" +
-	"\ahigh_ms\x18\x02 \x01(\x03R\x06highMs\"\xb5\x01\n" +
+	"\ahigh_ms\x18\x02 \x01(\x03R\x06highMs\"\xd2\x01\n" +
 	"\n" +
 	"FeedCursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x124\n" +
 	"\x06places\x18\x03 \x03(\v2\x1c.intentledger.wire.FeedPlaceR\x06places\x12\x1c\n" +
 	"\treplaying\x18\x04 \x01(\bR\treplaying\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xab\x01\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1b\n" +
+	"\bsounding\x18\xd7\x01 \x01(\bR\bsounding\"\xcb\x01\n" +
 	"\tFeedPlace\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x126\n" +
 	"\x06replay\x18\x04 \x01(\v2\x1e.intentledger.wire.ReplayPlaceR\x06replay\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x12\n" +
-	"\x04done\x18\x06 \x01(\bR\x04done\"M\n" +
+	"\x04done\x18\x06 \x01(\bR\x04done\x12\x1e\n" +
+	"\n" +
+	"at_opening\x18\xab\x01 \x01(\bR\tatOpening\"M\n" +
 	"\vReplayPlace\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\xad\x01\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\xc8\x01\n" +
 	"\tFeedQuery\x125\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1d.intentledger.wire.FeedCursorR\x06cursor\x12\x1f\n" +
 	"\vskip_replay\x18\x02 \x01(\bR\n" +
 	"skipReplay\x122\n" +
 	"\x05place\x18\x03 \x01(\v2\x1c.intentledger.wire.FeedPlaceR\x05place\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\rR\x05bytes\"\xf0\x01\n" +
+	"\x05bytes\x18\x04 \x01(\rR\x05bytes\x12\x19\n" +
+	"\aarchive\x18\xd7\x01 \x01(\tR\aarchive\"\xf0\x01\n" +
 	"\bFeedPage\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x122\n" +
 	"\x05place\x18\x02 \x01(\v2\x1c.intentledger.wire.FeedPlaceR\x05place\x12\x12\n" +
@@ -876,39 +1173,45 @@ func file_wire_feed_proto_rawDescGZIP() []byte {
 	return file_wire_feed_proto_rawDescData
 }
 
-var file_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_feed_proto_goTypes = []any{
 	(*FeedHead)(nil),     // 0: intentledger.wire.FeedHead
-	(*IndexState)(nil),   // 1: intentledger.wire.IndexState
-	(*FeedRecord)(nil),   // 2: intentledger.wire.FeedRecord
-	(*FeedChange)(nil),   // 3: intentledger.wire.FeedChange
-	(*FeedBatch)(nil),    // 4: intentledger.wire.FeedBatch
-	(*FeedCursor)(nil),   // 5: intentledger.wire.FeedCursor
-	(*FeedPlace)(nil),    // 6: intentledger.wire.FeedPlace
-	(*ReplayPlace)(nil),  // 7: intentledger.wire.ReplayPlace
-	(*FeedQuery)(nil),    // 8: intentledger.wire.FeedQuery
-	(*FeedPage)(nil),     // 9: intentledger.wire.FeedPage
-	(*v1.FeedEvent)(nil), // 10: intentledger.v1.FeedEvent
-	(v1.ReplayReason)(0), // 11: intentledger.v1.ReplayReason
+	(*FeedArchive)(nil),  // 1: intentledger.wire.FeedArchive
+	(*ArchivePages)(nil), // 2: intentledger.wire.ArchivePages
+	(*ArchivePage)(nil),  // 3: intentledger.wire.ArchivePage
+	(*IndexState)(nil),   // 4: intentledger.wire.IndexState
+	(*FeedRecord)(nil),   // 5: intentledger.wire.FeedRecord
+	(*FeedChange)(nil),   // 6: intentledger.wire.FeedChange
+	(*FeedBatch)(nil),    // 7: intentledger.wire.FeedBatch
+	(*FeedCursor)(nil),   // 8: intentledger.wire.FeedCursor
+	(*FeedPlace)(nil),    // 9: intentledger.wire.FeedPlace
+	(*ReplayPlace)(nil),  // 10: intentledger.wire.ReplayPlace
+	(*FeedQuery)(nil),    // 11: intentledger.wire.FeedQuery
+	(*FeedPage)(nil),     // 12: intentledger.wire.FeedPage
+	(*v1.FeedEvent)(nil), // 13: intentledger.v1.FeedEvent
+	(v1.ReplayReason)(0), // 14: intentledger.v1.ReplayReason
 }
 var file_wire_feed_proto_depIdxs = []int32{
-	1,  // 0: intentledger.wire.FeedHead.index:type_name -> intentledger.wire.IndexState
-	7,  // 1: intentledger.wire.IndexState.unread:type_name -> intentledger.wire.ReplayPlace
-	0,  // 2: intentledger.wire.FeedChange.head:type_name -> intentledger.wire.FeedHead
-	2,  // 3: intentledger.wire.FeedChange.records:type_name -> intentledger.wire.FeedRecord
-	10, // 4: intentledger.wire.FeedBatch.events:type_name -> intentledger.v1.FeedEvent
-	6,  // 5: intentledger.wire.FeedCursor.places:type_name -> intentledger.wire.FeedPlace
-	7,  // 6: intentledger.wire.FeedPlace.replay:type_name -> intentledger.wire.ReplayPlace
-	5,  // 7: intentledger.wire.FeedQuery.cursor:type_name -> intentledger.wire.FeedCursor
-	6,  // 8: intentledger.wire.FeedQuery.place:type_name -> intentledger.wire.FeedPlace
-	6,  // 9: intentledger.wire.FeedPage.place:type_name -> intentledger.wire.FeedPlace
-	11, // 10: intentledger.wire.FeedPage.lost:type_name -> intentledger.v1.ReplayReason
-	5,  // 11: intentledger.wire.FeedPage.cursor:type_name -> intentledger.wire.FeedCursor
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 0: intentledger.wire.FeedHead.index:type_name -> intentledger.wire.IndexState
+	1,  // 1: intentledger.wire.FeedHead.archive:type_name -> intentledger.wire.FeedArchive
+	3,  // 2: intentledger.wire.ArchivePages.pages:type_name -> intentledger.wire.ArchivePage
+	9,  // 3: intentledger.wire.ArchivePage.from:type_name -> intentledger.wire.FeedPlace
+	10, // 4: intentledger.wire.IndexState.unread:type_name -> intentledger.wire.ReplayPlace
+	0,  // 5: intentledger.wire.FeedChange.head:type_name -> intentledger.wire.FeedHead
+	5,  // 6: intentledger.wire.FeedChange.records:type_name -> intentledger.wire.FeedRecord
+	13, // 7: intentledger.wire.FeedBatch.events:type_name -> intentledger.v1.FeedEvent
+	9,  // 8: intentledger.wire.FeedCursor.places:type_name -> intentledger.wire.FeedPlace
+	10, // 9: intentledger.wire.FeedPlace.replay:type_name -> intentledger.wire.ReplayPlace
+	8,  // 10: intentledger.wire.FeedQuery.cursor:type_name -> intentledger.wire.FeedCursor
+	9,  // 11: intentledger.wire.FeedQuery.place:type_name -> intentledger.wire.FeedPlace
+	9,  // 12: intentledger.wire.FeedPage.place:type_name -> intentledger.wire.FeedPlace
+	14, // 13: intentledger.wire.FeedPage.lost:type_name -> intentledger.v1.ReplayReason
+	8,  // 14: intentledger.wire.FeedPage.cursor:type_name -> intentledger.wire.FeedCursor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_wire_feed_proto_init() }
@@ -922,7 +1225,7 @@ func file_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_feed_proto_rawDesc), len(file_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,10 +29,14 @@ type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State v1.HoldState           `protobuf:"varint,1,opt,name=state,proto3,enum=intentledger.v1.HoldState" json:"state,omitempty"`
 	// Epochs and fences that were issued before the latest hold are below this, and later ones above.
-	Floor         uint64   `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
-	Causes        []uint64 `protobuf:"fixed64,3,rep,packed,name=causes,proto3" json:"causes,omitempty"` // Of every hold so far; see Standing.owed_holds.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Floor  uint64   `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Causes []uint64 `protobuf:"fixed64,3,rep,packed,name=causes,proto3" json:"causes,omitempty"` // Of every hold so far; see Standing.owed_holds.
+	// The rest is from level 5. See package standby.
+	SealedFor       uint64           `protobuf:"varint,170,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`                  // The number of a Departure, or 0.
+	Copies          []*v1.SourceCopy `protobuf:"bytes,171,rep,name=copies,proto3" json:"copies,omitempty"`                                          // While the state is STANDBY.
+	InheritedFloors []*v1.RangeFloor `protobuf:"bytes,172,rep,name=inherited_floors,json=inheritedFloors,proto3" json:"inherited_floors,omitempty"` // They count in place of floor, until the next hold.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
@@ -82,6 +86,27 @@ func (x *Hold) GetFloor() uint64 {
 func (x *Hold) GetCauses() []uint64 {
 	if x != nil {
 		return x.Causes
+	}
+	return nil
+}
+
+func (x *Hold) GetSealedFor() uint64 {
+	if x != nil {
+		return x.SealedFor
+	}
+	return 0
+}
+
+func (x *Hold) GetCopies() []*v1.SourceCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *Hold) GetInheritedFloors() []*v1.RangeFloor {
+	if x != nil {
+		return x.InheritedFloors
 	}
 	return nil
 }
@@ -144,8 +169,10 @@ type Restore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Changes       []*RestoredFacts       `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	Finish        bool                   `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"` // After these changes the partition is whole, and held.
-	Stamp         uint64                 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`  // Unless it is 0, a leader with another stamp refuses.
+	Finish        bool                   `protobuf:"varint,3,opt,name=finish,proto3" json:"finish,omitempty"`  // After these changes the partition is whole, and held.
+	Stamp         uint64                 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`   // Unless it is 0, a leader with another stamp refuses.
+	Copy          *v1.CopyTasksRequest   `protobuf:"bytes,170,opt,name=copy,proto3" json:"copy,omitempty"`     // For a standby, in place of the last two. It has only its progress.
+	Events        *ArchivePages          `protobuf:"bytes,171,opt,name=events,proto3" json:"events,omitempty"` // With copy.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +233,20 @@ func (x *Restore) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Restore) GetCopy() *v1.CopyTasksRequest {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *Restore) GetEvents() *ArchivePages {
+	if x != nil {
+		return x.Events
+	}
+	return nil
 }
 
 // A facts.Change.
@@ -281,19 +322,25 @@ var File_wire_hold_proto protoreflect.FileDescriptor
 
 const file_wire_hold_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/hold.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\"f\n" +
+	"\x0fwire/hold.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x0fwire/feed.proto\"\x85\x02\n" +
 	"\x04Hold\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.intentledger.v1.HoldStateR\x05state\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x16\n" +
-	"\x06causes\x18\x03 \x03(\x06R\x06causes\"=\n" +
+	"\x06causes\x18\x03 \x03(\x06R\x06causes\x12\x1e\n" +
+	"\n" +
+	"sealed_for\x18\xaa\x01 \x01(\x04R\tsealedFor\x124\n" +
+	"\x06copies\x18\xab\x01 \x03(\v2\x1b.intentledger.v1.SourceCopyR\x06copies\x12G\n" +
+	"\x10inherited_floors\x18\xac\x01 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x0finheritedFloors\"=\n" +
 	"\vReleaseHold\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
-	"\arecount\x18n \x01(\x04R\arecount\"\x91\x01\n" +
+	"\arecount\x18n \x01(\x04R\arecount\"\x83\x02\n" +
 	"\aRestore\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12:\n" +
 	"\achanges\x18\x02 \x03(\v2 .intentledger.wire.RestoredFactsR\achanges\x12\x16\n" +
 	"\x06finish\x18\x03 \x01(\bR\x06finish\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\"o\n" +
+	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x126\n" +
+	"\x04copy\x18\xaa\x01 \x01(\v2!.intentledger.v1.CopyTasksRequestR\x04copy\x128\n" +
+	"\x06events\x18\xab\x01 \x01(\v2\x1f.intentledger.wire.ArchivePagesR\x06events\"o\n" +
 	"\rRestoredFacts\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x16\n" +
@@ -314,20 +361,28 @@ func file_wire_hold_proto_rawDescGZIP() []byte {
 
 var file_wire_hold_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_wire_hold_proto_goTypes = []any{
-	(*Hold)(nil),          // 0: intentledger.wire.Hold
-	(*ReleaseHold)(nil),   // 1: intentledger.wire.ReleaseHold
-	(*Restore)(nil),       // 2: intentledger.wire.Restore
-	(*RestoredFacts)(nil), // 3: intentledger.wire.RestoredFacts
-	(v1.HoldState)(0),     // 4: intentledger.v1.HoldState
+	(*Hold)(nil),                // 0: intentledger.wire.Hold
+	(*ReleaseHold)(nil),         // 1: intentledger.wire.ReleaseHold
+	(*Restore)(nil),             // 2: intentledger.wire.Restore
+	(*RestoredFacts)(nil),       // 3: intentledger.wire.RestoredFacts
+	(v1.HoldState)(0),           // 4: intentledger.v1.HoldState
+	(*v1.SourceCopy)(nil),       // 5: intentledger.v1.SourceCopy
+	(*v1.RangeFloor)(nil),       // 6: intentledger.v1.RangeFloor
+	(*v1.CopyTasksRequest)(nil), // 7: intentledger.v1.CopyTasksRequest
+	(*ArchivePages)(nil),        // 8: intentledger.wire.ArchivePages
 }
 var file_wire_hold_proto_depIdxs = []int32{
 	4, // 0: intentledger.wire.Hold.state:type_name -> intentledger.v1.HoldState
-	3, // 1: intentledger.wire.Restore.changes:type_name -> intentledger.wire.RestoredFacts
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: intentledger.wire.Hold.copies:type_name -> intentledger.v1.SourceCopy
+	6, // 2: intentledger.wire.Hold.inherited_floors:type_name -> intentledger.v1.RangeFloor
+	3, // 3: intentledger.wire.Restore.changes:type_name -> intentledger.wire.RestoredFacts
+	7, // 4: intentledger.wire.Restore.copy:type_name -> intentledger.v1.CopyTasksRequest
+	8, // 5: intentledger.wire.Restore.events:type_name -> intentledger.wire.ArchivePages
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_hold_proto_init() }
@@ -335,6 +390,7 @@ func file_wire_hold_proto_init() {
 	if File_wire_hold_proto != nil {
 		return
 	}
+	file_wire_feed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -24,6 +24,8 @@ func (x *Command) Level() uint32 {
 		return MoneyLevel
 	case len(x.GetOp().GetFinish().GetDecisions()) > 0:
 		return MoneyLevel
+	case x.GetCopyCatalog() != nil, x.GetDepart() != nil, x.GetArrive() != nil, x.GetRestore().GetCopy() != nil, x.GetBackup().GetEvents() != nil:
+		return MoneyLevel
 	case x.GetSetLeadingSites() != nil, x.GetLocate() != nil:
 		return MoneyLevel
 	case namesTurn(x.GetOp()), statesInput(x.GetOp()), x.statesMoney(), setsDeadline(x), x.namesAccounts():

@@ -99,6 +99,7 @@ type Envelope struct {
 	Leaving          bool                   `protobuf:"varint,20,opt,name=leaving,proto3" json:"leaving,omitempty"`                            // The sender is stopping, and will lead nothing.
 	WriteUs          uint32                 `protobuf:"varint,21,opt,name=write_us,json=writeUs,proto3" json:"write_us,omitempty"`             // The mean time of a write to the sender's log, in the last second. 0: it had none.
 	Strained         bool                   `protobuf:"varint,22,opt,name=strained,proto3" json:"strained,omitempty"`                          // The sender has been overloaded of late.
+	Stalled          bool                   `protobuf:"varint,200,opt,name=stalled,proto3" json:"stalled,omitempty"`                           // Its control loop has just stood still.
 	WallMs           int64                  `protobuf:"varint,23,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                // By the sender's own clock.
 	Clock            *ClockWord             `protobuf:"bytes,50,opt,name=clock,proto3" json:"clock,omitempty"`                                 // With a ping or a pong. A node of level 1 sends none, and ignores it.
 	Busy             bool                   `protobuf:"varint,24,opt,name=busy,proto3" json:"busy,omitempty"`                                  // One of the sender's shards is in a long pass, so its groups may be slow to answer.
@@ -267,6 +268,13 @@ func (x *Envelope) GetWriteUs() uint32 {
 func (x *Envelope) GetStrained() bool {
 	if x != nil {
 		return x.Strained
+	}
+	return false
+}
+
+func (x *Envelope) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -2012,7 +2020,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xf2\a\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x8d\b\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -2033,7 +2041,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04load\x18\r \x01(\rR\x04load\x12\x18\n" +
 	"\aleaving\x18\x14 \x01(\bR\aleaving\x12\x19\n" +
 	"\bwrite_us\x18\x15 \x01(\rR\awriteUs\x12\x1a\n" +
-	"\bstrained\x18\x16 \x01(\bR\bstrained\x12\x17\n" +
+	"\bstrained\x18\x16 \x01(\bR\bstrained\x12\x19\n" +
+	"\astalled\x18\xc8\x01 \x01(\bR\astalled\x12\x17\n" +
 	"\awall_ms\x18\x17 \x01(\x03R\x06wallMs\x122\n" +
 	"\x05clock\x182 \x01(\v2\x1c.intentledger.wire.ClockWordR\x05clock\x12\x12\n" +
 	"\x04busy\x18\x18 \x01(\bR\x04busy\x12!\n" +

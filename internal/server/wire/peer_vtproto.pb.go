@@ -42,6 +42,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Leaving = m.Leaving
 	r.WriteUs = m.WriteUs
 	r.Strained = m.Strained
+	r.Stalled = m.Stalled
 	r.WallMs = m.WallMs
 	r.Clock = m.Clock.CloneVT()
 	r.Busy = m.Busy
@@ -818,6 +819,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.Link != that.Link {
+		return false
+	}
+	if this.Stalled != that.Stalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1837,6 +1841,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Link != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Link))
@@ -3850,6 +3866,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Link != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Link))
 	}
+	if m.Stalled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5238,6 +5257,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9776,6 +9815,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,7 +10,7 @@ import (
 )
 
 // The field numbers of the kinds of Op for which a Scratch has room.
-const fieldBegin, fieldDecide, fieldFinish, fieldClaim, fieldCommit = 2, 4, 5, 7, 8
+const fieldBegin, fieldDecide, fieldFinish, fieldClaim, fieldCommit, fieldMark = 2, 4, 5, 7, 8, 19
 
 // Those of a claim's intent and decisions, and of an intent's span.
 const fieldIntent, fieldDecisions, fieldSpan = 3, 8, 3
@@ -44,6 +44,9 @@ type Scratch struct {
 
 	commitKind v1.Op_Commit
 	commit     v1.CommitRequest
+
+	markKind v1.Op_Mark
+	mark     v1.MarkRequest
 }
 
 var scratches = sync.Pool{New: func() any { return new(Scratch) }}
@@ -133,13 +136,17 @@ func (s *Scratch) layOut(kind protowire.Number) {
 		s.attempt = v1.Attempt{}
 		s.commit = v1.CommitRequest{Attempt: &s.attempt}
 		s.op.Request, s.commitKind.Commit = &s.commitKind, &s.commit
+	case fieldMark:
+		s.attempt = v1.Attempt{}
+		s.mark = v1.MarkRequest{Attempt: &s.attempt}
+		s.op.Request, s.markKind.Mark = &s.markKind, &s.mark
 	}
 }
 
 // FitsScratch reports whether an operation is of a kind for which a Scratch has room.
 func FitsScratch(op *v1.Op) bool {
 	switch op.Request.(type) {
-	case *v1.Op_Begin, *v1.Op_Decide, *v1.Op_Finish, *v1.Op_Claim, *v1.Op_Commit:
+	case *v1.Op_Begin, *v1.Op_Decide, *v1.Op_Finish, *v1.Op_Claim, *v1.Op_Commit, *v1.Op_Mark:
 		return true
 	}
 	return false
@@ -152,7 +159,7 @@ func WillFitScratch(data []byte) (fits bool) {
 		kind, _, data = nextField(data)
 		switch kind {
 		case 0:
-		case fieldBegin, fieldDecide, fieldFinish, fieldClaim, fieldCommit:
+		case fieldBegin, fieldDecide, fieldFinish, fieldClaim, fieldCommit, fieldMark:
 			fits = true
 		default:
 			fits = false

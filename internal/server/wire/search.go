@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -13,7 +14,7 @@ func AddSpending(totals []*v1.Spending, more *v1.Spending) []*v1.Spending {
 		return cmp.Or(cmp.Compare(t.Provider, of[0]), cmp.Compare(t.Currency, of[1]))
 	})
 	if !there {
-		totals = slices.Insert(totals, i, &v1.Spending{Provider: more.Provider, Currency: more.Currency})
+		totals = slices.Insert(totals, i, &v1.Spending{Provider: strings.Clone(more.Provider), Currency: strings.Clone(more.Currency)})
 	}
 	t := totals[i]
 	t.Paid, t.Held, t.Refunded = t.Paid+more.Paid, t.Held+more.Held, t.Refunded+more.Refunded

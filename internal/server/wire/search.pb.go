@@ -32,6 +32,8 @@ type SurveyQuery struct {
 	Cursor   *FeedCursor             `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// For one partition, in place of the cursor:
 	Place         *FeedPlace `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"`
+	Archive       string     `protobuf:"bytes,215,opt,name=archive,proto3" json:"archive,omitempty"`    // As in FeedQuery.
+	Sounding      bool       `protobuf:"varint,216,opt,name=sounding,proto3" json:"sounding,omitempty"` // As in the cursor. The answer has only a place.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,11 +96,26 @@ func (x *SurveyQuery) GetPlace() *FeedPlace {
 	return nil
 }
 
+func (x *SurveyQuery) GetArchive() string {
+	if x != nil {
+		return x.Archive
+	}
+	return ""
+}
+
+func (x *SurveyQuery) GetSounding() bool {
+	if x != nil {
+		return x.Sounding
+	}
+	return false
+}
+
 type SurveyPage struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Claims  []*v1.Claim            `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
-	Totals  []*v1.Spending         `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty"`
-	Entries []byte                 `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"` // An encoded FeedBatch.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Claims      []*v1.Claim            `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	Totals      []*v1.Spending         `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty"`
+	Entries     []byte                 `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"` // An encoded FeedBatch.
+	ErasedTasks uint64                 `protobuf:"varint,190,opt,name=erased_tasks,json=erasedTasks,proto3" json:"erased_tasks,omitempty"`
 	// From a partition:
 	Place *FeedPlace `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"` // Absent if the one that it was given is of no use.
 	// From the node:
@@ -159,6 +176,13 @@ func (x *SurveyPage) GetEntries() []byte {
 	return nil
 }
 
+func (x *SurveyPage) GetErasedTasks() uint64 {
+	if x != nil {
+		return x.ErasedTasks
+	}
+	return 0
+}
+
 func (x *SurveyPage) GetPlace() *FeedPlace {
 	if x != nil {
 		return x.Place
@@ -184,17 +208,20 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/search.proto\x1a\x0fwire/feed.proto\"\xce\x01\n" +
+	"\x11wire/search.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/search.proto\x1a\x0fwire/feed.proto\"\x86\x02\n" +
 	"\vSurveyQuery\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12@\n" +
 	"\bspending\x18\x02 \x01(\v2$.intentledger.v1.ListSpendingRequestR\bspending\x125\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x1d.intentledger.wire.FeedCursorR\x06cursor\x122\n" +
-	"\x05place\x18\x04 \x01(\v2\x1c.intentledger.wire.FeedPlaceR\x05place\"\x92\x02\n" +
+	"\x05place\x18\x04 \x01(\v2\x1c.intentledger.wire.FeedPlaceR\x05place\x12\x19\n" +
+	"\aarchive\x18\xd7\x01 \x01(\tR\aarchive\x12\x1b\n" +
+	"\bsounding\x18\xd8\x01 \x01(\bR\bsounding\"\xb6\x02\n" +
 	"\n" +
 	"SurveyPage\x12.\n" +
 	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x121\n" +
 	"\x06totals\x18\x02 \x03(\v2\x19.intentledger.v1.SpendingR\x06totals\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\fR\aentries\x122\n" +
+	"\aentries\x18\x03 \x01(\fR\aentries\x12\"\n" +
+	"\ferased_tasks\x18\xbe\x01 \x01(\x04R\verasedTasks\x122\n" +
 	"\x05place\x18\x04 \x01(\v2\x1c.intentledger.wire.FeedPlaceR\x05place\x125\n" +
 	"\x06cursor\x18\x05 \x01(\v2\x1d.intentledger.wire.FeedCursorR\x06cursor\x12\x1c\n" +
 	"\tunreached\x18\x06 \x03(\rR\tunreachedB#Z!intentledger/internal/server/wireb\x06proto3"

@@ -29,6 +29,8 @@ func (m *SurveyQuery) CloneVT() *SurveyQuery {
 	r.Text = m.Text
 	r.Cursor = m.Cursor.CloneVT()
 	r.Place = m.Place.CloneVT()
+	r.Archive = m.Archive
+	r.Sounding = m.Sounding
 	if rhs := m.Spending; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *v1.ListSpendingRequest
@@ -54,6 +56,7 @@ func (m *SurveyPage) CloneVT() *SurveyPage {
 		return (*SurveyPage)(nil)
 	}
 	r := new(SurveyPage)
+	r.ErasedTasks = m.ErasedTasks
 	r.Place = m.Place.CloneVT()
 	r.Cursor = m.Cursor.CloneVT()
 	if rhs := m.Claims; rhs != nil {
@@ -121,6 +124,12 @@ func (this *SurveyQuery) EqualVT(that *SurveyQuery) bool {
 		return false
 	}
 	if !this.Place.EqualVT(that.Place) {
+		return false
+	}
+	if this.Archive != that.Archive {
+		return false
+	}
+	if this.Sounding != that.Sounding {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -199,6 +208,9 @@ func (this *SurveyPage) EqualVT(that *SurveyPage) bool {
 			return false
 		}
 	}
+	if this.ErasedTasks != that.ErasedTasks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -238,6 +250,27 @@ func (m *SurveyQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sounding {
+		i--
+		if m.Sounding {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.Archive) > 0 {
+		i -= len(m.Archive)
+		copy(dAtA[i:], m.Archive)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Archive)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Place != nil {
 		size, err := m.Place.MarshalToSizedBufferVT(dAtA[:i])
@@ -320,6 +353,13 @@ func (m *SurveyPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErasedTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedTasks))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Unreached) > 0 {
 		var pksize2 int
@@ -447,6 +487,13 @@ func (m *SurveyQuery) SizeVT() (n int) {
 		l = m.Place.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Archive)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Sounding {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -499,6 +546,9 @@ func (m *SurveyPage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ErasedTasks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedTasks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -681,6 +731,58 @@ func (m *SurveyQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 215:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Archive = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 216:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sounding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sounding = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -998,6 +1100,25 @@ func (m *SurveyPage) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedTasks", wireType)
+			}
+			m.ErasedTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1201,6 +1322,62 @@ func (m *SurveyQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 215:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Archive", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Archive = stringValue
+			iNdEx = postIndex
+		case 216:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sounding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sounding = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1514,6 +1691,25 @@ func (m *SurveyPage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedTasks", wireType)
+			}
+			m.ErasedTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -30,11 +30,12 @@ type Credentials struct {
 
 // A Client calls one node.
 type Client struct {
-	Admin  ledgerv1connect.AdminClient
-	Backup ledgerv1connect.BackupClient
-	Ledger ledgerv1connect.LedgerClient
-	Review ledgerv1connect.ReviewClient
-	Stream ledgerv1connect.StreamClient
+	Admin   ledgerv1connect.AdminClient
+	Backup  ledgerv1connect.BackupClient
+	Ledger  ledgerv1connect.LedgerClient
+	Review  ledgerv1connect.ReviewClient
+	Standby ledgerv1connect.StandbyClient
+	Stream  ledgerv1connect.StreamClient
 
 	addr, key string
 	url       string
@@ -120,16 +121,17 @@ func (c *Client) At(addr string) (*Client, error) {
 		connecthttp.NewTransport(&http.Client{Transport: bulk.Transport{RoundTripper: c.http}}, url, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)),
 		bearer(c.key))
 	return &Client{
-		Admin:  ledgerv1connect.NewAdminClient(client),
-		Backup: ledgerv1connect.NewBackupClient(client),
-		Ledger: ledgerv1connect.NewLedgerClient(client),
-		Review: ledgerv1connect.NewReviewClient(client),
-		Stream: ledgerv1connect.NewStreamClient(client),
-		addr:   addr,
-		url:    url,
-		key:    c.key,
-		secure: c.secure,
-		http:   c.http,
+		Admin:   ledgerv1connect.NewAdminClient(client),
+		Backup:  ledgerv1connect.NewBackupClient(client),
+		Ledger:  ledgerv1connect.NewLedgerClient(client),
+		Review:  ledgerv1connect.NewReviewClient(client),
+		Standby: ledgerv1connect.NewStandbyClient(client),
+		Stream:  ledgerv1connect.NewStreamClient(client),
+		addr:    addr,
+		url:     url,
+		key:     c.key,
+		secure:  c.secure,
+		http:    c.http,
 	}, nil
 }
 

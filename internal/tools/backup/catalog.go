@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -10,15 +12,17 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/directory"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/tools/apiclient"
 )
 
 // A catalogCopy is the newest catalog that a copier knows, and when it asked for that.
 type catalogCopy struct {
-	content *v1.Catalog
-	version uint64
-	level   uint32
-	time    time.Time
+	content   *v1.Catalog
+	version   uint64
+	level     uint32
+	time      time.Time
+	departure *v1.Departure
 }
 
 // readCatalog always reads all of it, since disks that were put back can give a version to other contents.
@@ -38,6 +42,12 @@ func (c *copier) readCatalog(ctx context.Context) error {
 }
 
 func (c *copier) noteCatalog(response *v1.ReadCatalogResponse, asked time.Time) error {
+	if d := response.Departure; d.GetState() == standby.Moved && !c.forStandby {
+		return fmt.Errorf("%s. Back that cluster up, to a new folder", standby.WhereTo(d.To))
+	}
+	if standby.Follows(response.Origin) {
+		return errors.New("that cluster is a standby; copy from the one that serves")
+	}
 	if response.Version < c.catalog.version {
 		return connect.NewError(connect.CodeDataLoss, "the directory is older than the backup's copy")
 	}
@@ -52,7 +62,7 @@ func (c *copier) noteCatalog(response *v1.ReadCatalogResponse, asked time.Time) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.catalog = catalogCopy{content: response.Catalog, version: response.Version, level: response.Level, time: stamp(asked)}
+	c.catalog = catalogCopy{content: response.Catalog, version: response.Version, level: response.Level, time: stamp(asked), departure: response.Departure}
 	return nil
 }
 

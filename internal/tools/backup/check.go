@@ -29,6 +29,14 @@ func (f *Folder) check(ctx context.Context, partitions []Partition, progress *Pr
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxCheckers))
 	for _, p := range partitions {
 		group.Go(func() error {
+			for _, file := range f.Manifest().Files {
+				if !p.holds(uint64(file.First)) {
+					continue
+				}
+				if _, err := f.readContents(file); err != nil {
+					return err
+				}
+			}
 			var histories historyCheck
 			return f.each(p.Range, func(c change) error {
 				progress.count(c)
@@ -68,6 +76,16 @@ func (h *historyCheck) add(c facts.Change) (err error) {
 // each visits the whole histories of the tasks in a range.
 func (f *Folder) each(tasks Range, visit func(change) error) error {
 	r, err := f.read(tasks)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	return r.each(visit)
+}
+
+// eachIn visits what some files hold of a range.
+func (f *Folder) eachIn(files []File, tasks Range, visit func(change) error) error {
+	r, err := f.readFiles(files, tasks)
 	if err != nil {
 		return err
 	}

@@ -42,10 +42,11 @@ type Options struct {
 // when that one fails.
 type cluster struct {
 	Options
-	id       string
-	patience time.Duration
-	pages    pageLine
-	endless  bool // No request is ever given up.
+	id         string
+	patience   time.Duration
+	pages      pageLine
+	endless    bool // No request is ever given up.
+	forStandby bool
 
 	mu      sync.Mutex
 	nodes   []*node // The first is the given one.
@@ -180,7 +181,7 @@ func callInLine[Response any](ctx context.Context, c *cluster, line pageLine, gr
 		case ctx.Err() != nil:
 			return response, ctx.Err()
 		case silent || connect.CodeOf(err) == connect.CodeDeadlineExceeded:
-			patience = min(2*patience, mostPatience)
+			err, patience = fmt.Errorf("the node was silent for %s", patience), min(2*patience, mostPatience)
 		case refused(err):
 			return response, err
 		}

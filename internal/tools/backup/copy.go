@@ -58,7 +58,7 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 	}
 	cl.endless = follow
 	c := &copier{cluster: cl, folder: f, partitions: slices.Clone(f.Manifest().Partitions)}
-	c.scans = semaphore.NewWeighted(int64(min(scansPerNode*len(catalog.Routes.Members), maxScans)))
+	c.scans = scansFor(catalog.Routes)
 	if c.catalog.content, err = f.readCatalog(); err != nil {
 		return err
 	}
@@ -79,12 +79,16 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 	return f.mergeDue(ctx)
 }
 
-// claim gives an empty folder to a cluster, and refuses any other than the folder's own.
-func (f *Folder) claim(routes *v1.GetRoutesResponse, level uint32) error {
-	var partitions []Partition
+func partitionsOf(routes *v1.GetRoutesResponse) (partitions []Partition) {
 	for i, tasks := range rangesOf(routes.Routes) {
 		partitions = append(partitions, Partition{ID: routes.Routes[i].Partition, Range: tasks})
 	}
+	return partitions
+}
+
+// claim gives an empty folder to a cluster, and refuses any other than the folder's own.
+func (f *Folder) claim(routes *v1.GetRoutesResponse, level uint32) error {
+	partitions := partitionsOf(routes)
 	switch m := f.Manifest(); {
 	case m.Cluster == "":
 		return f.update(func(m *Manifest) {
@@ -99,8 +103,8 @@ func (f *Folder) claim(routes *v1.GetRoutesResponse, level uint32) error {
 	return nil
 }
 
-// errFinished ends the goroutines of a backup that does not follow.
-var errFinished = errors.New("the backup is finished")
+// errFinished ends the goroutines of a backup that does not follow, and of a relay.
+var errFinished = errors.New("the copying is finished")
 
 func (c *copier) run(ctx context.Context, follow bool) error {
 	group, ctx := errgroup.WithContext(ctx)

@@ -19,7 +19,7 @@ import (
 // Fields describe an effect to import. They are a file's columns, and the command's flags.
 var Fields = []string{
 	"task", "step", "kind", "subject", "from", "to", "provider", "token", "request", "receipt", "budget", "amount",
-	"needs", "on-loss", "amends", "replaces", "pending", "note", "purpose", "currency", "of", "id", "accounts", "exclusive", "made-at",
+	"needs", "on-loss", "amends", "replaces", "pending", "note", "purpose", "currency", "of", "id", "step-key", "accounts", "exclusive", "made-at",
 }
 
 // NeededFields are those that every effect has.
@@ -142,7 +142,7 @@ func CheckUnrounded(field, text string) error {
 func idsOf(effect *v1.ImportRequest) iter.Seq2[string, string] {
 	ids := [][2]string{
 		{"task", effect.Task}, {"step", effect.Step}, {"kind", effect.Intent.Kind}, {"subject", effect.Intent.Subject},
-		{"budget", effect.Budget}, {"request", string(effect.Request)}, {"receipt", string(effect.Receipt)}, {"id", effect.Terms.GetKey()},
+		{"budget", effect.Budget}, {"request", string(effect.Request)}, {"receipt", string(effect.Receipt)}, {"id", effect.Terms.GetKey()}, {"step-key", effect.Terms.GetStepKey()},
 	}
 	for _, need := range effect.Needs {
 		ids = append(ids, [2]string{"needs", need.Intent.GetSubject()})
@@ -186,20 +186,34 @@ func IsFollowUp(terms *v1.Terms) bool {
 	return terms.GetPurpose() >= v1.Purpose_PURPOSE_CAPTURE && terms.GetPurpose() <= v1.Purpose_PURPOSE_REFUND
 }
 
+// ParseKey reads the key that a step gave a follow-up. It is nil if that is not known.
+func ParseKey(text string, purpose v1.Purpose) *string {
+	switch {
+	case text == "":
+		return nil
+	case strings.EqualFold(text, "none") && (purpose == v1.Purpose_PURPOSE_CAPTURE || purpose == v1.Purpose_PURPOSE_RELEASE):
+		return new("")
+	}
+	return &text
+}
+
 // parseTerms returns nil if the values state nothing about money.
 func parseTerms(values map[string]string) (*v1.Terms, error) {
 	terms := &v1.Terms{Purpose: ParsePurpose(values["purpose"]), Currency: values["currency"], Of: values["of"], Key: values["id"]}
+	terms.StepKey = ParseKey(values["step-key"], terms.Purpose)
 	switch known := terms.Purpose != v1.Purpose_PURPOSE_UNSPECIFIED && terms.Purpose != v1.Purpose_PURPOSE_CANCEL; {
 	case values["purpose"] != "" && !known:
 		return nil, fmt.Errorf("purpose: %q is none of book, charge, hold, capture, release, add and refund", values["purpose"])
 	case terms.SizeVT() == 0:
 		return nil, nil
-	case !IsFollowUp(terms) && terms.Of+terms.Key != "":
-		return nil, errors.New("purpose: of and id go only with capture, release, add and refund")
+	case !IsFollowUp(terms) && terms.Of+terms.Key+values["step-key"] != "":
+		return nil, errors.New("purpose: of, id and step-key go only with capture, release, add and refund")
 	case !IsFollowUp(terms):
 		return terms, nil
 	case terms.Of == "" || terms.Key == "":
 		return nil, fmt.Errorf("purpose: a %s needs of, its sale's token, and id, the provider's name for it", values["purpose"])
+	case values["step"] != "" && terms.StepKey == nil:
+		return nil, errors.New(`step-key: the step would make this call again; give the key that it gave, or "none"`)
 	case values["amount"] == "" && terms.Purpose != v1.Purpose_PURPOSE_RELEASE:
 		return nil, fmt.Errorf("amount: a %s needs its own amount", values["purpose"])
 	}

@@ -1,13 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"time"
+
+	"intentledger/internal/server/ledger"
 )
 
-// A tombstone only hides its task's older changes from a reader. To remove them takes a rewrite of the
-// whole folder, so a backup that follows does it the more seldom the larger the folder is.
+// A tombstone only hides its task's older changes from a reader. To remove them takes a look at
+// every file, so a backup that follows does it the more seldom the larger the folder is.
 const (
 	eraseBytesPerS                     = 2 << 20
 	minEraseInterval, maxEraseInterval = 10 * time.Second, 12 * time.Hour
@@ -17,27 +22,29 @@ func eraseInterval(m Manifest) time.Duration {
 	return min(max(time.Duration(m.Size()/eraseBytesPerS)*time.Second, minEraseInterval), maxEraseInterval)
 }
 
-// erase rewrites the folder if any file holds changes to a task that has a tombstone. It must not run
+// erase rewrites the files that hold changes to a task that has a tombstone. It must not run
 // beside mergeDue. If it is interrupted, the next backup removes the files that it had written.
 func (f *Folder) erase(ctx context.Context) error {
-	m := f.Manifest()
-	if !mayHide(m.Files) {
+	files := f.Manifest().Files
+	hiding := slices.DeleteFunc(slices.Clone(files), func(file File) bool { return file.HidesNothing })
+	if len(hiding) == 0 {
 		return nil
 	}
-	if owed, err := f.holdsErased(ctx, m); err != nil {
+	owed, err := f.hiddenBy(ctx, hiding, files)
+	if err != nil {
 		return err
-	} else if !owed {
-		return f.replace(m.Files, markErased(slices.Clone(m.Files)))
 	}
-	var rewritten []File
-	for _, p := range m.Partitions {
-		file, err := f.rewrite(ctx, m.Files, p.Range)
-		if err != nil {
-			return err
+	var erased []File
+	for i, file := range files {
+		kept := []File{file}
+		if owed[i] {
+			if kept, err = f.rewriteWithout(ctx, file, hiding); err != nil {
+				return err
+			}
 		}
-		rewritten = append(rewritten, file...)
+		erased = append(erased, kept...)
 	}
-	return f.replace(m.Files, markErased(rewritten))
+	return f.replace(files, markErased(erased))
 }
 
 func mayHide(files []File) bool {
@@ -51,22 +58,49 @@ func markErased(files []File) []File {
 	return files
 }
 
-func (f *Folder) holdsErased(ctx context.Context, m Manifest) (bool, error) {
-	for _, p := range m.Partitions {
-		r, err := f.readFiles(m.Files, p.Range)
-		if err != nil {
-			return false, err
+// hiddenBy says for each file whether it holds payloads of a task with a tombstone in one of the hiding files.
+func (f *Folder) hiddenBy(ctx context.Context, hiding, files []File) (owed []bool, err error) {
+	const hashesAtOnce = 4 << 20
+	var tombstones []uint64
+	owed = make([]bool, len(files))
+	lookUp := func() (err error) {
+		for i := 0; i < len(files) && len(tombstones) > 0 && err == nil && ctx.Err() == nil; i++ {
+			if !owed[i] {
+				owed[i], err = f.holdsAny(files[i], tombstones)
+			}
 		}
-		err = r.each(func(change) error { return ctx.Err() })
-		r.close()
-		if err != nil {
-			return false, err
+		tombstones = tombstones[:0]
+		return cmp.Or(err, ctx.Err())
+	}
+	err = f.eachIn(hiding, allTasks, func(c change) error {
+		if ledger.IsTombstone(c.Facts) {
+			tombstones = append(tombstones, c.hash)
 		}
-		if r.sawErased {
+		if len(tombstones) == hashesAtOnce {
+			return lookUp()
+		}
+		return ctx.Err()
+	})
+	return owed, cmp.Or(err, lookUp())
+}
+
+// rewriteWithout leaves out the payloads of the tasks with a tombstone in one of the hiding files.
+func (f *Folder) rewriteWithout(ctx context.Context, file File, hiding []File) ([]File, error) {
+	others, err := f.readFiles(hiding, file.Range)
+	if err != nil {
+		return nil, err
+	}
+	defer others.close()
+	other, readErr := others.next()
+	return f.rewrite(ctx, []File{file}, func(c change) (bool, error) {
+		for readErr == nil && keyOf(other.Change) != keyOf(c.Change) && compareChanges(other, c) < 0 {
+			other, readErr = others.next()
+		}
+		if errors.Is(readErr, io.EOF) {
 			return true, nil
 		}
-	}
-	return false, nil
+		return ledger.IsTombstone(c.Facts) || keyOf(other.Change) != keyOf(c.Change) || !ledger.IsTombstone(other.Facts), readErr
+	})
 }
 
 // tidy merges files until ctx ends. In a backup that follows, it also erases.

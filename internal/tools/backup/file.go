@@ -30,6 +30,9 @@ const (
 	// pieceBytes is the size up to which a task's consecutive changes are joined into one.
 	pieceBytes = 64 << 10
 
+	// A node's log may be on the same disk, and its syncs would wait behind a whole file.
+	blocksPerSync = 16
+
 	countBytes      = 8
 	blockEntryBytes = 24
 )
@@ -43,18 +46,23 @@ func encodeIndex(blocks []blockEntry) []byte {
 
 // A fileWriter writes one file of facts.
 type fileWriter struct {
-	file    *os.File
-	listed  File
-	signer  *signer
-	digests blockDigests
-	index   []blockEntry
-	block   facts.Entry
-	data    []byte // The facts of the block's changes.
+	file     *os.File
+	listed   File
+	signer   *signer
+	digests  blockDigests
+	contents *contentsWriter
+	index    []blockEntry
+	block    facts.Entry
+	data     []byte // The facts of the block's changes.
 }
 
 // add copies a change, which must not sort before the last.
 func (w *fileWriter) add(c facts.Change) error {
-	w.listed.HidesNothing = w.listed.HidesNothing && !ledger.IsTombstone(c.Facts)
+	if ledger.IsTombstone(c.Facts) {
+		w.listed.HidesNothing = false
+	} else {
+		w.contents.add(hashOf(c.Task))
+	}
 	start := len(w.data)
 	w.data = append(w.data, c.Facts...)
 	if last := w.joinable(c); last != nil {
@@ -97,6 +105,9 @@ func (w *fileWriter) writeBlock() error {
 func (w *fileWriter) write(data []byte) error {
 	w.listed.Size += int64(len(data))
 	_, err := w.file.Write(data)
+	if err == nil && len(w.index)%blocksPerSync == 0 {
+		return w.file.Sync()
+	}
 	return err
 }
 
@@ -111,7 +122,9 @@ func (w *fileWriter) finish() ([]File, error) {
 	index := encodeIndex(w.index)
 	tail := slices.Concat(w.digests, index)
 	w.listed.Checksum, w.listed.Digest = number(xxhash.Sum64(index)), w.signer.digest(tail)
-	if err := w.write(tail); err != nil {
+	var list []byte
+	list, w.listed.Contents = w.contents.finish(w.listed.Size)
+	if err := w.write(append(list, tail...)); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {

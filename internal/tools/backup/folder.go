@@ -28,6 +28,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/dirlock"
 	"intentledger/internal/common/durable"
+	"intentledger/internal/server/wire"
 )
 
 // ErrDamaged means that a file of a backup is missing, or is not what was written.
@@ -229,7 +230,11 @@ func (f *Folder) newFile(tasks Range) (*fileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &fileWriter{file: file, signer: f.signer, listed: File{Name: name, Range: tasks, HidesNothing: true}}, nil
+	w := &fileWriter{file: file, signer: f.signer, listed: File{Name: name, Range: tasks, HidesNothing: true}}
+	if f.Manifest().Level >= wire.MoneyLevel {
+		w.contents = &contentsWriter{}
+	}
+	return w, nil
 }
 
 // writeSorted sorts changes, and writes them to a new file if there are any.

@@ -7,10 +7,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
 )
@@ -31,7 +33,7 @@ func newFolder(t *testing.T) *Folder {
 	must(t, err)
 	must(t, f.update(func(m *Manifest) {
 		halves := []Partition{{ID: 1, Range: Range{0, math.MaxInt64}}, {ID: 2, Range: Range{math.MaxInt64 + 1, math.MaxUint64}}}
-		*m = Manifest{Format: format, Cluster: "c", Time: stamp(time.Now()), Catalog: catalog, Partitions: halves}
+		*m = Manifest{Format: format, Cluster: "c", Level: release.Level, Time: stamp(time.Now()), Catalog: catalog, Partitions: halves}
 	}))
 	return f
 }
@@ -68,6 +70,7 @@ func TestFilesGiveEachHistoryWholeHoweverTheyOverlapAndAreMerged(t *testing.T) {
 	f, rng := newFolder(t), rand.New(rand.NewPCG(1, 2))
 	want := map[ledger.Key]string{}
 	for round := range 150 {
+		must(t, f.update(func(m *Manifest) { m.Level = min(release.Level-1+uint32(round/50), release.Level) })) // The first files list no tasks.
 		var changes []facts.Change
 		for range 20 {
 			// Two namespaces share each name, and so each hash.
@@ -91,6 +94,16 @@ func TestFilesGiveEachHistoryWholeHoweverTheyOverlapAndAreMerged(t *testing.T) {
 		}
 		if round%25 == 7 {
 			must(t, f.erase(t.Context()))
+			for _, file := range f.Manifest().Files {
+				r, err := openFile(f.path(file.Name), file, allTasks)
+				must(t, err)
+				for c, err := r.next(); err == nil; c, err = r.next() {
+					if want[keyOf(c.Change)] == tombstone && string(c.Facts) != tombstone {
+						t.Fatalf("after round %d, %s holds payloads of %q", round, file.Name, c.Task)
+					}
+				}
+				must(t, r.file.Close())
+			}
 		}
 		if round%10 == 9 && !maps.Equal(histories(t, f), want) {
 			t.Fatalf("after round %d the histories differ", round)
@@ -101,6 +114,20 @@ func TestFilesGiveEachHistoryWholeHoweverTheyOverlapAndAreMerged(t *testing.T) {
 	must(t, err)
 	if len(entries) > 3*mergeAtLeast {
 		t.Fatalf("150 files were merged into %d", len(entries))
+	}
+}
+
+func TestAnErasureRewritesOnlyTheFilesThatHoldTheTask(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t)
+	old, _ := begun("old", "hotel")
+	young, _ := begun("young", "hotel")
+	addFile(t, f, old)
+	addFile(t, f, young)
+	addFile(t, f, facts.Change{Namespace: old.Namespace, Task: old.Task, Facts: []byte("\xffgone")})
+	want := markErased(slices.Clone(f.Manifest().Files[1:]))
+	if must(t, f.erase(t.Context())); !slices.Equal(f.Manifest().Files, want) {
+		t.Errorf("the files are %v, not %v", f.Manifest().Files, want)
 	}
 }
 

@@ -74,7 +74,7 @@ func recordFollowUp(ctx context.Context, client *apiclient.Client, row *v1.Impor
 	if err != nil {
 		return nil, err
 	}
-	terms := &v1.Terms{Purpose: row.Terms.Purpose, Key: row.Terms.Key, Currency: row.Terms.Currency}
+	terms := &v1.Terms{Purpose: row.Terms.Purpose, Key: row.Terms.Key, StepKey: row.Terms.StepKey, Currency: row.Terms.Currency}
 	report := &v1.ReportRequest{Task: row.Task, Token: row.Terms.Of, Outcome: v1.Report_REPORT_CONFIRMED, Receipt: row.Receipt, Terms: terms}
 	if !row.AmountUnknown {
 		report.Amount = &row.Amount

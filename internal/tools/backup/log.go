@@ -31,7 +31,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		}
 		page, err := callInLine(ctx, c, line, p.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadLogResponse, error) {
 			asked = time.Now()
-			return client.Backup.ReadLog(ctx, &v1.ReadLogRequest{Cluster: c.id, Partition: p.ID, After: after})
+			return client.Backup.ReadLog(ctx, &v1.ReadLogRequest{Cluster: c.id, Partition: p.ID, After: after, ForStandby: c.forStandby})
 		})
 		if err != nil {
 			return err
@@ -53,7 +53,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		}
 		p.moveTo(page.Last, page.Stamp)
 		if page.Current {
-			p.Time = stamp(asked)
+			p.Time, p.floors, p.sealedFor = stamp(asked), page.Floors, page.SealedFor
 		}
 		if err := take(changes); err != nil || page.Current {
 			return err

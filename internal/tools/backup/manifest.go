@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
 )
 
@@ -51,6 +52,9 @@ type Partition struct {
 
 	// leader is the stamp of the leader that gave that entry. It is nil in a manifest that was read from a file.
 	leader *uint64
+	// These are for a standby. See v1.ReadLogResponse.
+	floors    []*v1.RangeFloor
+	sealedFor uint64
 }
 
 // File is one of a backup's files.
@@ -61,7 +65,8 @@ type File struct {
 	Digest   digest `json:"digest,omitzero"` // In a signed backup. See digests.go.
 	Range           // It holds no other tasks.
 	// HidesNothing says that it has no tombstone of a task whose payloads another file may hold.
-	HidesNothing bool `json:"hides_nothing,omitzero"`
+	HidesNothing bool     `json:"hides_nothing,omitzero"`
+	Contents     Contents `json:"contents,omitzero"`
 }
 
 // A number is a hash. It is written in hexadecimal, since many readers of JSON round large numbers.
@@ -100,7 +105,7 @@ func (m *Manifest) fitFormat() {
 	}
 	m.Format, m.Checked = firstFormat, nil
 	for i := range m.Files {
-		m.Files[i].HidesNothing = false
+		m.Files[i].HidesNothing, m.Files[i].Contents = false, Contents{}
 	}
 }
 

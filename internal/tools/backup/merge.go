@@ -16,6 +16,9 @@ const (
 	smallFileBytes = 128 << 10
 )
 
+// mostMergedBytes keeps tasks of different ages apart, so that erasing the oldest rewrites little of a folder.
+func mostMergedBytes(folderBytes int64) int64 { return min(max(folderBytes/64, 256<<20), 4<<30) }
+
 type fileClass struct {
 	Range
 	size int
@@ -28,8 +31,11 @@ func classOf(file File) fileClass {
 // dueForMerge returns the smallest files that should be merged, or none.
 func dueForMerge(files []File) []File {
 	classes := map[fileClass][]File{}
+	most := mostMergedBytes(sizeOf(files))
 	for _, file := range files {
-		classes[classOf(file)] = append(classes[classOf(file)], file)
+		if file.Size*mergeAtLeast <= most {
+			classes[classOf(file)] = append(classes[classOf(file)], file)
+		}
 	}
 	var due []File
 	for _, class := range classes {
@@ -37,7 +43,10 @@ func dueForMerge(files []File) []File {
 			due = class
 		}
 	}
-	return due[:min(len(due), mergeAtMost)]
+	for due = due[:min(len(due), mergeAtMost)]; sizeOf(due) > most; {
+		due = due[:len(due)-1]
+	}
+	return due
 }
 
 // mergeDue merges files until none are due. Only one call may run at a time.
@@ -54,7 +63,7 @@ func (f *Folder) mergeDue(ctx context.Context) error {
 }
 
 func (f *Folder) merge(ctx context.Context, files []File) error {
-	merged, err := f.rewrite(ctx, files, files[0].Range)
+	merged, err := f.rewrite(ctx, files, func(change) (bool, error) { return true, nil })
 	if err != nil {
 		return err
 	}
@@ -64,19 +73,20 @@ func (f *Folder) merge(ctx context.Context, files []File) error {
 	return f.replace(files, merged)
 }
 
-// rewrite puts what some files hold of a range of tasks into one new file, if they hold anything.
-func (f *Folder) rewrite(ctx context.Context, files []File, tasks Range) ([]File, error) {
-	r, err := f.readFiles(files, tasks)
-	if err != nil {
-		return nil, err
-	}
-	defer r.close()
-	w, err := f.newFile(tasks)
+// rewrite puts the changes to keep from some files of one range into one new file, if there are any.
+func (f *Folder) rewrite(ctx context.Context, files []File, keeps func(change) (bool, error)) ([]File, error) {
+	w, err := f.newFile(files[0].Range)
 	if err != nil {
 		return nil, err
 	}
 	defer w.discard()
-	if err := r.each(func(c change) error { return cmp.Or(ctx.Err(), w.add(c.Change)) }); err != nil {
+	err = f.eachIn(files, files[0].Range, func(c change) error {
+		if keep, err := keeps(c); err != nil || !keep {
+			return err
+		}
+		return cmp.Or(ctx.Err(), w.add(c.Change))
+	})
+	if err != nil {
 		return nil, err
 	}
 	return w.finish()

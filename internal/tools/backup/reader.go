@@ -20,8 +20,6 @@ type reader struct {
 	task      ledger.Key // Of the last change returned.
 	end       uint64
 	tombstone bool
-	// sawErased says that it has passed over changes to a task with a tombstone.
-	sawErased bool
 }
 
 // A head is a file's next change.
@@ -100,7 +98,6 @@ func (r *reader) next() (change, error) {
 		}
 		switch {
 		case r.tombstone:
-			r.sawErased = r.sawErased || !ledger.IsTombstone(c.Facts)
 			continue
 		case ledger.IsTombstone(c.Facts):
 			r.tombstone, c.Offset = true, 0

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
@@ -14,17 +13,13 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
-	"intentledger/internal/server/facts"
 	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
 const (
-	// restoreBytes of histories make one entry of a partition's log.
-	restoreBytes = 256 << 10
 	// So many ranges of tasks are loaded at once, for each node and in all.
 	loadsPerNode, maxLoads = 4, 32
-	maxUnsavedAtNode       = 64 << 20
 	catalogPart            = 100
 )
 
@@ -42,7 +37,7 @@ type restorer struct {
 	*cluster
 	folder *Folder
 	result Restored
-	stores sync.RWMutex // Locked for writing while a store catches up.
+	stores storeGate
 }
 
 // Restore creates a cluster of the given shape, loads the backup into it, and leaves it held. It
@@ -148,15 +143,22 @@ func (r *restorer) warn(format string, args ...any) {
 	}
 }
 
-func (r *restorer) create(ctx context.Context, o Options, shape *v1.InitRequest, level uint32) error {
+// initOnce reports whether the cluster was there already.
+func initOnce(ctx context.Context, o Options, request *v1.InitRequest) (existed bool, warnings []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	created, err := o.Client.Init(ctx, request)
+	if connect.CodeOf(err) == connect.CodeAlreadyExists {
+		return true, nil, nil
+	}
+	return false, created.GetWarnings(), err
+}
+
+func (r *restorer) create(ctx context.Context, o Options, shape *v1.InitRequest, level uint32) (err error) {
 	m := r.folder.Manifest()
 	request := shape.CloneVT()
 	request.Restore = m.Name()
-	wait, cancel := context.WithTimeout(ctx, o.Timeout)
-	defer cancel()
-	created, err := o.Client.Init(wait, request)
-	r.result.Resumed, r.result.Warnings = connect.CodeOf(err) == connect.CodeAlreadyExists, created.GetWarnings()
-	if err != nil && !r.result.Resumed {
+	if r.result.Resumed, r.result.Warnings, err = initOnce(ctx, o, request); err != nil {
 		return err
 	}
 	cl, found, err := dial(ctx, o)
@@ -289,47 +291,24 @@ func (r *restorer) loadTasks(ctx context.Context, loads []*partitionLoad) error 
 }
 
 func (r *restorer) loadRange(ctx context.Context, to *partitionLoad, tasks Range) error {
-	entry, size := facts.Entry{Level: r.folder.Manifest().Level}, 0
-	send := func() error {
-		data := entry.Encode()
-		entry.Changes, size = entry.Changes[:0], 0
-		return r.load(ctx, to, data)
-	}
+	load := batcher{level: r.folder.Manifest().Level, send: func(entry []byte) error { return r.load(ctx, to, entry) }}
 	err := r.folder.each(tasks, func(c change) error {
 		r.Progress.count(c)
-		entry.Changes = append(entry.Changes, c.Change)
-		size += changeBytes + len(c.Facts)
-		if size < restoreBytes {
-			return nil
-		}
-		return send()
+		return load.add(c)
 	})
-	if err != nil || size == 0 {
+	if err != nil || load.size == 0 {
 		return err
 	}
-	return send()
+	return load.send(load.take())
 }
 
-// load sends an entry, and holds up all ranges while the node's store is far behind its log. Nothing
-// else would: a log takes writes faster than a store, and the difference waits in the node's memory.
 func (r *restorer) load(ctx context.Context, to *partitionLoad, entry []byte) error {
-	r.stores.RLock()
-	response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: to.ID, Stamp: to.stamp, Entry: entry})
-	r.stores.RUnlock()
-	if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
-		return err
-	}
-	r.stores.Lock()
-	defer r.stores.Unlock()
-	for {
-		response, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: to.ID})
-		if err != nil || response.UnsavedBytes <= maxUnsavedAtNode {
-			return err
+	return r.stores.load(ctx, func(onlyAsk bool) (unsaved, error) {
+		if onlyAsk {
+			return r.send(ctx, &v1.RestoreTasksRequest{Partition: to.ID})
 		}
-		if err := sleep(ctx, retryPause); err != nil {
-			return err
-		}
-	}
+		return r.send(ctx, &v1.RestoreTasksRequest{Partition: to.ID, Stamp: to.stamp, Entry: entry})
+	})
 }
 
 func (r *restorer) send(ctx context.Context, request *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error) {

@@ -24,7 +24,7 @@ const (
 // A scan copies what a partition's store holds and the folder lacks.
 //
 // Its pages come from different moments, and perhaps from different replicas. That does no harm,
-// since it also reads the log from the first page's moment on. It does so after every page, because
+// since it also reads the log from the first page's moment on. It does so between pages, because
 // a scan can take longer than the log is kept, and because only the log can show a later leader to have
 // the history that the pages came from.
 type scan struct {
@@ -106,7 +106,8 @@ func (s *scan) readPages(ctx context.Context, minIndex uint64, copied *copiedTas
 	}
 }
 
-// readPage returns a page of the store, once the log has been read past it under the same leader.
+// readPage returns a page of the store, once the log has been read past it under the same leader. Pages by time all come
+// from one opening of one store, so the last vouches for the others. They need not each wait for the log, which halves a long link's rate.
 func (s *scan) readPage(ctx context.Context, request *v1.ReadTasksRequest) (_ *v1.ReadTasksResponse, rest time.Duration, _ error) {
 	for {
 		asked := time.Now()
@@ -121,6 +122,9 @@ func (s *scan) readPage(ctx context.Context, request *v1.ReadTasksRequest) (_ *v
 			// A later page from a replica that has stored less would lack what lies between.
 			s.reached.moveTo(page.Stored, page.Stamp)
 			request.MinIndex, s.began = s.reached.Index, s.reached.Index
+		}
+		if len(page.ByTime.GetNext()) > 0 && time.Since(s.reached.Time) < behindAfter/2 {
+			return page, time.Until(restUntil), nil
 		}
 		if err := s.readLog(ctx); err != nil || s.reached.ledBy(page.Stamp) {
 			return page, time.Until(restUntil), err

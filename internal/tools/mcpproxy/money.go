@@ -48,7 +48,7 @@ func (t *tool) validateMoney(m *mistakes, key string) {
 	m.add((t.Purpose == "refund" || t.Purpose == "add") && t.Key == nil, key+".key", `is needed, such as "{args.return_id}": calls with one key are made once`)
 	m.add(t.Purpose == "release" && t.Amount != nil, key+".amount", "a release gives up all that is held, so leave it out")
 	m.add(t.Purpose != "" && t.Purpose != "release" && t.Purpose != "book" && t.Amount == nil, key+".amount", "is needed with this purpose")
-	m.add(t.ReleasesRest && t.Purpose != "capture", key+".releases_rest", "goes only with a capture")
+	m.add(t.ReleasesRest && t.Purpose != "capture" && t.Purpose != "add", key+".releases_rest", "goes only with a capture or an add")
 	m.add(t.Accounts != nil && t.Amount == nil && t.Amends == nil && !t.isFollowUp(), key+".amount", "is needed with accounts")
 	m.add(t.Exclusive && t.Subject == nil, key+".subject", "is needed with exclusive")
 	if t.Of != nil {

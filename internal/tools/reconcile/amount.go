@@ -5,6 +5,9 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"golang.org/x/text/currency"
+	"golang.org/x/text/width"
 )
 
 // Notation says how a statement writes its amounts. The zero one reads whole minor units, such as cents.
@@ -18,14 +21,26 @@ const currencyMark = `(?:[A-Z]{0,2}\p{Sc}|[A-Z]{3})`
 // writtenAmount matches a number, with a currency and the sign of a negative one before or after it.
 var writtenAmount = regexp.MustCompile(`^([-+(]?) ?` + currencyMark + `? ?([-+(]?)([\d.,' ]*\d) ?([-)]?) ?` + currencyMark + `?([-)]?)$`)
 
+var writtenCode, writtenSymbol = regexp.MustCompile(`[A-Z]{3}`), regexp.MustCompile(`\p{Sc}`)
+
+// isSymbolOf is false only for a symbol that a known currency cannot have, as € is for usd.
+func isSymbolOf(symbol, code string) bool {
+	unit, err := currency.ParseISO(code)
+	if err != nil {
+		return true
+	}
+	usual := fmt.Sprint(currency.NarrowSymbol(unit))
+	return strings.Contains(usual, width.Fold.String(symbol)) || !writtenSymbol.MatchString(usual) && !strings.Contains("$€£¥", symbol)
+}
+
 var plainSigns = strings.NewReplacer("\u2212", "-", "\u2013", "-", "\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'")
 
 // thousands matches whole numbers in groups, which may be those of India.
 var thousands = regexp.MustCompile(`^[1-9]\d{0,2}(?:(?:,\d{2,3})*,|(?:\.\d{3})*\.|(?:'\d{3})*'|(?: \d{3})* )\d{3}$`)
 
 // parse returns minor units: -123450 for "(1,234.50)" with two decimals. It guesses neither the unit nor the decimal mark.
-func (n Notation) parse(text, currency string) (int64, error) {
-	decimals, given := n.Decimals[currency]
+func (n Notation) parse(text, code string) (int64, error) {
+	decimals, given := n.Decimals[code]
 	if !given {
 		decimals, given = n.Decimals[""]
 	}

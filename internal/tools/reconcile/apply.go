@@ -25,22 +25,26 @@ const (
 	NoFix   Fix = ""
 	Confirm Fix = "confirm" // The call was made, and is final.
 	End     Fix = "end"     // It has failed.
+	Bar     Fix = "bar"     // The call was never made.
 	Import  Fix = "import"
 	Record  Fix = "record" // It is a refund or the like, which was made outside.
 	Cancel  Fix = "cancel" // Its sale has been cancelled.
 )
 
 // fixOrder is that within a task. A cancellation is of the last part, and frees a slot for an import.
-var fixOrder = []Fix{Confirm, End, Record, Cancel, Import}
+var fixOrder = []Fix{Bar, Confirm, End, Record, Cancel, Import}
 
 // tasksAtOnce are fixed side by side.
 const tasksAtOnce = 32
 
-// A fixer makes the fixes of one statement.
+// A fixer makes the fixes of one task.
 type fixer struct {
 	*Comparison
 	source string
 	form   v1.ReceiptForm
+
+	imported map[*Line]*v1.Claim
+	sales    map[string]*saleNow // By first token: those that a fix has changed, or should have.
 }
 
 // Apply makes each finding's fix, and notes the outcome in it. source names the statement in the tasks' histories. A line's id becomes a
@@ -55,7 +59,7 @@ func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptFo
 		if f.Fix == NoFix {
 			continue
 		}
-		if form == 0 && f.Fix != End && f.Fix != Cancel && f.Line.ID != "" && c.statement.cell(f.Line, "receipt") == "" {
+		if form == 0 && f.Fix != End && f.Fix != Cancel && f.Fix != Bar && f.Line.ID != "" && c.statement.cell(f.Line, "receipt") == "" {
 			return fmt.Errorf("the provider's other receipts do not show how to store the id of line %d; give --receipts, or a column \"receipt\". Nothing was changed", f.Line.Number)
 		}
 		byTask[c.taskOf(f)] = append(byTask[c.taskOf(f)], f)
@@ -63,7 +67,9 @@ func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptFo
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tasksAtOnce)
 	for _, findings := range byTask {
-		group.Go(func() error { return fixer{c, source, form}.fixTask(ctx, findings) })
+		group.Go(func() error {
+			return fixer{c, source, form, map[*Line]*v1.Claim{}, map[string]*saleNow{}}.fixTask(ctx, findings)
+		})
 	}
 	return group.Wait()
 }
@@ -86,12 +92,21 @@ func (c *Comparison) taskOf(f *Finding) string {
 
 // fixTask goes round while any fix succeeds, since a statement may list a charge before the room that it needs.
 func (x fixer) fixTask(ctx context.Context, left []*Finding) error {
-	slices.SortStableFunc(left, func(a, b *Finding) int { return slices.Index(fixOrder, a.Fix) - slices.Index(fixOrder, b.Fix) })
-	imported := map[*Line]*v1.Claim{}
+	slices.SortStableFunc(left, func(a, b *Finding) int {
+		if a.Fix == Record && b.Fix == Record { // A capture comes before its hold's release, and its refund.
+			return cmp.Compare(a.Line.purpose, b.Line.purpose)
+		}
+		return slices.Index(fixOrder, a.Fix) - slices.Index(fixOrder, b.Fix)
+	})
+	for _, f := range left {
+		if f.changesSale() {
+			x.sale(f).fixesLeft++
+		}
+	}
 	for before := 0; len(left) != before; left = slices.DeleteFunc(left, func(f *Finding) bool { return f.Fixed }) {
 		before = len(left)
 		for _, f := range left {
-			f.Refusal = x.fix(ctx, f, imported)
+			f.Refusal = x.fix(ctx, f)
 			if f.Fixed = f.Refusal == nil; !f.Fixed && !errors.As(f.Refusal, new(unfit)) && !backup.IsRowsFault(f.Refusal) {
 				return f.Refusal
 			}
@@ -103,19 +118,41 @@ func (x fixer) fixTask(ctx context.Context, left []*Finding) error {
 // unfit says why a line cannot be applied, where the ledger has not refused it.
 type unfit struct{ error }
 
-func (x fixer) fix(ctx context.Context, f *Finding, imported map[*Line]*v1.Claim) (err error) {
+func (x fixer) fix(ctx context.Context, f *Finding) (err error) {
+	if storesID := f.Fix == Import || f.Fix == Record || f.Fix == Confirm && f.Line.ID != f.Call.Id; storesID {
+		if doubt := backup.CheckUnrounded("id", f.Line.ID); doubt != nil {
+			return unfit{fmt.Errorf("%w to an import of this line", doubt)}
+		}
+	}
+	var part *v1.Claim
 	switch f.Fix {
 	case Import:
-		imported[f.Line], err = x.importLine(ctx, f.Line)
-		return err
+		x.imported[f.Line], err = x.importLine(ctx, f.Line)
+	case Bar:
+		part, err = x.bar(ctx, f)
 	case Record:
-		sale := imported[x.saleLine(f)]
-		return x.record(ctx, f.Line, cmp.Or(f.Call.GetTask(), sale.GetTask()), cmp.Or(f.Call.GetToken(), sale.GetToken()))
+		if err := x.adoptFound(ctx, f); err != nil {
+			return err
+		}
+		sale := x.imported[x.saleLine(f)]
+		part, err = x.record(ctx, f.Line, cmp.Or(f.Call.GetTask(), sale.GetTask()), cmp.Or(f.Call.GetToken(), sale.GetToken()))
+	case Cancel:
+		err = x.cancel(ctx, f)
+	default:
+		part, err = x.confirmOrEnd(ctx, f)
 	}
-	return x.settle(ctx, f)
+	if err == nil && f.changesSale() {
+		x.sale(f).follow(f, part)
+	}
+	return err
 }
 
-func (x fixer) note(l *Line) string { return fmt.Sprintf("line %d of %s", l.Number, x.source) }
+func (x fixer) note(l *Line) string {
+	if l == nil {
+		return x.source + " has no line for it"
+	}
+	return fmt.Sprintf("line %d of %s", l.Number, x.source)
+}
 
 func (x fixer) receipt(l *Line) []byte {
 	if given := x.statement.cell(l, "receipt"); given != "" || l.ID == "" {
@@ -133,11 +170,19 @@ func (x fixer) receipt(l *Line) []byte {
 }
 
 // settle states an outcome as an operator would. The ledger ignores one that the claim's state does not allow.
-func (x fixer) settle(ctx context.Context, f *Finding) error {
+func (x fixer) settle(ctx context.Context, f *Finding, finding *v1.Finding) (*v1.Claim, error) {
+	finding.Task, finding.Manual, finding.Note = f.Call.Task, true, x.note(f.Line)
+	settled, err := ask(ctx, x.options, x.options.Client.Ledger.Settle, &v1.SettleRequest{Findings: []*v1.Finding{finding}})
+	if err != nil {
+		return nil, err
+	}
+	return settled.Claims[0], nil
+}
+
+func (x fixer) confirmOrEnd(ctx context.Context, f *Finding) (*v1.Claim, error) {
 	l, one := f.Line, call{ProviderCall: f.Call}
-	finding := &v1.Finding{Task: one.Task, Token: one.Token, Outcome: v1.Outcome_OUTCOME_ENDED, Manual: true, Note: x.note(l)}
-	switch f.Fix {
-	case Confirm:
+	finding := &v1.Finding{Token: one.Token, Outcome: v1.Outcome_OUTCOME_ENDED}
+	if f.Fix == Confirm {
 		finding.Outcome = v1.Outcome_OUTCOME_EXISTS
 		if !one.Pending { // Or it has the tool's own, which says more.
 			finding.Receipt = x.receipt(l)
@@ -145,40 +190,30 @@ func (x fixer) settle(ctx context.Context, f *Finding) error {
 		if !one.hasAmount(l) {
 			finding.Amount = new(max(*l.Amount, -*l.Amount))
 		}
-	case Cancel:
-		finding.Outcome, finding.Token, finding.CoversAmendments = v1.Outcome_OUTCOME_CANCELLED, cmp.Or(one.LastPart, one.Token), new(true)
-		if l.purpose == purposeCancel && l.Amount != nil {
-			finding.Amount = new(one.SalePaid + *l.Amount) // The fee.
-		}
 	}
-	settled, err := ask(ctx, x.options, x.options.Client.Ledger.Settle, &v1.SettleRequest{Findings: []*v1.Finding{finding}})
-	if err != nil {
-		return err
+	now, err := x.settle(ctx, f, finding)
+	if err == nil && (f.Fix == Confirm && (now.State == claimed || now.State == inDoubt || now.State == void || now.Pending) || f.Fix == End && !now.Ended) {
+		err = unfit{fmt.Errorf("the claim is still %s; its attempt may be live", stateOf(now))}
 	}
-	switch now := settled.Claims[0]; {
-	case f.Fix == Confirm && (now.State == claimed || now.State == inDoubt || now.State == void || now.Pending), f.Fix == End && !now.Ended:
-		return unfit{fmt.Errorf("the claim is still %s; its attempt may be live", stateOf(now))}
-	case f.Fix == Cancel && now.State != v1.ClaimState_CLAIM_STATE_COMPENSATED:
-		return unfit{fmt.Errorf("the claim is still %s; if its provider has cancelled it unasked, report that it ended", stateOf(now))}
-	}
-	return nil
+	return now, err
 }
 
 func stateOf(c *v1.Claim) string { return strings.TrimPrefix(c.State.String(), "CLAIM_STATE_") }
 
 // record reports a follow-up as its webhook would, so that the two count once.
-func (x fixer) record(ctx context.Context, l *Line, task, sale string) error {
+func (x fixer) record(ctx context.Context, l *Line, task, sale string) (*v1.Claim, error) {
 	if sale == "" {
-		return unfit{errors.New("the ledger does not have its sale")}
+		return nil, unfit{errors.New("the ledger does not have its sale")}
 	}
-	terms := &v1.Terms{Purpose: l.purpose, Key: cmp.Or(x.statement.cell(l, "key"), l.ID), Currency: l.currency}
+	key := x.statement.cell(l, "key")
+	terms := &v1.Terms{Purpose: l.purpose, Key: cmp.Or(l.ID, l.Token), StepKey: backup.ParseKey(key, l.purpose), Currency: l.currency}
 	reported, err := ask(ctx, x.options, x.options.Client.Ledger.Report, &v1.ReportRequest{
 		Task: task, Token: sale, Outcome: v1.Report_REPORT_CONFIRMED, Receipt: x.receipt(l), Amount: ownAmount(l), Terms: terms,
 	})
-	if err == nil && reported.Claim.Part.GetKey() != terms.Key {
-		return unfit{fmt.Errorf("the ledger has taken it for the claim %s, which is %s", reported.Claim.Token, stateOf(reported.Claim))}
+	if err == nil && reported.Claim.Part.GetKey() != *cmp.Or(terms.StepKey, &terms.Key) {
+		err = unfit{fmt.Errorf("the ledger has taken it for the claim %s, which is %s", reported.Claim.Token, stateOf(reported.Claim))}
 	}
-	return err
+	return reported.GetClaim(), err
 }
 
 // ownAmount is a line's as the API takes it. Only an addition has a sign.
@@ -197,9 +232,6 @@ func (x fixer) importLine(ctx context.Context, l *Line) (*v1.Claim, error) {
 	values["provider"], values["token"], values["amount"] = x.options.Provider, l.Token, strconv.FormatInt(*l.Amount, 10)
 	values["receipt"], values["note"], values["id"], values["of"] = string(x.receipt(l)), x.note(l), "", ""
 	effect, err := backup.ParseEffect(values)
-	if doubt := backup.CheckUnrounded("id", l.ID); doubt != nil {
-		err = fmt.Errorf("%w to an import of this line", doubt)
-	}
 	if err != nil {
 		return nil, unfit{err}
 	}

@@ -22,6 +22,8 @@ type Options struct {
 	IDField  string // See ListCallsRequest.
 	// A call is missed on the statement only if it was made in this time. A zero bound is none.
 	Since, Until time.Time
+	// A call that was claimed from Since until this time, is in doubt and has no line, was never made.
+	BarBefore time.Time
 }
 
 func (o Options) covers(unixMs int64) bool {
@@ -89,9 +91,11 @@ type call struct {
 }
 
 const (
-	claimed = v1.ClaimState_CLAIM_STATE_CLAIMED
-	inDoubt = v1.ClaimState_CLAIM_STATE_IN_DOUBT
-	void    = v1.ClaimState_CLAIM_STATE_VOID
+	claimed   = v1.ClaimState_CLAIM_STATE_CLAIMED
+	inDoubt   = v1.ClaimState_CLAIM_STATE_IN_DOUBT
+	void      = v1.ClaimState_CLAIM_STATE_VOID
+	found     = v1.ClaimState_CLAIM_STATE_FOUND
+	duplicate = v1.ClaimState_CLAIM_STATE_DUPLICATE
 )
 
 // isOpen reports whether the ledger has yet to hear that the call was made.
@@ -118,11 +122,21 @@ func (c *call) isOfSort(l *Line) bool {
 		return l.purpose == c.Purpose || l.purpose == noPurpose && l.Token == c.Token
 	case l.purpose != noPurpose && c.Purpose != noPurpose && (l.purpose == purposeHold) != (c.Purpose == purposeHold):
 		return false
+	case l.purpose == noPurpose && l.status == made && c.Purpose == purposeHold: // Such a line has taken money.
+		return false
+	case c.Sale == "" && (l.purpose == purposeAdd && c.Purpose != noPurpose || l.purpose == purposeRefund):
+		return false
+	case l.purpose == purposeAdd && (c.Sale == "" && !c.hasAmount(l) || c.Purpose == purposeCapture):
+		return false
+	case l.purpose == purposeRefund:
+		return c.GetAmount() < 0
 	}
 	return l.Amount == nil || l.givesBack() == (c.GetAmount() < 0) || c.Total != nil && !l.givesBack()
 }
 
-func (l *Line) givesBack() bool { return l.Amount != nil && *l.Amount < 0 }
+func (l *Line) givesBack() bool {
+	return l.Amount != nil && *l.Amount < 0 || l.Amount == nil && l.purpose == purposeRefund
+}
 
 // tookEffect is false for a line that a later one may overtake.
 func (l *Line) tookEffect() bool { return l.status == made || l.status == cancelled }

@@ -82,11 +82,32 @@ func newComparison(s *Statement, o Options) *Comparison {
 		}
 	}
 	for _, bad := range s.Bad {
-		for _, name := range where([]string{bad.Line.Token, bad.Line.ID}, func(name string) bool { return name != "" }) {
-			c.named[name] = &named{badLine: bad.Line.Number}
-		}
+		c.noteBad(bad)
 	}
 	return c
+}
+
+func (c *Comparison) noteBad(bad Finding) {
+	c.Findings = append(c.Findings, bad)
+	for _, name := range where([]string{bad.Line.Token, bad.Line.ID}, func(name string) bool { return name != "" }) {
+		c.named[name] = c.by(name)
+		c.named[name].badLine = bad.Line.Number
+	}
+}
+
+// readInCallsCurrencies gives a line that names no currency the decimals of its sale's. It returns the lines that can still be read.
+func (c *Comparison) readInCallsCurrencies() []Line {
+	lines := c.statement.Lines[:0]
+	for _, l := range c.statement.Lines {
+		if sale := c.saleOf(&l); sale != nil && sale.Currency != "" && l.currency == "" && l.Amount != nil && l.mayBeIn(sale.Currency) {
+			if err := c.statement.readAmount(&l, sale.Currency); err != nil {
+				c.noteBad(badRow(&l, err))
+				continue
+			}
+		}
+		lines = append(lines, l)
+	}
+	return lines
 }
 
 func (c *Comparison) badLineWith(token, id string) int {
@@ -116,12 +137,12 @@ func (c *Comparison) take(listed *v1.ProviderCall) {
 
 // judge first gives each line its call, since one line's verdict depends on the others that are about the same.
 func (c *Comparison) judge() {
-	lines := c.statement.Lines
+	c.lendIDs()
+	lines := c.readInCallsCurrencies()
 	candidates := make([][]*call, len(lines))
 	for i := range lines {
 		candidates[i] = c.place(&lines[i])
 	}
-	c.Findings = slices.Clone(c.statement.Bad)
 	for i := range lines {
 		var f Finding
 		switch l := &lines[i]; len(candidates[i]) {
@@ -132,17 +153,28 @@ func (c *Comparison) judge() {
 		default:
 			f = Finding{Verdict: Ambiguous, Why: "it fits the calls " + tokensOf(candidates[i])}
 		}
-		if bad := c.badLineWith(lines[i].Token, lines[i].ID); bad != 0 && f.Fix != NoFix {
-			f.Verdict, f.Fix, f.Why = Ambiguous, NoFix, fmt.Sprintf("line %d has its token or id too, and cannot be read", bad)
+		f.Line = &lines[i]
+		if doubt := c.doubtAboutFix(&f); doubt != "" {
+			f.Verdict, f.Fix, f.Why = Ambiguous, NoFix, doubt
 		}
-		if f.Line = &lines[i]; f.Verdict == Matches {
+		if f.Verdict == Matches {
 			c.Matched++
 		} else {
 			c.Findings = append(c.Findings, f)
 		}
 	}
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int { return a.Line.Number - b.Line.Number })
-	c.Findings = append(c.Findings, c.missedCalls()...)
+	c.Findings = slices.Concat(c.Findings, c.missedCalls(), c.unsentCalls())
+}
+
+// lendIDs lets other lines name a call that has no receipt by the id that its own line gives it.
+func (c *Comparison) lendIDs() {
+	for i := range c.statement.Lines {
+		l := &c.statement.Lines[i]
+		if byToken, byID := c.by(l.Token).calls, c.by(l.ID); len(byToken) == 1 && byToken[0].Id == "" && byToken[0].isOfSort(l) && byID.calls == nil {
+			byID.calls = byToken
+		}
+	}
 }
 
 // place notes what a line is about, and returns the calls that it may be.

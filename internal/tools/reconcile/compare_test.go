@@ -17,7 +17,11 @@ func TestVerdicts(t *testing.T) {
 	enums := strings.NewReplacer("state:", "state:CLAIM_STATE_", "purpose:", "purpose:PURPOSE_")
 	datadriven.RunTest(t, "testdata/verdicts.txt", func(t *testing.T, d *datadriven.TestData) string {
 		calls, file, _ := strings.Cut(d.Input, "=\n")
-		s, err := Read([]byte(file), Format{Skip: []string{"payout"}})
+		format := Format{Skip: []string{"payout"}}
+		if d.HasArg("decimals") {
+			format.Decimals = map[string]int{"": 2, "jpy": 0}
+		}
+		s, err := Read([]byte(file), format)
 		if err != nil {
 			return err.Error()
 		}

@@ -54,6 +54,8 @@ const (
 	noPurpose      = v1.Purpose_PURPOSE_UNSPECIFIED
 	purposeHold    = v1.Purpose_PURPOSE_HOLD
 	purposeRelease = v1.Purpose_PURPOSE_RELEASE
+	purposeCapture = v1.Purpose_PURPOSE_CAPTURE
+	purposeAdd     = v1.Purpose_PURPOSE_ADD
 	purposeRefund  = v1.Purpose_PURPOSE_REFUND
 	purposeCancel  = v1.Purpose_PURPOSE_CANCEL
 )
@@ -64,6 +66,7 @@ type Line struct {
 	Token, ID string
 	Amount    *int64 // In minor units, and below 0 if money is given back. Nil for a line that needs none.
 	currency  string
+	symbol    string // Such as €, if the amount has one.
 	purpose   v1.Purpose
 	status    status
 	cells     []string
@@ -77,14 +80,15 @@ type Statement struct {
 	Ignored []string    // The columns that are no field.
 	Skipped int
 
-	format   Format
-	table    *sheet.Table
-	columnOf map[string]int // By field.
+	refundSigns map[int]bool // As written.
+	format      Format
+	table       *sheet.Table
+	columnOf    map[string]int // By field.
 }
 
 // Read fails only for a fault of the whole file.
 func Read(data []byte, format Format) (*Statement, error) {
-	s := &Statement{format: format, columnOf: map[string]int{}}
+	s := &Statement{format: format, columnOf: map[string]int{}, refundSigns: map[int]bool{}}
 	if err := s.readHeader(data); err != nil {
 		return nil, err
 	}
@@ -102,10 +106,14 @@ func Read(data []byte, format Format) (*Statement, error) {
 		case format.isHeader(sheet.Names(row.Cells)):
 			return fmt.Errorf("line %d is a second header, with other columns; give each table a file of its own", row.Line)
 		default:
-			s.Bad = append(s.Bad, Finding{Verdict: Bad, Line: &Line{Number: row.Line, Token: line.Token, ID: line.ID}, Why: err.Error()})
+			s.Bad = append(s.Bad, badRow(&line, err))
 		}
 		return nil
 	})
+}
+
+func badRow(l *Line, why error) Finding {
+	return Finding{Verdict: Bad, Line: &Line{Number: l.Number, Token: l.Token, ID: l.ID}, Why: why.Error()}
 }
 
 func (f Format) header(field string) string {
@@ -172,14 +180,34 @@ func (s *Statement) parse(row sheet.Row) (Line, error) {
 			return l, fmt.Errorf("status: %q is none of %s", s.cell(&l, "status"), strings.Join(slices.Sorted(maps.Keys(statuses)), ", "))
 		}
 	}
+	if l.purpose == purposeRefund && l.status == cancelled {
+		l.status = failed // It says nothing of the refund's sale.
+	}
 	text := s.cell(&l, "amount")
 	if l.purpose == purposeRelease || text == "" && (l.status != made || l.purpose == purposeCancel) {
 		return l, nil
 	}
-	amount, err := s.format.parse(text, l.currency)
+	code := strings.ToLower(writtenCode.FindString(text))
+	if l.currency, l.symbol = cmp.Or(l.currency, code), writtenSymbol.FindString(text); !l.mayBeIn(cmp.Or(code, l.currency)) {
+		return l, fmt.Errorf("amount: %q is not in %s", text, l.currency)
+	}
+	err := s.readAmount(&l, l.currency)
+	return l, err
+}
+
+func (s *Statement) readAmount(l *Line, currency string) error {
+	amount, err := s.format.parse(s.cell(l, "amount"), currency)
+	if l.purpose == purposeRefund {
+		s.refundSigns[cmp.Compare(amount, 0)] = true
+	}
 	if l.purpose == purposeRefund || l.purpose == purposeCancel {
 		amount = min(amount, -amount) // Some providers write a refund with its sign, and some without.
 	}
 	l.Amount = &amount
-	return l, err
+	return err
+}
+
+// mayBeIn is true if either side names no currency.
+func (l *Line) mayBeIn(currency string) bool {
+	return currency == "" || cmp.Or(l.currency, currency) == currency && (l.symbol == "" || isSymbolOf(l.symbol, currency))
 }

@@ -42,11 +42,14 @@ func contrary(l *Line, lines []*Line) *Line {
 // judgePair is for a line and the one call that it fits.
 func (c *Comparison) judgePair(l *Line, one *call) Finding {
 	other, otherID := otherThan(l, one.lines), l.ID != "" && one.Id != "" && l.ID != one.Id
-	switch reversal := contrary(l, one.lines); {
+	reversal, givenBack := contrary(l, one.lines), c.givenBack(one)
+	switch {
+	case !l.mayBeIn(one.Currency):
+		return one.inOtherCurrency(l)
 	case reversal != nil && !one.Ended:
 		return one.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
-	case one.Ended && (reversal != nil || c.cancellations[one.sale()] != nil): // The statement shows its end too.
-		return match
+	case l.status == failed && !otherID && (other == nil || reversal != nil) && givenBack != nil && (one.Sale == "" || one.wasMade()):
+		return one.finding(Differs, NoFix, "the statement has it as failed, and line %d gives the sale back as if it had not", givenBack[0].Number)
 	case other != nil && !l.tookEffect(), otherID && l.status == failed: // It is an earlier stage, or an earlier try.
 		return match
 	case other != nil && other.ID == l.ID && l.status == made && other.status == cancelled:
@@ -55,8 +58,10 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return one.finding(Differs, NoFix, "the ledger has the id %s for this token, so the call may have been made twice", one.Id)
 	case other != nil && (other.ID == l.ID && other.status == l.status || other.ID != l.ID && l.ID != one.Id):
 		return one.finding(Ambiguous, NoFix, "line %d has this call too, so it may have been made twice", other.Number)
-	case l.currency != "" && one.Currency != "" && l.currency != one.Currency:
-		return one.finding(Differs, NoFix, "the statement has it in %s, and the ledger in %s", l.currency, one.Currency)
+	case l.tookEffect() && givenBack != nil && one.saleIsCancelled() && one.Amount != nil && !one.hasAmount(l):
+		return one.withOtherAmount(l)
+	case one.Ended && (reversal != nil || one.Sale == "" && c.cancellations[one.sale()] != nil): // The statement shows its end too.
+		return match
 	case l.status == made:
 		return judgeMade(l, one)
 	case l.status == pending && (one.State == void || one.Ended):
@@ -65,6 +70,8 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return match
 	case l.status == cancelled && one.Sale == "":
 		return one.finding(Differs, Cancel, "the statement has it as cancelled, and the ledger has not")
+	case one.Amount != nil && !one.hasAmount(l):
+		return one.finding(Ambiguous, NoFix, "a call of %d has %v, and the ledger's was for %d", *l.Amount, l.status, *one.Amount)
 	case one.Id != "" && one.Id == l.ID: // By its token alone, it may be a try that another has made good.
 		return one.finding(Differs, End, "the statement has it as %v, and the ledger has not", l.status)
 	}
@@ -88,9 +95,56 @@ func judgeMade(l *Line, one *call) Finding {
 	case one.Amount == nil:
 		return one.finding(Differs, NoFix, "the ledger does not know its amount")
 	case !one.hasAmount(l) && one.Purpose != purposeRelease:
-		return one.finding(Differs, NoFix, "the statement has %d, and the ledger %d", *l.Amount, *one.Amount)
+		return one.withOtherAmount(l)
 	}
 	return match
+}
+
+func (c *call) withOtherAmount(l *Line) Finding {
+	return c.finding(Differs, NoFix, "the statement has %d, and the ledger %d", *l.Amount, *c.Amount)
+}
+
+func (c *call) inOtherCurrency(l *Line) Finding {
+	return c.finding(Differs, NoFix, "the statement has it in %s, and the ledger in %s", cmp.Or(l.currency, l.symbol), c.Currency)
+}
+
+// givenBack returns the lines by which a sale's cancellation has moved money.
+func (c *Comparison) givenBack(part *call) []*Line {
+	if lines := where(c.cancellations[part.sale()], func(l *Line) bool { return l.status == made && l.Amount != nil }); len(lines) > 0 {
+		return lines
+	}
+	return nil
+}
+
+// doubtAboutFix is empty unless a finding has a fix, and its line could mean something else.
+func (c *Comparison) doubtAboutFix(f *Finding) string {
+	l, one := f.Line, &call{ProviderCall: f.Call}
+	switch bad := c.badLineWith(l.Token, l.ID); {
+	case f.Fix == NoFix:
+		return ""
+	case bad != 0:
+		return fmt.Sprintf("line %d has its token or id too, and cannot be read", bad)
+	case l.purpose == purposeRefund && c.statement.refundSigns[-1] && c.statement.refundSigns[+1]:
+		return "the statement has refunds of both signs, so this may be the reversal of one"
+	case f.Fix == Record, f.Fix == Import:
+		return ""
+	}
+	onlyByID, until := l.Token != one.Token, c.options.Until
+	repriced := f.Fix == Confirm && one.GetAmount() != 0 && !one.hasAmount(l)
+	wouldNotGo := func(part *call) bool { return part.State == duplicate }
+	switch {
+	case onlyByID && !until.IsZero() && one.ClaimedAtMs >= until.UnixMilli():
+		return "the call is from after --until, so the line may be an earlier try with its id"
+	case onlyByID && until.IsZero() && f.Fix == End:
+		return "it has failed, but may be an earlier try with the call's id; give --until to show that the statement is the newer"
+	case repriced && onlyByID && l.purpose == noPurpose:
+		return fmt.Sprintf("it has %d for a call of %d, and neither a token nor a purpose to show that it is that call", *l.Amount, *one.Amount)
+	case repriced && *l.Amount != 0 && max(*l.Amount / *one.Amount, *one.Amount / *l.Amount) >= 10:
+		return fmt.Sprintf("it has %d for a call of %d; check --decimals, or settle the call by hand", *l.Amount, *one.Amount)
+	case f.Fix == Cancel && (wouldNotGo(one) || slices.ContainsFunc(c.followUps[one.sale()], wouldNotGo)):
+		return "its provider has refused or failed a cancellation of this sale, which may be this one"
+	}
+	return ""
 }
 
 // twinOf returns a call that a follow-up's line may be, though they have no token or id in common, or nil.
@@ -98,7 +152,7 @@ func (c *Comparison) twinOf(l *Line, sale *call) *call {
 	if sale == nil {
 		return nil
 	}
-	key := cmp.Or(c.statement.cell(l, "key"), l.ID)
+	key := *cmp.Or(backup.ParseKey(c.statement.cell(l, "key"), l.purpose), &l.ID)
 	for _, one := range c.followUps[sale.sale()] {
 		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen())
 		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key {
@@ -111,7 +165,11 @@ func (c *Comparison) twinOf(l *Line, sale *call) *call {
 // judgeUnknown is for a line that fits no call.
 func (c *Comparison) judgeUnknown(l *Line) Finding {
 	sale := c.saleOf(l)
-	if sale != nil && l.status == made && l.cancels(sale) {
+	switch {
+	case sale == nil:
+	case !l.mayBeIn(sale.Currency):
+		return sale.inOtherCurrency(l)
+	case l.status != pending && l.cancels(sale):
 		return c.judgeCancellation(l, sale)
 	}
 	other := otherThan(l, c.by(l.Token).lines)
@@ -134,20 +192,29 @@ func (c *Comparison) judgeUnknown(l *Line) Finding {
 }
 
 func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
-	withMoney := where(c.cancellations[sale.sale()], func(other *Line) bool { return other.status == made && other.Amount != nil })
+	withMoney, shown := c.givenBack(sale), c.cancellations[sale.sale()]
 	var returned int64
 	for _, other := range withMoney {
 		returned -= *other.Amount
 	}
+	// With no id, a failure may be an earlier try or this one's end.
+	undoesIt := func(other *Line) bool { return other.status == failed && other.cancels(sale) && other.ID == l.ID }
+	failures := where(c.by(cmp.Or(l.ID, l.Token)).lines, undoesIt)
 	switch other := otherThan(l, withMoney); {
+	case l.status == failed && sale.GetReturned() != 0 && !sale.Ended && shown == nil:
+		return sale.finding(Differs, NoFix, "it has failed, and the ledger has this sale as cancelled")
+	case l.status == cancelled && !sale.saleIsCancelled() && shown == nil:
+		return sale.finding(Ambiguous, NoFix, "either the sale or its cancellation was cancelled, and the ledger has the sale as standing")
+	case l.status != made:
+		return match
+	case len(failures) > 0:
+		return sale.finding(Ambiguous, NoFix, "line %d has this cancellation as failed", failures[0].Number)
 	case sale.saleIsCancelled() && (l.Amount == nil || returned == *sale.Returned):
 		return match
 	case sale.saleIsCancelled():
 		return sale.finding(Differs, NoFix, "the statement gives back %d of this sale beside its refunds, and its cancellation gave back %d", returned, *sale.Returned)
 	case other != nil:
 		return sale.finding(Ambiguous, NoFix, "line %d cancels this sale too", other.Number)
-	case returned > sale.SalePaid:
-		return sale.finding(Differs, NoFix, "it gives back %d, and the ledger has %d as paid", returned, sale.SalePaid)
 	}
 	return sale.finding(Differs, Cancel, "the statement has this sale as cancelled, and the ledger has not")
 }
@@ -159,22 +226,24 @@ func (c *Comparison) judgeFollowUp(l *Line, sale *call) Finding {
 		return sale.finding(ProviderOnly, NoFix, `the column "of" does not name one sale`)
 	case twin != nil:
 		return sale.finding(Ambiguous, NoFix, "it may be the call %s, which has its sale, and its key or amount", twin.Token)
-	case key == "" && (l.ID == "" || l.Token != "" && len(c.by(l.Token).calls) == 0):
-		return sale.finding(ProviderOnly, NoFix, `a step has made it, and would make it again unless the column "key" has that step's key`)
+	case key == "" && (l.ID == "" || c.statement.cell(l, "step") != "" || l.Token != "" && len(c.by(l.Token).calls) == 0):
+		return sale.finding(ProviderOnly, NoFix, `a step has made it, and would make it again unless the column "key" has that step's key, or "none"`)
 	}
 	return sale.finding(ProviderOnly, Record, "it was made outside the ledger")
 }
 
 // judgeSale is for a line that opens a sale, or amends one. sale is the one that it names, if any.
 func (c *Comparison) judgeSale(l *Line, sale *call) Finding {
+	followUps := slices.Concat(c.by(l.Token).followUps, c.by(l.ID).followUps)
+	captured := slices.ContainsFunc(followUps, func(other *Line) bool { return other.purpose == purposeCapture && other.status == made })
 	undoesIt := func(other *Line) bool {
-		return other.purpose == purposeCancel || other.purpose == purposeRelease || other.Amount != nil && *other.Amount == -*l.Amount
+		return other.purpose == purposeCancel || other.purpose == purposeRelease && !captured || other.Amount != nil && *other.Amount == -*l.Amount
 	}
 	amends := c.statement.cell(l, "amends") != ""
 	switch {
 	case l.purpose == purposeCancel && len(c.by(c.statement.cell(l, "of")).lines) == 0:
 		return sale.finding(ProviderOnly, NoFix, `the column "of" does not name one sale`)
-	case l.purpose == purposeCancel, slices.ContainsFunc(slices.Concat(c.by(l.Token).followUps, c.by(l.ID).followUps), undoesIt):
+	case l.purpose == purposeCancel, slices.ContainsFunc(followUps, undoesIt):
 		return sale.finding(ProviderOnly, NoFix, "the ledger has no such sale, and the statement shows it undone")
 	case l.givesBack(), !amends && (sale != nil || c.statement.cell(l, "of") != ""):
 		return sale.finding(ProviderOnly, NoFix, `it follows up a sale, and the column "purpose" does not say how`)

@@ -26,10 +26,16 @@ def check_page(page, python, folder):
 
 
 @pytest.mark.parametrize(
-    "page", ["README.md", "sdk/python/README.md", "docs/python-sdk.md", "docs/frameworks.md", "docs/trips.md"]
+    "page", ["README.md", "sdk/python/README.md", "docs/sdk.md", "docs/frameworks.md", "docs/trips.md"]
 )
 def test_page(page, tmp_path):
     check_page(page, sys.executable, tmp_path)
+
+
+def test_the_stripe_guide_defines_its_tool(monkeypatch):
+    monkeypatch.setenv("STRIPE_KEY", "sk_test_unused")  # Nothing is sent.
+    (code,) = re.findall(r"^```python\n(.*?)^```$", (ROOT / "docs/stripe.md").read_text(), re.S | re.M)
+    assert run(sys.executable, "-c", code + "import inspect; print(inspect.signature(authorize))") == "(card)\n"
 
 
 def test_the_guide_shows_all_of_its_example():

@@ -18,7 +18,7 @@ import pytest
 from conftest import eventually
 
 import intentledger as il
-from intentledger import _engine
+from intentledger import _engine, _signals
 from intentledger._core import claim, marks
 from intentledger._core.cluster import Cluster
 from intentledger._core.leases import Lease, Renewer
@@ -78,6 +78,43 @@ def test_a_time_limit_anywhere_in_a_run_frees_its_step(ledger, task):
         il.Attempt.current()
     for name in cut:  # Their tracebacks are still held, as by a queue's error handler.
         assert ledger.run(name, "pay", lambda _: "done", patience=20) == "done"
+
+
+def test_a_time_limit_anywhere_in_a_step_of_one_call_frees_it_and_books_once(ledger, task, hotel, monkeypatch):
+    # As Celery's is. Any other exception in a tool is answered with what its check finds.
+    monkeypatch.setattr(_signals, "_registered", {TimeLimit})
+
+    def book(name, **options):
+        return ledger.step(name, "hotel", **options).perform(ROOM, hotel.book, provider=hotel.provider, request="one")
+
+    book(task)
+    cut = cut_off_at_each_point(task, lambda name: book(name, lease=600))
+    with pytest.raises(il.LedgerError, match="no attempt is current"):
+        il.Attempt.current()
+    for name in cut:
+        assert book(name, patience=20) == "a room"
+    assert len(hotel.rooms) == len(cut) + 2  # The first run and the last were not cut off.
+
+
+def test_an_unknown_time_limit_in_a_step_of_one_call_frees_it_and_books_once(ledger, task, hotel):
+    def book(name, **options):
+        return ledger.step(name, "hotel", **options).perform(ROOM, hotel.book, provider=hotel.provider, request="one")
+
+    book(task)
+    errors = []
+    for point in itertools.count():
+        name = f"{task}-{point}"
+        try:
+            with signal_at(point, time_limit) as ran:
+                assert book(name, lease=600) == "a room"
+            assert len(hotel.rooms) == point + 2
+        except (TimeLimit, il.NotPerformed) as error:  # Within the tool it is answered with what the check finds.
+            errors.append(error)
+        assert book(name, patience=20) == "a room"
+        assert len(hotel.rooms) == point + 2
+        if not ran:
+            break
+    assert len(errors) > 50
 
 
 def test_a_time_limit_anywhere_in_a_with_block_frees_its_step(ledger, task):

@@ -243,3 +243,26 @@ def test_what_a_node_of_0_6_would_ignore_is_refused(ledger, task, hotel, monkeyp
         with pytest.raises(il.Invalid, match="finish the upgrade"):
             attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider, purpose="charge", amount=1)
         assert attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider).receipt == "a room"
+
+
+def test_a_check_repeats_a_refund_with_the_amount_of_its_grant(ledger, task):
+    sent = []
+
+    def repeat(claim):
+        sent.append(claim.amount)
+        return claim.token
+
+    def lost(grant):
+        sent.append(grant.amount)
+        raise TimeoutError(grant.token)
+
+    bank = il.Provider(f"bank-of-{task}", check=il.checks.idempotent(repeat, key_life=86400))
+    ledger.set_provider(bank)
+    ledger.serve(bank)
+
+    def pay_and_refund(attempt):
+        attempt.perform(PAYMENT, lambda grant: grant.token, provider=bank, purpose="charge", amount=300)
+        return attempt.perform(PAYMENT, lost, provider=bank, purpose="refund", key="return-1", amount=80).claim.amount
+
+    assert ledger.run(task, "refund", pay_and_refund) == 220
+    assert sent == [80, 80]

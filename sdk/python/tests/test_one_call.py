@@ -80,3 +80,21 @@ def test_an_unanswered_begin_holds_no_slot(ledger, task, monkeypatch):
     ledger.set_provider(il.Provider(task))
     monkeypatch.setattr(Cluster, "do", lose_the_first_grant)
     asyncio.run(main())
+
+
+def test_its_tool_runs_in_its_attempt(ledger, task, hotel):
+    def book(grant):
+        il.Attempt.current().perform(il.Intent("taxi"), hotel.book, provider=hotel.provider)
+        return hotel.book(grant, il.Attempt.current().step)
+
+    async def abook(grant):
+        return hotel.book(grant, await il.AsyncAttempt.current().decide("table", "a window"))
+
+    async def main():
+        async with il.AsyncLedger() as client:
+            return await client.step(task, "dinner").perform(il.Intent("dinner"), abook, provider=hotel.provider)
+
+    for _ in range(2):
+        assert ledger.step(task, "hotel").perform(ROOM, book, provider=hotel.provider) == "hotel"
+        assert asyncio.run(main()) == "a window"
+    assert len(hotel.rooms) == 3

@@ -120,6 +120,18 @@ def test_in_a_crowd_a_light_client_has_one_connection(standby_within):
         eventually(lambda: ledger.effects("trip") == [] and sum(node.streams for node in nodes) > 1)
 
 
+def test_in_a_large_crowded_cluster_a_busy_client_dials_a_leader_for_a_few_requests(standby_within):
+    standby_within(0.01)
+    with scripted(*"ab" * 9, "a") as (home, *_, last), Ledger(home.address, silence=24) as ledger:
+        home.routes.crowded = True
+        for _ in range(60):
+            ledger.effects("trip")
+        home.routes.routes[0].leader = 19
+        for _ in range(12):
+            ledger.effects("trip")
+        eventually(lambda: last.streams)
+
+
 def test_the_leading_site_is_dialled_at_once_and_dropped_on_the_word_of_another(standby_within):
     standby_within(1e6)
     with scripted("r", "r", leader=2) as (far, leading), Ledger(far.address, silence=1e4, timeout=20) as ledger:

@@ -26,7 +26,7 @@ for (const page of ["README.md", ...readdirSync(join(checkout, "docs")).map((nam
   const blocks = [...readFileSync(join(checkout, page), "utf8").matchAll(/^```(?:ts|typescript)\r?\n(.*?)^```/gms)];
   if (blocks.length > 0) programs.set(basename(page, ".md"), blocks.map(([, code]) => code).join("\n"));
 }
-assert.ok(programs.has("typescript-sdk"));
+for (const page of ["sdk", "frameworks", "stripe", "testing"]) assert.ok(programs.has(page), `docs/${page}.md has no program`);
 for (const name of ["retry", "vercel"]) programs.set(name, readFileSync(join(examples, `${name}.ts`), "utf8"));
 
 const manifestOf = (dir: string) => JSON.parse(readFileSync(join(dir, "package.json"), "utf8")) as Record<string, Record<string, string> | undefined>;

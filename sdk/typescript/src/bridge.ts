@@ -3,14 +3,13 @@ import { create, isMessage, type MessageInitShape, type MessageShape } from "@bu
 import type { Codec } from "./codec.js";
 import { isCode, LedgerError, messageOf } from "./errors.js";
 import { type ImportRequest, Review } from "./gen/intentledger/v1/review_pb.js";
-import { ErrorSchema, OpSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import { ErrorSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
 import type { Probe } from "./probe.js";
 import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
 import { Table } from "./table.js";
-import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
+import { batching, type LeaseOrder, type Notice, type OpInit, type Question, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
 
-type OpInit = Extract<NonNullable<MessageInitShape<typeof OpSchema>["request"]>, { case: string }>;
 export type Method = OpInit["case"];
 export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
 export type ResponseOf<M extends Method> = Extract<Result["response"], { case: M }>["value"];
@@ -69,8 +68,8 @@ export class Bridge {
    * without one, and a write may then land at any later time.
    */
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
-    const op = create(OpSchema, { request: { case: method, value } as OpInit });
-    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options);
+    const request = { case: method, value } as OpInit;
+    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, request, lease: options.lease, elsewhere: options.elsewhere }, options);
     if (result?.response.case !== "error") return result?.response.value as never;
     const named = value as { task?: string; attempt?: object };
     return errorOf(this.codec, result.response.value, named.attempt ?? named);
@@ -114,12 +113,20 @@ export class Bridge {
 
   /** Keeps the process alive until the promise settles. */
   async holding<T>(promise: Promise<T>): Promise<T> {
-    if (this.#holds++ === 0) this.#port.ref();
+    this.#hold();
     try {
       return await promise;
     } finally {
-      if (--this.#holds === 0) this.#port.unref();
+      this.#letGo();
     }
+  }
+
+  #hold(): void {
+    if (this.#holds++ === 0) this.#port.ref();
+  }
+
+  #letGo(): void {
+    if (--this.#holds === 0) this.#port.unref();
   }
 
   async close(): Promise<void> {
@@ -150,7 +157,9 @@ export class Bridge {
     const replied = new Promise<Reply>((resolve) => this.#waiting.set(request.id, resolve));
     this.#post(request);
     const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id: request.id }));
-    const reply = await (idle ? replied : this.holding(replied));
+    if (!idle) this.#hold();
+    const reply = await replied;
+    if (!idle) this.#letGo();
     unwatch();
     if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer ?? reply.connected) !== undefined) return reply;
     // A caller whose time ran out during an outage is better told of the outage.

@@ -164,6 +164,8 @@ export class ChoreWorker {
     const claims = chores.map((chore) => {
       const claim = claimOf(codec, chore.claim);
       if (!checking) return claim;
+      // As in its grant: a repeat of a refund of 80 from 300 must send 80, and not the 220 that remain.
+      Object.assign(claim, { amount: claim.ownAmount });
       if (chore.claim && wouldAlter(codec, chore.claim.request)) Object.assign(claim, { searchOnly: true });
       return withAge(claim, chore, polledAt, handWritten);
     });

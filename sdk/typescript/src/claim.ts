@@ -51,7 +51,10 @@ export interface Claim<Request = unknown, Receipt = unknown> extends Part {
   readonly budget: string;
   readonly accounts: readonly string[];
   readonly exclusive: boolean;
-  /** What its sale has paid and holds, in minor units: reserved until known, then actual. It is NaN if it is unknown, so that no sum can leave it out. */
+  /**
+   * What its sale has paid and holds, in minor units: reserved until known, then actual. In a check it is the grant's amount.
+   * It is NaN if it is unknown, so that no sum can leave it out.
+   */
   readonly amount: number;
   /** Its place among the task's effects; 0 if never committed. */
   readonly commitSeq: number;

@@ -31,7 +31,31 @@ const STRINGS_AND_NUMBERS = /"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g;
 
 function toBytes(value: unknown, replacer: typeof canonical): Uint8Array {
   if (value === undefined) return new Uint8Array();
-  return Buffer.from(JSON.stringify(value, replacer).replace(MARKED_LONGS, "$1"));
+  const sorted = sortedIfPlain(value, PLAIN_DEPTH);
+  return Buffer.from(sorted === NOT_PLAIN ? JSON.stringify(value, replacer).replace(MARKED_LONGS, "$1") : JSON.stringify(sorted));
+}
+
+const NOT_PLAIN = Symbol();
+/** What is deeper may be a cycle. */
+const PLAIN_DEPTH = 32;
+
+/** Copies a value in which a replacer would only sort the keys. JSON.stringify is much faster without one. */
+function sortedIfPlain(value: unknown, depth: number): unknown {
+  if (typeof value === "string" || typeof value === "boolean" || value === null || value === undefined) return value;
+  if (typeof value === "number") return Math.abs(value) < 1e15 ? value : NOT_PLAIN;
+  if (typeof value !== "object" || depth === 0 || "toJSON" in value) return NOT_PLAIN;
+  if (Array.isArray(value)) {
+    const items: unknown[] = [];
+    for (let i = 0; i < value.length; i++) if ((items[i] = sortedIfPlain(value[i], depth - 1)) === NOT_PLAIN) return NOT_PLAIN;
+    return items;
+  }
+  if (Object.getPrototypeOf(value) !== Object.prototype || Symbol.toStringTag in value || Symbol.iterator in value) return NOT_PLAIN;
+  const keys = Object.keys(value).sort();
+  const sorted: Record<string, unknown> = {};
+  for (const key of keys) {
+    if (key === "__proto__" || (sorted[key] = sortedIfPlain((value as typeof sorted)[key], depth - 1)) === NOT_PLAIN) return NOT_PLAIN;
+  }
+  return keys.length > 0 || Reflect.ownKeys(value).length === 0 ? sorted : NOT_PLAIN;
 }
 
 /** A number may print as an integer that it does not hold, and the other way round. */

@@ -1,7 +1,7 @@
 import type { Account, Holder } from "./accounts.js";
 import type { Claim, Intent } from "./claim.js";
 
-/** Why a request failed. docs/typescript-sdk.md says what to do about each. */
+/** Why a request failed. docs/sdk.md says what to do about a refusal. */
 export type ErrorCode =
   // The ledger's refusals.
   | "fenced"
@@ -28,6 +28,7 @@ export type ErrorCode =
   // What the SDK finds by itself.
   | "not_performed"
   | "paused"
+  // The grant, the attempt's time, the attempt or the client is over. Send nothing, and leave the step to a retry.
   | "sealed"
   | "deadline"
   | "ended"

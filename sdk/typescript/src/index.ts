@@ -1,5 +1,5 @@
 /// <reference lib="esnext.disposable" preserve="true" />
-// The TypeScript SDK of intentledger. docs/typescript-sdk.md is the guide, and docs/protocol.md has the rules.
+// The TypeScript SDK of intentledger. docs/sdk.md is the guide, and docs/protocol.md has the rules.
 export type { Account, AccountSettings, Holder, Period } from "./accounts.js";
 export type { Attempt, CallOptions } from "./attempt.js";
 export { fencingCheck, type IdempotencyKeys, idempotentCheck, lookupCheck, opaqueCheck, type RepeatGrant, type Search } from "./checks.js";

@@ -96,7 +96,7 @@ export class Ledger {
     const last: Effect<Receipt> = Object.assign({}, effect, { finish: itsReceipt });
     const attempt = await this.#begin(life, last);
     if (attempt.done) return attempt.result as Receipt;
-    return this.#during(life, attempt, async () => attempt.finish((await attempt.perform(last)).receipt));
+    return this.#during(life, attempt, async () => await attempt.finish((await attempt.perform(last)).receipt));
   }
 
   /** Is `perform` for a tool that `protect` has made. */
@@ -346,7 +346,7 @@ export class Ledger {
       throw [...life.halfway.values()].reduce((told, { explain }) => explain(told), reason);
     } finally {
       this.#running.delete(run);
-      await this.#bridge.holding(attempt.release());
+      if (!life.isFinished) await this.#bridge.holding(attempt.release());
     }
   }
 }

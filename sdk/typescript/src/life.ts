@@ -78,6 +78,7 @@ export class Life {
   #finishing = 0;
   #released: Promise<void> | undefined;
   #releasing = false;
+  #disposed = false;
   #onFencedEarly: () => void = ignore;
 
   constructor(
@@ -101,6 +102,11 @@ export class Life {
   /** Whether it has finished or was released. */
   get isOver(): boolean {
     return this.#releasing || this.signal.reason === ENDED;
+  }
+
+  /** Whether it has stored its step's result, and has nothing left to release. */
+  get isFinished(): boolean {
+    return this.result !== undefined && this.#disposed && this.#flights.size === 0 && this.isOver;
   }
 
   /** Whether finishing now would cut off none of the attempt's other calls. */
@@ -280,6 +286,7 @@ export class Life {
   /** Ends the attempt, and lets go of its timer and of the signals that it watches. */
   dispose(): void {
     this.end();
+    this.#disposed = true;
     for (const cleanup of this.#cleanups) cleanup();
   }
 

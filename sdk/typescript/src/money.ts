@@ -24,7 +24,7 @@ export interface Terms {
   key?: string;
   /** For a follow-up: any part of its sale. Default: the sale that stands in the intent's slot. */
   of?: EffectRef;
-  /** With "capture": the provider gives up the rest of the hold, as Stripe does. */
+  /** With "capture": the provider gives up the rest of the hold, as Stripe does. With "add" and `of`: what the intent leaves out. */
   releasesRest?: boolean;
   /** The amount already leaves out earlier refunds. Otherwise the ledger takes them off a charge or a first capture that has needs. */
   net?: boolean;

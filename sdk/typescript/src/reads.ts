@@ -20,6 +20,8 @@ export interface Standing {
   totalsByBudget: { kind: string; budget: string; currency: string; amount: number; held: number; refunded: number }[];
   /** The number of claims that are under way or in doubt. Their effects may exist too. */
   uncommitted: number;
+  /** The money of effects that exist and were never committed, such as a late duplicate. The other totals lack it. */
+  uncommittedTotals: Standing["totalsByBudget"];
 }
 
 /** A commit, or the end of an earlier one, with the claim as it was then. */
@@ -65,19 +67,24 @@ export async function readPages(bridge: Channel, request: { task: string; overla
   }
 }
 
-function standingOf(bridge: Channel, pages: GetStandingResponse[]): Standing {
-  const effects = pages.flatMap((page) => page.effects).map(({ claim, needs }) => Object.assign(claimOf(bridge.codec, claim), { needs }));
+function addUp(totals: GetStandingResponse["totalsByBudget"]): Standing["totalsByBudget"] {
   const byBudget = new Map<string, Standing["totalsByBudget"][number]>();
-  for (const { kind, budget, currency, amount, held, refunded, unknown } of pages.flatMap((page) => page.totalsByBudget)) {
+  for (const { kind, budget, currency, amount, held, refunded, unknown } of totals) {
     const key = JSON.stringify([kind, budget, currency]);
     const sum = byBudget.get(key) ?? { kind, budget, currency, amount: 0, held: 0, refunded: 0 };
     byBudget.set(key, { ...sum, amount: sum.amount + (unknown > 0 ? NaN : Number(amount)), held: sum.held + Number(held), refunded: sum.refunded + Number(refunded) });
   }
-  const totalsByBudget = [...byBudget.values()];
+  return [...byBudget.values()];
+}
+
+function standingOf(bridge: Channel, pages: GetStandingResponse[]): Standing {
+  const effects = pages.flatMap((page) => page.effects).map(({ claim, needs }) => Object.assign(claimOf(bridge.codec, claim), { needs }));
+  const totalsByBudget = addUp(pages.flatMap((page) => page.totalsByBudget));
   const byKind = (column: "amount" | "held") => {
     const totals = new Map<string, number>();
     for (const total of totalsByBudget) totals.set(total.kind, totals.has(total.kind) ? NaN : total[column]);
     return Object.fromEntries(totals);
   };
-  return { effects, totals: byKind("amount"), held: byKind("held"), totalsByBudget, uncommitted: Number(pages[0]?.uncommitted) };
+  const uncommittedTotals = addUp(pages[0]?.uncommittedTotals ?? []);
+  return { effects, totals: byKind("amount"), held: byKind("held"), totalsByBudget, uncommitted: Number(pages[0]?.uncommitted), uncommittedTotals };
 }

@@ -3,7 +3,8 @@ export const GRACE_MS = 2_000;
 
 /** Monotonic milliseconds, on a clock that all threads share. */
 export function now(): number {
-  return Number(process.hrtime.bigint()) / 1e6;
+  const [seconds, nanoseconds] = process.hrtime();
+  return seconds * 1e3 + nanoseconds / 1e6;
 }
 
 /** A moment, on the monotonic clock and on the wall clock. */

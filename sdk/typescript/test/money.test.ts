@@ -1,7 +1,7 @@
 // Money as its callers state it.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { type Attempt, type Basis, Declined, type Effect, Ledger, type LedgerError } from "intentledger";
+import { type Attempt, type Basis, Declined, type Effect, type Grant, Ledger, type LedgerError, type Provider } from "intentledger";
 import { LocalLedger } from "intentledger/testing";
 import { binary, eventually } from "./cluster.js";
 
@@ -161,4 +161,26 @@ test("an approval holds only for the room that it was asked about", async () => 
   await step("move", book(900));
   for (const delivery of [1, 2]) await assert.rejects(charge(first), { code: "stale" }, `delivery ${delivery}`);
   assert.deepEqual([await charge(await ask()), bank.balance("usd").paid], ["paid", 900]);
+});
+
+test("a check is handed a refund with the amount of its grant", async () => {
+  const sent: number[] = [];
+  const provider: Provider = {
+    name: "bank-that-repeats",
+    kind: "idempotent",
+    check: ({ amount, token }) => {
+      sent.push(amount);
+      return { outcome: "exists", receipt: token };
+    },
+  };
+  await ledger.setProvider(provider);
+  const lost = async (grant: Grant) => {
+    sent.push(grant.amount);
+    throw new Error(`no answer to ${await grant.readToken()}`);
+  };
+  const total = await ledger.run({ task: `trip-${++trips}`, step: "refund" }, async (attempt) => {
+    await attempt.perform({ intent: payment, provider, purpose: "charge", amount: 300, request: "pay", call: async (grant) => await grant.readToken() });
+    return (await attempt.perform({ intent: payment, provider, purpose: "refund", key: "return-1", amount: 80, request: "refund", call: lost })).claim.amount;
+  });
+  assert.deepEqual([sent, total], [[80, 80], 220]);
 });

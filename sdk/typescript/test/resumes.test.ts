@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { tool } from "ai";
-import { Declined } from "intentledger";
+import { Declined, nights } from "intentledger";
 import { z } from "zod";
-import { answering, harbour, pay, suites, yes } from "./agency.js";
+import { answering, harbour, ledger, may, pay, suites, yes } from "./agency.js";
 
 const soldOut = () => Promise.reject(new Declined("sold out"));
 const toolApproval = { charge: "user-approval" };
@@ -20,6 +20,16 @@ for (const { it } of suites) {
     const paused = await run([[harbour, pay]], options);
     await run(["done"], { ...options, messages: answering(paused, yes) });
     assert.deepEqual(charged, [30_001]);
+  });
+
+  it("a resume that a later step has overtaken ends as undone, so that its queue drops it", async ({ hotel, step, tools, run }) => {
+    const options = { tools: tools({ ifDiffers: "swap" }), toolApproval };
+    const paused = await run([[harbour, pay]], options);
+    const intent = { kind: "lodging", span: nights(may.checkIn, may.checkOut) };
+    const bookAttic = ledger.protect({ intent, provider: hotel, call: (_: string, grant) => hotel.book(grant) });
+    await ledger.run({ ...step, step: "later" }, () => bookAttic("attic"));
+    await assert.rejects(run(["sorry"], { ...options, messages: answering(paused, yes) }), { code: "undone" });
+    assert.equal(hotel.calls, 1);
   });
 
   it("a resume whose pause is not on record does not finish over a failure", async ({ tools, run }) => {

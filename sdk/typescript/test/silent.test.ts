@@ -26,7 +26,7 @@ async function scripted(t: TestContext, racks: string[], options: LedgerOptions)
     });
     server.on("upgrade", (_, socket) => {
       const answer = (ids: bigint[]) => {
-        const results = ids.map((id) => ({ id, servedBy: leader, response: { case: "getTask" as const, value: {} } }));
+        const results = ids.map((id) => ({ id, servedBy: routes.routes[0]?.leader ?? leader, response: { case: "getTask" as const, value: {} } }));
         const message = toBinary(ExchangeResponseSchema, create(ExchangeResponseSchema, { results, silent: node.reports }));
         if (!node.mute) socket.write(Buffer.from([0, 0, 0, 0, message.length, ...message]));
       };
@@ -69,6 +69,16 @@ test("in a crowd a leader must get more requests to be dialled", async (t) => {
   await setTimeout(5_000); // The rush is then over.
   assert.equal(last.streams, 0);
   await eventually(() => ledger.getTask("trip").then(() => last.asked > 0));
+});
+
+test("in a large crowded cluster a busy client dials a leader for a few requests", async (t) => {
+  const { ledger, last, routes } = await scripted(t, ["a", ...Array<string>(17).fill("b"), "a"], { silenceMs: 24_000 });
+  routes.crowded = true;
+  for (const [leader, requests] of [[1n, 60], [19n, 12]] as const) {
+    for (const route of routes.routes) route.leader = leader;
+    for (let i = 0; i < requests; i++) await ledger.getTask("trip");
+  }
+  await eventually(() => last.streams > 0);
 });
 
 test("the leading site is dialled at once, and dropped on the word of another", async (t) => {

@@ -31,6 +31,7 @@ type Options struct {
 	LateCallBound   *time.Duration
 	StormControlOff bool
 	HideCapacity    bool
+	Erase           bool      // End the audit with a retention period for the namespace.
 	History         io.Writer `json:"-"`
 	// Witness, if set, is shown the events of each task that is still whole at the end.
 	Witness func(task string, events []audit.Event) `json:"-"`
@@ -46,6 +47,7 @@ type Firm struct {
 
 	w          *workload.Workload
 	planner    *plan.Planner
+	ledger     client.Options
 	prefix     string // of all names in the ledger
 	origin     time.Time
 	audit      *audit.Auditor
@@ -115,7 +117,7 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 
 // Connect makes the clients, and tells the ledger of the providers and the shared tasks.
 func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
-	o.Trace = f.observe
+	f.ledger, o.Trace = o, f.observe
 	if err := f.fleet.start(ctx, f.w.Workers, o, f.fail); err != nil {
 		return err
 	}

@@ -116,6 +116,9 @@ func (f *Firm) Tasks() int { return int(f.sharedCount + f.trips.Load()) }
 // Audit reads every task once more, after all faults, and writes the verdict into the report.
 func (f *Firm) Audit(ctx context.Context, r *report.Report) {
 	f.auditTasks(ctx)
+	if err := f.auditRetention(ctx); err != nil {
+		r.Failures = append(r.Failures, "the audit of retention: "+err.Error())
+	}
 	if err := f.auditAccounts(ctx, f.audit.Result().ParkedSteps > 0); err != nil {
 		r.Failures = append(r.Failures, err.Error())
 	}

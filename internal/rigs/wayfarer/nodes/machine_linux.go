@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -18,15 +17,15 @@ func ReserveCPUs(nodes, each int) ([][]int, error) {
 	if err := unix.SchedGetaffinity(0, &own); err != nil {
 		return nil, err
 	}
-	if own.Count() <= nodes*each {
-		return nil, fmt.Errorf("%d nodes of %d cores and a generator need more than the %d cores here", nodes, each, own.Count())
-	}
-	reserved := make([][]int, nodes)
-	for cpu, taken := 0, 0; taken < nodes*each; cpu++ {
+	var cpus []int
+	for cpu := 0; len(cpus) < own.Count(); cpu++ {
 		if own.IsSet(cpu) {
-			reserved[taken/each] = append(reserved[taken/each], cpu)
-			taken++
+			cpus = append(cpus, cpu)
 		}
+	}
+	reserved, err := allotCPUs(cpus, nodes, each)
+	if err != nil {
+		return nil, err
 	}
 	return reserved, useCPUs(slices.Concat(reserved...), false)
 }

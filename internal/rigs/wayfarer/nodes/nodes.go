@@ -35,7 +35,7 @@ type Cluster struct {
 
 type node struct {
 	*localcluster.Node
-	cpus    []int // nil if it is not pinned
+	cpus    []int // nil unless it has cores of its own
 	mu      sync.Mutex
 	process *process // nil while it is meant to be down
 	cpu     float64  // seconds used by its earlier processes
@@ -78,7 +78,7 @@ func Start(ctx context.Context, o Options, died func(error)) (_ *Cluster, err er
 	}
 	for i, n := range c.local.Nodes {
 		c.nodes = append(c.nodes, &node{Node: n})
-		if o.CPUs != nil {
+		if o.CPUs != nil && !shared(o.CPUs) {
 			c.nodes[i].cpus = o.CPUs[i]
 		}
 		c.watch(c.nodes[i])

@@ -1,5 +1,5 @@
 // Package report measures a run and presents it: as JSON, as text and as a plot.
-// docs/wayfarer.md explains the keys.
+// workloads/FORMAT.md defines the waits and rates. Times that end in _s are in seconds, and 1e308 means never.
 package report
 
 import "time"
@@ -20,21 +20,21 @@ type Report struct {
 	Shard     Shard     `json:"shard,omitzero"`
 	StartedAt time.Time `json:"started_at,omitzero"` // if it was set beforehand
 
-	EffectsPerS               float64 `json:"effects_per_s"`
-	LiveAttemptsMean          float64 `json:"live_attempts_mean"`
-	ServerCPUPer1000          float64 `json:"server_cpu_s_per_1000_effects"`
-	NodeRSSMiBMax             float64 `json:"node_rss_mib_max"`
+	EffectsPerS               float64 `json:"effects_per_s"`                 // committed between the warm-up and the end, and never cancelled
+	LiveAttemptsMean          float64 `json:"live_attempts_mean"`            // paused ones are not live
+	ServerCPUPer1000          float64 `json:"server_cpu_s_per_1000_effects"` // of all nodes; 0 with --addr
+	NodeRSSMiBMax             float64 `json:"node_rss_mib_max"`              // of any node; 0 with --addr
 	HealthyAttemptsFenced     int64   `json:"healthy_attempts_fenced"`
 	ParkedSteps               int64   `json:"parked_steps"`
-	PaidTrips                 int64   `json:"paid_trips"`
-	ListedTrips               int64   `json:"listed_trips"`
+	PaidTrips                 int64   `json:"paid_trips"`   // whose payment step was due
+	ListedTrips               int64   `json:"listed_trips"` // whose money is wrong, as the ledger openly says
 	LateEffects               int     `json:"late_effects"`
 	MoneyLost                 int64   `json:"money_lost"`
 	EffectsBooked             int64   `json:"effects_booked"`
 	ProviderRequestsPerEffect float64 `json:"provider_requests_per_effect"`
 
-	LedgerWait       Waits `json:"ledger_wait"`
-	RetryLedgerWait  Waits `json:"retry_ledger_wait"`
+	LedgerWait       Waits `json:"ledger_wait"`       // of first attempts, less the check of their own failed calls
+	RetryLedgerWait  Waits `json:"retry_ledger_wait"` // with earlier attempts' checks and cancellations
 	ProviderWait     Waits `json:"provider_wait"`
 	ReadWait         Waits `json:"read_wait"`
 	LateEffectsStood Waits `json:"late_effects_stood"`
@@ -98,7 +98,7 @@ type Recovery struct {
 	Workers                  int                `json:"workers,omitzero"` // that died
 	Orphans                  int                `json:"orphans"`
 	Claims                   int                `json:"claims"`
-	ResolvedP99S             float64            `json:"resolved_p99_s"`
+	ResolvedP99S             float64            `json:"resolved_p99_s"` // until they were seen committed, void or compensated
 	ResolvedAllS             float64            `json:"resolved_all_s"`
 	Resolved                 Waits              `json:"resolved,omitzero"`
 	StepsDoneS               float64            `json:"steps_done_s"`
@@ -108,9 +108,9 @@ type Recovery struct {
 
 // Service is what probes of every partition saw after a node event.
 type Service struct {
-	ServingAgainMs float64 `json:"serving_again_ms"`
-	LongestProbeMs float64 `json:"longest_probe_ms"`
-	Probes         int     `json:"probes"`
+	ServingAgainMs float64 `json:"serving_again_ms"` // until each had answered a linearizable read sent after the event
+	LongestProbeMs float64 `json:"longest_probe_ms"` // until 10 s after the event's end
+	Probes         int     `json:"probes"`           // about 250 a second, so a short stop of one node among hundreds may be missed
 }
 
 // Drawn shows that the rare paths ran.
@@ -129,14 +129,14 @@ type Drawn struct {
 	Refunds       int64 `json:"refunds"`
 	Swapped       int64 `json:"swapped"`
 	Amended       int64 `json:"amended"`
-	Unfounded     int64 `json:"unfounded"`
-	Ended         int64 `json:"ended"`
+	Unfounded     int64 `json:"unfounded"` // finishes refused as that
+	Ended         int64 `json:"ended"`     // pending effects that failed
 }
 
 // Generator says whether the figures can be trusted.
 type Generator struct {
-	KeptUp    bool    `json:"kept_up"`
-	Punctual  bool    `json:"punctual"`
+	KeptUp    bool    `json:"kept_up"`  // its p99 lateness was within 100 ms
+	Punctual  bool    `json:"punctual"` // within 10 ms, also in the 30 s after each event
 	Lateness  Waits   `json:"lateness"`
 	Cores     float64 `json:"cores"`
 	RSSMiBMax float64 `json:"rss_mib_max"`

@@ -13,6 +13,7 @@ const troubles = [
   { tone: "bad", text: "being restored", holds: (p) => p.hold === "HOLD_STATE_RESTORING" },
   { tone: "bad", text: "held", holds: (p) => p.hold === "HOLD_STATE_HELD" },
   { tone: "warn", text: "a replica is missing or waits", holds: (p) => p.replicas.some((r) => r.role === "unreachable" || (r.waitsFor && !p.movingTo)) },
+  { tone: "info", text: "standing by", holds: (p) => p.hold === "HOLD_STATE_STANDBY" },
   { tone: "info", text: "moving", holds: (p) => p.movingTo !== undefined },
 ];
 const healthy = /** @type {const} */ ({ tone: "good", text: "serving" });

@@ -26,7 +26,7 @@ export function spendingPage({ params, call }) {
   const results = line(muted("Adding up… This reads every task, unless the namespace's feed has kept the whole period."));
   const show = (/** @type {Child} */ content) => results.replaceChildren(...nodes(content));
   if (period.fromMs >= 0 && (!to || period.toMs > period.fromMs)) {
-    totalsOf(call, period).then((totals) => show(resultsOf(totals, period, call)), (error) => show(notice("bad", "No total is shown. ", error.message)));
+    totalsOf(call, period).then(({ totals, erased }) => show([missingOf(erased), resultsOf(totals, period, call)]), (error) => show(notice("bad", "No total is shown. ", error.message)));
   } else show(notice("bad", "The period must end after it begins."));
   const filters = form(apply, field("Provider", inputs.provider), field("From (UTC)", inputs.from), field("Until (UTC)", inputs.to), h("button", {}, "Add up"));
   return Promise.resolve([h("div", { className: "filters" }, filters), h("div", { className: "spending" }, results)]);
@@ -45,14 +45,19 @@ async function* pagesWhileShown(call, query) {
 async function totalsOf(call, period) {
   /** @type {Map<string, Total>} */
   const totals = new Map();
+  let erased = 0;
   for await (const page of pagesWhileShown(call, period)) {
+    erased += Number(page.erasedTasks ?? 0);
     for (const { provider, currency = "", ...more } of page.totals ?? []) {
       const key = JSON.stringify([provider, currency]);
       totals.set(key, { provider, currency, sums: figures.map((figure, i) => (totals.get(key)?.sums[i] ?? 0n) + BigInt(more[figure] ?? 0)) });
     }
   }
-  return [...totals].sort(([a], [b]) => a.localeCompare(b)).map(([, total]) => total);
+  return { totals: [...totals].sort(([a], [b]) => a.localeCompare(b)).map(([, total]) => total), erased };
 }
+
+/** @param {number} erased */
+const missingOf = (erased) => erased > 0 && notice("bad", `No feed has kept the whole period, so this lacks the entries of erased tasks (at most ${count(erased)}).`);
 
 /** @param {Total[]} totals @param {Period} period @param {Call} call */
 function resultsOf(totals, period, call) {

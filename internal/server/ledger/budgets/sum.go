@@ -25,3 +25,14 @@ func (s Sum) Shown() int64 {
 	}
 	return int64(min(s.lo, math.MaxInt64))
 }
+
+// Signed is Shown for a sum that may be negative. It stops at the lowest int64 too.
+func (s Sum) Signed() int64 {
+	switch {
+	case int64(s.hi) >= 0:
+		return s.Shown()
+	case s == SumOf(int64(s.lo)):
+		return int64(s.lo)
+	}
+	return math.MinInt64
+}

@@ -143,11 +143,20 @@ func (h *Buffer) Trim(recentBytes int, needed func(Block) bool) {
 	})
 }
 
-// AroundEnd returns the memory on both sides of the end, for a caller that warms the processor's caches.
-func (h *Buffer) AroundEnd(reach int) []byte {
+// Around returns the memory on both sides of the end, for a caller that warms the processor's caches.
+func (h *Buffer) Around(back, ahead int) []byte {
 	if len(h.blocks) == 0 {
 		return nil
 	}
 	data := h.blocks[len(h.blocks)-1].Data
-	return data[max(len(data)-reach, 0):min(len(data)+reach, cap(data))]
+	return data[max(len(data)-back, 0):min(len(data)+ahead, cap(data))]
+}
+
+// Start is the first byte that is in memory, if any, for the same purpose.
+func (h *Buffer) Start() []byte {
+	if len(h.blocks) == 0 {
+		return nil
+	}
+	data := h.blocks[0].Data
+	return data[:min(len(data), 1)]
 }

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"intentledger/internal/server/wire"
 )
 
 // member is a driver with an owner whose disk syncs at once.
@@ -122,7 +124,9 @@ func (c *cluster) run() {
 			for _, sent := range c.members[id].flush(c.t) {
 				busy = true
 				to := c.members[sent.GetTo()]
-				arriving := to.Decode(id, Encode(sent))
+				encoded := &wire.RaftMessage{}
+				Encode(sent, encoded)
+				arriving := to.Decode(id, encoded)
 				if c.deliver(arriving) {
 					to.Step(arriving)
 				}

@@ -43,6 +43,8 @@ type Driver struct {
 	replica Replica
 	// withheld is set once a follower has been denied entries that it needs.
 	withheld bool
+	// These are reused. decoded may be nil.
+	decoded, proposal *pb.Message
 }
 
 // New starts as a follower with no leader. It never campaigns of its own accord.
@@ -69,6 +71,7 @@ func New(c Config) (*Driver, error) {
 		return nil, err
 	}
 	d.node = node
+	d.proposal = &pb.Message{Type: pb.MsgProp.Enum(), From: &d.self, Entries: []*pb.Entry{{}}}
 	return d, nil
 }
 
@@ -138,7 +141,12 @@ func (d *Driver) Campaign() {
 }
 
 // Propose appends an entry. It fails unless this member leads and is not handing over.
-func (d *Driver) Propose(entry []byte) error { return d.node.Propose(entry) }
+func (d *Driver) Propose(entry []byte) error {
+	d.proposal.Entries[0].Data = entry
+	err := d.node.Step(d.proposal)
+	d.proposal.Entries[0].Data = nil
+	return err
+}
 
 // ProposeChange appends a change of members, or nothing if Raft is not ready for one. previous is the
 // index of the last change in the log.

@@ -6,10 +6,11 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// Encode returns a message as peers exchange it. It shares the entries' data. A snapshot travels as
+// Encode makes out the message as peers exchange it. It shares the entries' data. A snapshot travels as
 // its position, with its data as the context.
-func Encode(m *pb.Message) *wire.RaftMessage {
-	out := &wire.RaftMessage{
+func Encode(m *pb.Message, out *wire.RaftMessage) {
+	*out = wire.RaftMessage{
+		Entries:    out.Entries[:0],
 		Type:       int32(m.GetType()),
 		Term:       m.GetTerm(),
 		LogTerm:    m.GetLogTerm(),
@@ -21,42 +22,68 @@ func Encode(m *pb.Message) *wire.RaftMessage {
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
-		entries := make([]wire.RaftEntry, len(m.Entries)) // one allocation for all
-		out.Entries = make([]*wire.RaftEntry, len(m.Entries))
-		for i, e := range m.Entries {
-			entries[i].Term, entries[i].Type, entries[i].Data = e.GetTerm(), int32(e.GetType()), e.Data
-			out.Entries[i] = &entries[i]
+		for _, e := range m.Entries {
+			entry := out.AddEntry()
+			entry.Term, entry.Type, entry.Data = e.GetTerm(), int32(e.GetType()), e.Data
 		}
 	case pb.MsgSnap:
 		at := m.Snapshot.Metadata
 		out.Index, out.LogTerm, out.Context = at.GetIndex(), at.GetTerm(), m.Snapshot.Data
 	}
-	return out
 }
 
-// Decode undoes Encode, except for a snapshot, which needs StepSnapshot. The result points
-// into in, rather than allocating each of the library's optional fields.
+// numbers holds a message's optional fields in one allocation. It is never reused, since the library's
+// answers point to the fields of their questions.
+type numbers struct {
+	from, term, logTerm, index, commit, rejectHint uint64
+	kind                                           pb.MessageType
+	reject                                         bool
+}
+
+// Decode undoes Encode, except for a snapshot, which needs StepSnapshot. The result shares only bytes
+// with in. It is valid until the next Decode, unless it is given to Keep.
 func (d *Driver) Decode(from uint64, in *wire.RaftMessage) *pb.Message {
-	m := &pb.Message{
-		Type:       (*pb.MessageType)(&in.Type),
-		From:       &from,
+	if d.decoded == nil {
+		d.decoded = &pb.Message{}
+	}
+	m, n := d.decoded, &numbers{from, in.Term, in.LogTerm, in.Index, in.Commit, in.RejectHint, pb.MessageType(in.Type), in.Reject}
+	*m = pb.Message{
+		Type:       &n.kind,
+		From:       &n.from,
 		To:         &d.self,
-		Term:       &in.Term,
-		LogTerm:    &in.LogTerm,
-		Index:      &in.Index,
-		Commit:     &in.Commit,
-		Reject:     &in.Reject,
-		RejectHint: &in.RejectHint,
+		Term:       &n.term,
+		LogTerm:    &n.logTerm,
+		Index:      &n.index,
+		Commit:     &n.commit,
+		Reject:     &n.reject,
+		RejectHint: &n.rejectHint,
 		Context:    in.Context,
 		Entries:    make([]*pb.Entry, len(in.Entries)),
 	}
 	for i, e := range in.Entries {
 		m.Entries[i] = DecodeEntry(in.Index+1+uint64(i), e)
 	}
+	if n.kind == pb.MsgTransferLeader { // The library passes this very message on. It keeps no other that a peer sends.
+		return d.Keep(m)
+	}
 	return m
 }
 
-// DecodeEntry returns an entry that points into e.
+// Keep makes sure that a message is not reused, and returns it.
+func (d *Driver) Keep(m *pb.Message) *pb.Message {
+	if m == d.decoded {
+		d.decoded = nil
+	}
+	return m
+}
+
+// DecodeEntry returns an entry that shares only its data with e.
 func DecodeEntry(index uint64, e *wire.RaftEntry) *pb.Entry {
-	return &pb.Entry{Term: &e.Term, Index: &index, Type: (*pb.EntryType)(&e.Type), Data: e.Data}
+	whole := &struct {
+		pb.Entry
+		term, index uint64
+		kind        pb.EntryType
+	}{term: e.Term, index: index, kind: pb.EntryType(e.Type)}
+	whole.Term, whole.Index, whole.Type, whole.Data = &whole.term, &whole.index, &whole.kind, e.Data
+	return &whole.Entry
 }

@@ -8,6 +8,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -114,14 +115,15 @@ func (s *Sender) SendPage(to uint64, request *wire.PageRequest) {
 	}
 	delete(s.resting, to)
 	page := &wire.Page{Request: request, View: v.number, Config: v.Mark().Config}
+	var took time.Duration
 	s.host.Work(func() (err error) {
-		page.Data, page.Next, err = v.Page(request.Cursor, s.pageBytes)
+		took = s.state.Timed(func() { page.Data, page.Next, err = v.Page(request.Cursor, s.pageBytes) })
 		page.BytesLeft = uint64(v.Left(page.Next))
 		return err
 	}, func() {
 		renewOffer()
 		now := s.host.Now()
-		s.restUntil = now + min(s.state.Pacer().Book(pace.Sending, now-askedAt), askAgainAfter/2)
+		s.restUntil = now + min(s.state.Pacer().Book(pace.Sending, cmp.Or(took, now-askedAt)), askAgainAfter/2)
 		s.host.Send(to, &wire.GroupMessage{Kind: &wire.GroupMessage_Page{Page: page}})
 	})
 }
@@ -173,6 +175,9 @@ func (s *Sender) Pinned() uint64 {
 	pinned := uint64(math.MaxUint64)
 	if s.view != nil {
 		pinned = s.view.Mark().Index
+	}
+	if s.former != nil { // This replica may well lead again before that pull ends.
+		pinned = min(pinned, s.former.Mark().Index)
 	}
 	if s.host.Now()-s.pinnedAt >= pinFor {
 		if s.view == nil && s.former == nil {

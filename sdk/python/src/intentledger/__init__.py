@@ -1,4 +1,4 @@
-"""Keeps an agent that crashes and is retried from booking twice. docs/python-sdk.md is the guide."""
+"""Keeps an agent that crashes and is retried from booking twice. docs/sdk.md is the guide."""
 
 import typing as _typing
 

@@ -124,6 +124,8 @@ class AsyncWorker:
 class AsyncLedger(BaseLedger):
     """A `Ledger` for asyncio. It is tied to no event loop, and a blocked one costs no lease."""
 
+    _Attempt = AsyncAttempt
+
     async def run(
         self,
         task: str,

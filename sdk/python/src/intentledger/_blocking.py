@@ -147,6 +147,8 @@ class Worker:
 class Ledger(BaseLedger):
     """A client of one cluster. One is enough for a process, and several threads may use it at once."""
 
+    _Attempt = Attempt
+
     def run(
         self, task: str, step: str, work: Callable[[Attempt], Any], *, input: Any = None, **options: Unpack[StepOptions]
     ) -> Any:

@@ -9,8 +9,9 @@ from ._core.latch import Latch
 from ._core.write import Write
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._input import whole
+from ._lazy import lazy
 from ._model import Amended, Claim
-from ._money import FollowUp, HasPart, part_from
+from ._money import FollowUp, HasPart, Part, part_from
 from .errors import Ended, Invalid, OverBudget
 
 _NO_PART = part_from(None, "", 0)
@@ -36,17 +37,25 @@ class Grant(HasPart):
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
         self._stop = Latch()
         self._needs: list[Claim] = []
-        self._claim: Claim | None = None
-        self.part = _NO_PART
+        self._granted: pb.Claim | None = None
+
+    @lazy
+    def _claim(self) -> Claim | None:
+        return None if self._granted is None else Claim(self._granted)
+
+    @lazy
+    def part(self) -> Part:  # type: ignore[override]
+        return _NO_PART if self._claim is None else self._claim.part
 
     @classmethod
     def _of(cls, answers: Sequence[pb.ClaimResponse], *, needs_token: bool) -> list["Grant"]:
         """The grants of one call. It may send all under the key of one, so to read any is to read all."""
         grants: list[Grant] = []
         for answer in answers:
-            claim = Claim(answer.claim)
+            claim = answer.claim
+            assert claim is not None
             grant = cls(claim.token, claim.fence, needs_token=needs_token)
-            grant._claim, grant.part, grant._needs = claim, claim.part, [Claim(c) for c in answer.needs]
+            grant._granted, grant._needs = claim, [Claim(c) for c in answer.needs]
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
             grants.append(grant)

@@ -93,7 +93,7 @@ class Amended(HasPart):
 class Claim(HasPart):
     """The ledger's record of one provider call."""
 
-    def __init__(self, message: pb.Claim | None, born: float | None = None) -> None:
+    def __init__(self, message: pb.Claim | None, born: float | None = None, *, for_check: bool = False) -> None:
         assert message is not None and message.intent is not None
         self.token = message.token
         self.task = message.task
@@ -106,9 +106,9 @@ class Claim(HasPart):
         self.accounts, self.exclusive = message.accounts, message.exclusive
         self.amount_unknown, self.request_unknown = message.amount_unknown, message.request_unknown
         """Reading `amount` or `request` then raises, so that nothing is sent on a made-up 0."""
-        self._amount = message.amount
         self.part = part_from(message.part, message.token, message.amount)
-        """This call's own terms. A check that repeats it sends `part.amount`, since `amount` is the sale's total."""
+        """This call's own terms. `amount` is the sale's total, but in a check it is `part.amount`, as in the grant."""
+        self._amount = self.part.amount if for_check else message.amount
         self.refunded = message.refunded
         """What was given back, of it and of the effects that it replaces."""
         self.lineage = message.lineage or message.token
@@ -265,6 +265,8 @@ class Standing:
     """By kind and currency."""
     held: dict[str, int]
     """As `totals`, for what is held and not yet paid. A kind with no hold is left out."""
+    uncommitted_totals: dict[tuple[str, str], int]
+    """As `totals_by_currency`, for effects that exist and were never committed, such as a late duplicate."""
 
 
 class Budget(NamedTuple):

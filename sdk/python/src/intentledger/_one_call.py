@@ -4,14 +4,18 @@ import inspect
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, ParamSpec, TypeVar, Unpack, cast
 
-from ._base import StepOptions
+from . import _current, _tracing
+from ._base import StepOptions, begin_job
 from ._core.effect import Effect
+from ._core.scope import Scope, spawn
+from ._core.step import release
+from ._engine import Job, Work
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._grant import Grant
 from ._model import Intent, Performed
 from ._options import EffectOptions, described, effect_of
 from ._tool_call import tool_call
-from .errors import Invalid
+from .errors import Finished, Invalid
 
 if TYPE_CHECKING:
     from ._asyncio import AsyncAttempt, AsyncLedger
@@ -20,6 +24,7 @@ if TYPE_CHECKING:
 P = ParamSpec("P")
 R = TypeVar("R")
 L = TypeVar("L", "Ledger", "AsyncLedger")
+A = TypeVar("A", "Attempt", "AsyncAttempt")
 
 
 class OneCall(NamedTuple):
@@ -68,6 +73,42 @@ def _receipt_of(performed: Performed) -> Any:
     return performed.receipt
 
 
+class _Joined(Generic[A]):
+    """One job that begins a step and sees its call through, so that the caller wakes only for the call and the end."""
+
+    def __init__(self, begin: Work[A], planned: OneCall) -> None:
+        self._begin: Work[A] = begin
+        self._planned = planned
+        self.attempt: A | None = None
+        self.lifetime = Scope()
+        """To abandon it releases the attempt, whether that has begun by then or not."""
+
+    async def job(self, job: Job) -> tuple[A, Performed]:
+        attempt = self.attempt = await self._begin(job)
+        state, effect = attempt._state, self._planned.effect
+        self.lifetime.on_cancel(lambda: spawn(release(state)))
+        job.scope.on_cancel(None)
+        job.scope.check()
+        effect.request.attempt = state.ref
+        return attempt, await attempt._effect_job(effect)(job)
+
+    def send(self, grant: Grant) -> Any:
+        assert self.attempt is not None
+        block = _current.enter(self.attempt)
+        try:
+            return self._planned.send(grant)
+        finally:
+            block.leave()
+
+    async def asend(self, grant: Grant) -> Any:
+        assert self.attempt is not None
+        block = _current.enter(self.attempt)
+        try:
+            return await self._planned.send(grant)
+        finally:
+            block.leave()
+
+
 class _Step(Generic[L]):
     def __init__(self, ledger: L, task: str, name: str, input: Any, options: StepOptions) -> None:
         self._ledger: L = ledger
@@ -97,7 +138,24 @@ class Step(_Step["Ledger"]):
         return self._run(self._plain(intent, call, options))
 
     def _run(self, planned: OneCall) -> Any:
-        return self._ledger.run(self._task, self._name, planned.make, **planned.joined_to(self._options))
+        engine, options = self._ledger._engine, planned.joined_to(self._options)
+        if _tracing.is_on():  # The Begin and the call each have a span on the caller's thread.
+            return self._ledger.run(self._task, self._name, planned.make, **options)
+        joined = _Joined(begin_job(self._ledger._Attempt, engine, self._task, self._name, None, options), planned)
+        try:
+            try:
+                attempt, performed = engine.run(joined.job, joined.send)
+                return attempt.finish(planned._result(attempt, performed))
+            finally:
+                if joined.attempt is not None:
+                    joined.attempt.release()
+        except BaseException as error:  # A signal handler may have raised in the release.
+            engine.abandon(joined.lifetime)
+            if joined.attempt is not None:
+                _current.forget(joined.attempt)
+            elif isinstance(error, Finished):
+                return error.result
+            raise
 
 
 class AsyncStep(_Step["AsyncLedger"]):
@@ -117,8 +175,24 @@ class AsyncStep(_Step["AsyncLedger"]):
         """As `Step.perform`."""
         return await self._run(self._plain(intent, call, options))
 
-    def _run(self, planned: OneCall) -> Awaitable[Any]:
-        return self._ledger.run(self._task, self._name, planned.amake, **planned.joined_to(self._options))
+    async def _run(self, planned: OneCall) -> Any:
+        engine, options = self._ledger._engine, planned.joined_to(self._options)
+        if _tracing.is_on():
+            return await self._ledger.run(self._task, self._name, planned.amake, **options)
+        joined = _Joined(begin_job(self._ledger._Attempt, engine, self._task, self._name, None, options), planned)
+        try:
+            attempt, performed = await engine.arun(joined.job, joined.asend)
+        except BaseException as error:
+            if joined.attempt is not None:
+                await joined.attempt.release()
+            elif isinstance(error, Finished):
+                return error.result
+            engine.abandon(joined.lifetime)
+            raise
+        if attempt._state.result is not None:
+            return await attempt.finish()
+        async with attempt:
+            return await attempt.finish(planned.answer(performed))
 
 
 def _refuse_async(function: object) -> None:

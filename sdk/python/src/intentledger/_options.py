@@ -16,13 +16,14 @@ from ._money import FollowUp, Purpose
 from ._provider import Provider, start_unread
 from ._sameness import definition_of, held_by, hidden_in, tool_name
 from ._tracing import trace_id
-from ._values import decimals_in
+from ._values import decimals_in, encode_if_plain
 from .errors import Invalid
 
 Ref = str | Claim | Performed
 """An effect, or its token."""
 Need = Ref | Intent
 OnLoss = Literal["list", "cancel"]
+_IF_DIFFERS, _ON_LOSS = get_args(IfDiffers), get_args(OnLoss)
 
 
 class EffectOptions(TypedDict, total=False):
@@ -49,7 +50,7 @@ class EffectOptions(TypedDict, total=False):
     of: Ref | None
     """For a follow-up: any part of its sale. By default that is the sale in the intent's slot."""
     releases_rest: bool
-    """For a capture: the provider gives up the rest of the hold."""
+    """For a capture: the provider gives up the rest of the hold. For an add with `of`: what its intent leaves out."""
     net: bool
     """The amount already leaves out earlier refunds. Otherwise the ledger takes them off a charge that has needs."""
     if_differs: IfDiffers
@@ -106,8 +107,8 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         raise TypeError("perform() needs the keyword argument 'provider'")
     provider, intent = options["provider"], checked_intent(intent)
     if_differs, on_loss = options.get("if_differs", "refuse"), options.get("on_loss", "list")
-    _check_choice("if_differs", if_differs, get_args(IfDiffers))
-    _check_choice("on_loss", on_loss, get_args(OnLoss))
+    _check_choice("if_differs", if_differs, _IF_DIFFERS)
+    _check_choice("on_loss", on_loss, _ON_LOSS)
     request = pb.ClaimRequest(
         attempt=attempt,
         intent=intent_message(intent),
@@ -142,9 +143,12 @@ def _account_names(accounts: Accounts) -> list[str]:
 
 
 def _with_terms(claim: pb.ClaimRequest, request: Any, amount: Any) -> pb.ClaimRequest:
-    claim.request = payload("request", request, is_request=True)
-    claim.tool = tool_name(claim.tool, hidden_in(request))
-    claim.decimals = decimals_in(request, claim.request)
+    if (plain := encode_if_plain(request)) is not None:
+        claim.request, claim.decimals = plain, b""
+    else:
+        claim.request = payload("request", request, is_request=True)
+        claim.tool = tool_name(claim.tool, hidden_in(request))
+        claim.decimals = decimals_in(request, claim.request)
     claim.amount, claim.amount_is_zero = _amount(claim, 0 if amount is None else amount), amount == 0
     return claim
 

@@ -116,7 +116,9 @@ def protect(
         guard = from_arguments("before", cast(Any, before), signature)
         sources: dict[str, Any] = dict(provider=provider, budget=budget, needs=needs, replaces=replaces, amends=amends)
         sources |= dict(currency=currency, key=key, of=of, accounts=accounts)
-        options_of = {name: from_arguments(name, source, signature) for name, source in sources.items()}
+        options_of = {
+            name: from_arguments(name, given, signature) for name, given in sources.items() if callable(given)
+        }
         options_of["amount"] = _from_arguments_and_needs("amount", amount, signature)
         options_of["request"] = _from_arguments_and_needs("request", request, signature)
         constants: dict[str, Any] = dict(if_differs=if_differs, on_loss=on_loss, tool=name or "")
@@ -124,6 +126,7 @@ def protect(
         unstated = UnstatedTool(tool) if request is None and name is None and not key else None
         if request is None:
             options_of["request"] = default_request(tool, signature)
+        constants |= {name: source for name, source in sources.items() if not callable(source)}
 
         def plan(arguments: Mapping[str, Any]) -> tuple[Intent, EffectOptions]:
             try:

@@ -33,12 +33,14 @@ class TraceSpan:
 _UNTRACED = nullcontext(TraceSpan())
 
 
+def is_on() -> bool:
+    api = _api()
+    return bool(api) and not isinstance(api.get_tracer_provider(), api.ProxyTracerProvider | api.NoOpTracerProvider)
+
+
 def span(name: str, task: str, step: str, **attributes: str) -> AbstractContextManager[TraceSpan]:
     """It is the current span, so a provider call's own spans are its children."""
-    api = _api()
-    if api is None or isinstance(api.get_tracer_provider(), api.ProxyTracerProvider | api.NoOpTracerProvider):
-        return _UNTRACED
-    return _traced(api, name, task=task, step=step, **attributes)
+    return _traced(_api(), name, task=task, step=step, **attributes) if is_on() else _UNTRACED
 
 
 @contextmanager

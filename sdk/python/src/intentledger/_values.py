@@ -8,6 +8,7 @@ import enum
 import json
 import math
 import re
+import sys
 import uuid
 from functools import partial
 from typing import Any, Generic, TypeVar
@@ -60,18 +61,27 @@ def _less_client_secrets(value: Any) -> Any:
 
 
 # Keys are sorted so that equal values are equal bytes.
-_encoders = {
-    is_request: json.JSONEncoder(
-        sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False, default=partial(_plain, is_request)
-    )
-    for is_request in (False, True)
-}
+_Encoder = partial(json.JSONEncoder, sort_keys=True, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
+_encoders = {is_request: _Encoder(default=partial(_plain, is_request)) for is_request in (False, True)}
+_only_json = _Encoder()
 
 
 def encode(value: Any, *, is_request: bool = False) -> bytes:
     """Raises TypeError or ValueError for what is not JSON, or is too large."""
+    return _encode(_encoders[is_request], value)
+
+
+def encode_if_plain(value: Any) -> bytes | None:
+    """None unless the value can be stored, and has no part that must be converted for that."""
+    try:
+        return _encode(_only_json, value)
+    except (TypeError, ValueError, RecursionError):
+        return None
+
+
+def _encode(encoder: json.JSONEncoder, value: Any) -> bytes:
     # Half of a character, which UTF-8 cannot hold, becomes JSON's escape for it.
-    data = b"" if value is None else _encoders[is_request].encode(value).encode(errors="backslashreplace")
+    data = b"" if value is None else encoder.encode(value).encode(errors="backslashreplace")
     if len(data) > MAX_PAYLOAD:
         raise ValueError(f"it is {len(data)} bytes, and the limit is {MAX_PAYLOAD}")
     return data
@@ -119,6 +129,8 @@ def decode(data: bytes) -> Any:
 
 def _finite(text: str) -> float | decimal.Decimal:
     """A fraction that no float holds keeps its digits, so that a check does not send a rounded one."""
+    if len(text) <= sys.float_info.dig and "." in text and "e" not in text and "E" not in text:
+        return float(text)
     if not math.isfinite(number := float(text)):
         raise ValueError(f"{text} is not a finite number")
     shown = repr(number)

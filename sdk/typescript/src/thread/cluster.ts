@@ -46,7 +46,7 @@ class Node {
 
 /** Which nodes to connect to, and which of them gets a request. */
 export class Cluster {
-  readonly #seeds: Node[];
+  #seeds: Node[];
   readonly #nodes: Map<string, Node>;
   /** Those with a link. The first is the home, and one that fails goes last. */
   #up: Node[] = [];
@@ -135,7 +135,11 @@ export class Cluster {
   #routeOf(task: string) {
     const [routes, hash] = [task ? (this.#routes?.routes ?? []) : [], hasher.h64(task)];
     let low = 0;
-    for (let step = 1 << 20; step > 0; step >>= 1) if ((routes[low + step]?.firstHash ?? Infinity) <= hash) low += step;
+    for (let high = routes.length; high - low > 1; ) {
+      const middle = (low + high) >> 1;
+      if ((routes[middle]?.firstHash ?? 0n) <= hash) low = middle;
+      else high = middle;
+    }
     return routes[low];
   }
 
@@ -163,7 +167,12 @@ export class Cluster {
   }
 
   #dialPays(): number {
-    return this.crowded ? DIAL_PAYS_IN_CROWD : DIAL_PAYS;
+    return this.crowded ? DIAL_PAYS_IN_CROWD / this.#forwardCost() : DIAL_PAYS;
+  }
+
+  /** Among 3 nodes a forward shares the packets of replication, and among 30 it does not. So a busy client dials sooner. */
+  #forwardCost(): number {
+    return this.#busy ? Math.min(Math.max(Math.floor(this.#members.size / 3), 1), DIAL_PAYS_IN_CROWD / DIAL_PAYS) : 1;
   }
 
   /** In a crowd, a client that asks little has one only to leave a seed that too many have as their home. */
@@ -190,7 +199,7 @@ export class Cluster {
     const others = this.#inUse().slice(1);
     [this.#requests, this.#busy] = [0, this.#busy && this.#requests >= KEEP_PAYS_IN_CROWD];
     for (const node of others) {
-      const unpaid = !node.link?.used || (this.crowded && node.demand < KEEP_PAYS_IN_CROWD && !node.link.owes);
+      const unpaid = !node.link?.used || (this.crowded && node.demand < KEEP_PAYS_IN_CROWD / this.#forwardCost() && !node.link.owes);
       const unused = unpaid && node.rack && (this.#racks(node).size > 1 || !this.#keepsStandby());
       if (unused || (this.#stale && node === others.at(-1))) node.link?.fail(new Error("the connection was not needed"));
       if (node.link) node.link.used = false;
@@ -236,12 +245,31 @@ export class Cluster {
     this.#announce();
   }
 
-  #linked(node: Node, link: Link, routes: GetRoutesResponse): void {
-    if (this.#routes && routes.cluster !== this.#routes.cluster) {
+  /** Throws unless the node's cluster has this client's ledger, which may have moved there. */
+  #followLedger(node: Node, { cluster, predecessors, movedTo, members }: GetRoutesResponse): void {
+    const succeeds = predecessors.includes(this.#routes?.cluster ?? "");
+    if (this.#routes && cluster !== this.#routes.cluster && !succeeds) {
       // A member's address, seen from here, may just lead astray: loopback behind a tunnel does.
-      if (this.#seeds.includes(node)) this.#mixed ??= new LedgerError("denied", `${node.addr} belongs to another cluster than this client has been using; check its addresses, and start it again`);
+      const mixed = this.#seeds.includes(node) && !this.#routes.predecessors.includes(cluster);
+      if (mixed) this.#mixed ??= new LedgerError("denied", `${node.addr} belongs to another cluster than this client has been using; check its addresses, and start it again`);
       throw new Error("it belongs to another cluster");
     }
+    if (!movedTo && !succeeds) return;
+    const moved = new Error("the ledger has moved to another cluster");
+    for (const { link } of this.#up) link?.fail(moved);
+    for (const addr of movedTo?.addrs ?? []) {
+      const seed = Object.assign(this.#nodes.get(addr) ?? new Node(addr), { known: true });
+      this.#nodes.set(addr, seed);
+      if (!this.#seeds.includes(seed)) this.#seeds.push(seed); // The old ones stay: one may be a load balancer that is the only way in.
+    }
+    if (movedTo) throw moved;
+    // Some third cluster may take the old addresses.
+    this.#seeds = this.#seeds.filter((seed) => seed === node || members.some(({ addr }) => addr === seed.addr));
+    this.#generation = 0n;
+  }
+
+  #linked(node: Node, link: Link, routes: GetRoutesResponse): void {
+    this.#followLedger(node, routes);
     if (this.#inUse().length === 0) {
       this.#standbyAt = now() + jittered(STANDBY_WITHIN_MS);
       for (const slower of this.#dials.values()) slower.fail(new Error("another node answered first"));

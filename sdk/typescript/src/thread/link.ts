@@ -96,6 +96,7 @@ export class Link {
     const timer = setTimeout(() => this.fail(new Error("no answer while connecting")), patience * PROBE_TIMEOUT_MS + this.settings.silenceMs);
     try {
       const routes = await this.#getRoutes(http, known);
+      if (routes.movedTo) return routes;
       if (!known && routes.routes.length === 0) throw new Error("it has no partitions; has the cluster been created with init?");
       // Only a second call tells a proxy that fails every upgrade from a node that has just died.
       if (!(await this.#upgrade(http))) await this.#getRoutes(http, routes);
@@ -123,10 +124,12 @@ export class Link {
   }
 
   /** Makes a call of its own, which has no heartbeats. It returns the response or an Error message. */
-  call(method: DescMethod, request: Message, signal?: Signal): Promise<Message | undefined> {
+  async call(method: DescMethod, request: Message, signal?: Signal): Promise<Message | undefined> {
     const limitMs = PROBE_TIMEOUT_MS + this.settings.silenceMs + ((request as { waitMs?: number }).waitMs ?? 0);
     const failure = (error: unknown) => create(ErrorSchema, { code: CODES.unavailable, message: classify(this.addr, error).message });
-    return within(limitMs, signal, async ({ native }) => this.#http?.call(method, request, native).catch(failure));
+    const answer = await within(limitMs, signal, async ({ native }) => this.#http?.call(method, request, native).catch(failure));
+    if (isMessage(answer, ErrorSchema) && answer.code === CODES.unavailable && answer.message.startsWith("MOVED:")) this.fail(answer); // The next dial is told where to.
+    return answer;
   }
 
   /** Behind a proxy that passes no upgrades, each operation is such a call. */

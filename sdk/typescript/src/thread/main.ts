@@ -1,8 +1,9 @@
 // The network thread. It owns the connections and the leases, so that whatever blocks the
 // caller's event loop can neither cost a lease nor make a healthy node look silent.
 import { workerData } from "node:worker_threads";
+import { create } from "@bufbuild/protobuf";
 import { LedgerError } from "../errors.js";
-import type { Result } from "../gen/intentledger/v1/stream_pb.js";
+import { OpSchema, type Result } from "../gen/intentledger/v1/stream_pb.js";
 import { Moment, type Signal, Stop, within } from "../signals.js";
 import { Table } from "../table.js";
 import { Cluster } from "./cluster.js";
@@ -12,6 +13,9 @@ import { Renewer } from "./renewer.js";
 import { callReview, importEffect } from "./review.js";
 
 type Outcome = Omit<Reply, "kind" | "id">;
+
+/** One array is copied once for a whole batch of replies. */
+const NO_BYTES = new Uint8Array();
 
 const { settings, port } = workerData as Start;
 const post = batching(port);
@@ -46,8 +50,9 @@ async function connect(signal: Signal): Promise<Outcome> {
   return failure ? { failure: { code: failure.code, message: failure.message } } : { connected: true };
 }
 
-async function send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
+async function send({ request, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
   const sentAt = new Moment();
+  const op = create(OpSchema, { request });
   const result = await persist(cluster, settings, op, signal, elsewhere);
   if (result instanceof LedgerError) return { failure: { code: result.code, message: result.message } };
   if (lease && op.request.case === "begin" && result?.response.case === "begin" && result.response.value.attempt) {
@@ -61,7 +66,7 @@ async function send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>
 function dropEchoes({ response }: Result): void {
   const echoes = response.case === "commit" || (response.case === "claim" && response.value.granted);
   const claim = echoes ? response.value.claim : response.case === "begin" && response.value.claim?.claim;
-  if (claim) claim.request = claim.receipt = new Uint8Array();
+  if (claim) claim.request = claim.receipt = NO_BYTES;
 }
 
 async function confirm({ lease, leastMs }: Extract<Request, { kind: "confirm" }>, signal: Signal): Promise<Outcome> {

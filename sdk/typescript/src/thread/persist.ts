@@ -95,9 +95,12 @@ function taskOf({ request: { value } }: Op): string | undefined {
 /** At least the encoded size. It costs far less than encoding a large request twice. */
 function sizeOf(value: unknown): number {
   if (value instanceof Uint8Array) return FIELD_BYTES + value.length;
-  if (typeof value === "string") return FIELD_BYTES + Buffer.byteLength(value);
+  if (typeof value === "string") return FIELD_BYTES + (value ? Buffer.byteLength(value) : 0);
   if (typeof value !== "object" || value === null) return FIELD_BYTES;
-  return Object.entries(value).reduce((sum, [key, field]) => sum + Buffer.byteLength(key) + sizeOf(field), FIELD_BYTES);
+  const isMap = !Array.isArray(value) && !("$typeName" in value);
+  let size = isMap ? sizeOf(Object.keys(value)) : FIELD_BYTES;
+  for (const field of Object.values(value)) size += sizeOf(field);
+  return size;
 }
 
 /** Counts nested messages, and the entries of lists and maps, as a node does. */

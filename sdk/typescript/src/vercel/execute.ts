@@ -1,7 +1,7 @@
 // Runs a tool's `execute` as part of an attempt, and words what the model hears of it.
 import type { JSONValue, Tool, ToolResultPart } from "ai";
 import type { ModelCall } from "../agent/modelcall.js";
-import { isControlFlow, isForTheModel, LedgerError, messageOf } from "../errors.js";
+import { isCode, isControlFlow, isForTheModel, LedgerError, messageOf } from "../errors.js";
 import { withRequests } from "./asked.js";
 import type { Toolbox } from "./members.js";
 
@@ -74,7 +74,7 @@ async function answered({ call, note, ofDeferred }: Execution): Promise<void> {
 
 async function fail({ call, toolbox, ofDeferred }: Execution, error: unknown): Promise<never> {
   const { stopped } = call.conversation;
-  const endsRun = isControlFlow(error) || (error instanceof LedgerError && !isForTheModel(error));
+  const endsRun = isControlFlow(error) || isCode(error, "undone") || (error instanceof LedgerError && !isForTheModel(error));
   if (endsRun) stopped.abort(error);
   const notes = await call.threw(error).catch((failure: unknown) => {
     stopped.abort(failure);

@@ -31,7 +31,8 @@ type command struct {
 	LeaveUnfounded                                            bool `json:"leave_unfounded"`
 	AllowUndone                                               bool `json:"allow_undone"`
 	Purpose, Currency, Of, Input, Approval, Otherwise         string
-	Failed                                                    bool
+	Accounts                                                  []string
+	Failed, Exclusive                                         bool
 	WithinMs                                                  int64  `json:"within_ms"`
 	ReleasesRest                                              bool   `json:"releases_rest"`
 	NothingToUndo                                             bool   `json:"nothing_to_undo"`
@@ -307,6 +308,7 @@ func (d *driver) effect(c command) client.Effect {
 		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace, "swap": client.Swap, "keep_or_swap": client.KeepOrSwap}[c.IfDiffers],
 		Replaces:  c.Replaces, Amends: c.Amends, CancelOnLoss: c.OnLoss == "cancel",
 		Amount: c.amount(), Purpose: purposeOf(c.Purpose), Currency: c.Currency, Key: c.Key, Of: c.Of, ReleasesRest: c.ReleasesRest,
+		Accounts: c.Accounts, Exclusive: c.Exclusive,
 		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
 			if c.Fail == "unread" {
 				d.unread.Store(g)

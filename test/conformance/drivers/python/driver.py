@@ -227,6 +227,7 @@ def terms_of(c):
     """The options that a single call and an item of a batch share."""
     needs = [c["needs"]] if "needs" in c else [il.Intent(c["needs_kind"])] if "needs_kind" in c else []
     terms = options(c, "request", "budget", "amount", "if_differs", "on_loss", "purpose", "currency") | {"needs": needs}
+    terms |= options(c, "accounts", "exclusive")
     if c.get("priced"):
         terms |= {"amount": il.total, "request": lambda needs: ",".join(need.receipt for need in needs)}
     return terms

@@ -16,6 +16,8 @@ type Command = Record<Text, string> &
     if_differs?: Policy;
     on_loss?: "cancel";
     purpose?: Purpose;
+    accounts?: string[];
+    exclusive?: boolean;
     otherwise?: "list" | "cancel";
   };
 
@@ -58,11 +60,11 @@ function spanOf(checkIn?: string, checkOut?: string) {
 }
 
 function effectOf(c: Command): Effect<string> {
-  const { id, kind, subject, provider, request, budget, amount, replaces, amends, purpose, currency, key, of } = c;
+  const { id, kind, subject, provider, request, budget, amount, replaces, amends, purpose, currency, key, of, accounts, exclusive } = c;
   const abort = new AbortController();
   aborts.set(id, abort);
   return {
-    ...{ provider, request, budget, amount, replaces, amends, purpose, currency, key, of, releasesRest: c.releases_rest },
+    ...{ provider, request, budget, amount, replaces, amends, purpose, currency, key, of, accounts, exclusive, releasesRest: c.releases_rest },
     ...(c.priced && { amount: ({ total }: Basis) => total, request: ({ needs }: Basis) => receipts(needs).join() }),
     intent: { kind, subject, span: spanOf(c.check_in, c.check_out) },
     ifDiffers: c.if_differs,

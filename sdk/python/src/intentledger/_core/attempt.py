@@ -32,7 +32,7 @@ KEY_PREFIX = "intentledger/"
 """Of the decisions that are the SDK's own."""
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Step:
     task: str
     name: str

@@ -54,13 +54,18 @@ async def patiently(a: AttemptState, scope: Scope, request: pb.ClaimRequest | pb
             await asker.refused(refusal)
 
 
+def take_early_grant(a: AttemptState, scope: Scope, request: pb.ClaimRequest) -> pb.ClaimResponse | None:
+    """Takes the grant that came with the Begin, if it is this request's."""
+    if (early := a.early_grant) is None or request is not a.step.first_claim:
+        return None
+    a.early_grant = None
+    a.taken.update(_granted(a, request, [early]))
+    a.calling.add(scope)
+    return early
+
+
 async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.ClaimResponse]:
     """For each claim, returns a grant that is taken for this flight's call, or the effect that it is handed."""
-    if (early := a.early_grant) is not None and request is a.step.first_claim and isinstance(request, pb.ClaimRequest):
-        a.early_grant = None
-        a.taken.update(_granted(a, request, [early]))
-        a.calling.add(scope)
-        return [early]
     asker, disowned, members = _Asker(a, scope), -1, _members(request)
     if any(member.terms is not None or member.accounts or member.exclusive for member in members):
         refuse_old_node(a.begun)

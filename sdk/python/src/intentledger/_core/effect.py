@@ -5,13 +5,12 @@ from dataclasses import dataclass
 from typing import get_args
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._gen.intentledger.v1 import money_pb
 from .._model import Intent, Needs
 from .._money import FollowUp
 from .makers import Maker
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Effect:
     intent: Intent
     request: pb.ClaimRequest
@@ -29,6 +28,7 @@ class Effect:
     @property
     def follow_up(self) -> str:
         """Its purpose and key, or "" if it is no capture, release, addition or refund."""
-        terms = self.request.terms or money_pb.Terms()
+        if (terms := self.request.terms) is None:
+            return ""
         purpose = terms.purpose.name.lower()
         return f"{purpose} {terms.key}" if purpose in get_args(FollowUp) else ""

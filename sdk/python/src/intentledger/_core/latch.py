@@ -1,7 +1,6 @@
 """Tells other threads why something has ended."""
 
 import logging
-from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -11,13 +10,13 @@ class Latch:
 
     def __init__(self) -> None:
         self.cause: Exception | None = None
-        self._listeners: deque[Callable[[Exception], object]] = deque()
+        self._listeners: list[Callable[[Exception], object]] = []
 
     def set(self, cause: Exception) -> None:
         self.cause = cause
         with suppress(IndexError):
             while True:
-                listener = self._listeners.popleft()
+                listener = self._listeners.pop(0)
                 try:
                     listener(cause)
                 except Exception:

@@ -191,9 +191,12 @@ class Link:
         limit = _DIAL_TIMEOUT * (1 + failures) + getattr(request, "wait_ms", 0) / 1000
         try:
             async with asyncio.timeout(min(limit, deadline - time.monotonic())):
-                return await self._http.call(service, request, response)
+                answer = await self._http.call(service, request, response)
         except (OSError, ValueError, Denied) as e:
             return wire.Error(code=UNAVAILABLE, message=f"node {self.address}: {e!r}")
+        if isinstance(answer, wire.Error) and answer.code == UNAVAILABLE and answer.message.startswith("MOVED:"):
+            self.close()  # The next dial is told where to.
+        return answer
 
     def _abandon(self, op_id: int) -> None:
         if op_id in self._waiting:

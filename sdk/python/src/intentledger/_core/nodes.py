@@ -147,7 +147,11 @@ class Nodes:
         return _PATIENCE_TIMES if time.monotonic() < self._patient_until else 1
 
     def _dial_pays(self) -> int:
-        return _DIAL_PAYS_IN_CROWD if self.crowded else _DIAL_PAYS
+        return _DIAL_PAYS_IN_CROWD // self._forward_cost() if self.crowded else _DIAL_PAYS
+
+    def _forward_cost(self) -> int:
+        """A forward shares the packets of replication among 3 nodes, but not among 30."""
+        return min(max(len(self._members) // 3, 1), _DIAL_PAYS_IN_CROWD // _DIAL_PAYS) if self._busy else 1
 
     def _keeps_standby(self) -> bool:
         """In a crowd, a client that asks little has one only to leave a seed that too many have as their home."""
@@ -171,9 +175,10 @@ class Nodes:
         Routes come with each dial. So if an answer has named an unknown member, it also closes the newest link.
         """
         self._requests, self._busy = 0, self._busy and self._requests >= _KEEP_PAYS_IN_CROWD
+        keep_pays = _KEEP_PAYS_IN_CROWD // self._forward_cost()
         for link in self.links()[1:]:
             node = self._up[link]
-            unpaid = not link.used or (self.crowded and node.demand < _KEEP_PAYS_IN_CROWD and not link.owes())
+            unpaid = not link.used or (self.crowded and node.demand < keep_pays and not link.owes())
             if unpaid and node.rack and (len(self._racks(without=link)) > 1 or not self._keeps_standby()):
                 link.close()
             link.used = False
@@ -229,13 +234,30 @@ class Nodes:
         node.link, node.demand, node.pause = None, 0, _jittered(min(max(3 * node.pause, _REDIAL), longest))
         self._announce()
 
-    def _linked(self, node: _Node, link: Link, routes: wire.GetRoutesResponse) -> None:
-        if not routes.routes and not self._routes.routes:
-            raise Unavailable(f"node {node.address} has no partitions; has the cluster been created with init?")
-        if self._routes.cluster not in ("", routes.cluster):
-            if node in self._seeds:  # Each would grant the same slot. A member's address may just lead astray.
+    def _follow_ledger(self, node: _Node, routes: wire.GetRoutesResponse) -> None:
+        """Raises unless the node's cluster has this client's ledger, which may have moved there."""
+        if self._routes.cluster not in ("", routes.cluster, *routes.predecessors):
+            # Each would grant the same slot. A member's address may just lead astray.
+            if node in self._seeds and routes.cluster not in self._routes.predecessors:
                 self._mixed = f"{node.address} and this client's other addresses belong to different clusters"
             raise Unavailable(f"node {node.address} belongs to another cluster")
+        if routes.moved_to is None and self._routes.cluster not in routes.predecessors:
+            return
+        for link in self._up:
+            link.close()
+        if routes.moved_to is not None:  # The old seeds stay: one may be a load balancer that is the only way in.
+            for addr in routes.moved_to.addrs:
+                seed = self._nodes.setdefault(addr, _Node(parse_address(addr)))
+                seed.known, self._seeds = True, [*dict.fromkeys([*self._seeds, seed])]
+            raise Unavailable(f"node {node.address}: the ledger has moved to another cluster")
+        members = {member.addr for member in routes.members}  # Some third cluster may take the old addresses.
+        self._seeds = [seed for seed in self._seeds if seed is node or str(seed.address) in members]
+        self._generation = 0
+
+    def _linked(self, node: _Node, link: Link, routes: wire.GetRoutesResponse) -> None:
+        self._follow_ledger(node, routes)
+        if not routes.routes and not self._routes.routes:
+            raise Unavailable(f"node {node.address} has no partitions; has the cluster been created with init?")
         del self._dials[node]
         if not self.links():
             self._standby_at = time.monotonic() + _jittered(_STANDBY_WITHIN)

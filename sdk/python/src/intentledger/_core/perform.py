@@ -11,7 +11,7 @@ from ..errors import Kept, LedgerError, NotFound, Refused, Unresolved, words
 from . import makers
 from .attempt import UNANSWERED, AttemptState
 from .call import Offer, Unsent
-from .claim import claim, patiently
+from .claim import claim, patiently, take_early_grant
 from .drift import Place
 from .effect import Effect
 from .resolve import adopt_inherited, resolve
@@ -27,17 +27,33 @@ _STILL_CANCELLING = "The new one was made, and the old one, below, is still bein
 async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, guard: Place | None) -> Performed:
     with a.flight(scope), ExitStack() as call_ends:
         effect.request.seen = a.seen
-        await adopt_inherited(a, scope)
-        async with a.drift.claiming(scope, guard, effect) as place:
-            answer = await a.drift.asking(scope, place, lambda: _claim_priced(a, scope, effect))
-            follows = answer.claim.follows if answer.granted and answer.claim is not None else None
-            if follows is not None and follows.how != pb.Succession.REPLACE:
-                call_ends.enter_context(a.drift.calling(place))
+        answer = take_early_grant(a, scope, effect.request) if _is_plain(a.early_grant) else None
+        if answer is None:
+            answer = await _claim_in_order(a, scope, effect, guard, call_ends)
         performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
         if not performed.differs:
             makers.obtained(performed.token, effect.maker)
         await _await_swapped(a, scope, performed.claim)
         return performed
+
+
+def _is_plain(answer: pb.ClaimResponse | None) -> bool:
+    """False for the grant of a swap or an amendment, whose base stands during its call."""
+    follows = answer.claim.follows if answer is not None and answer.granted and answer.claim is not None else None
+    return follows is None or follows.how == pb.Succession.REPLACE
+
+
+async def _claim_in_order(
+    a: AttemptState, scope: Scope, effect: Effect, guard: Place | None, call_ends: ExitStack
+) -> pb.ClaimResponse:
+    await adopt_inherited(a, scope)
+    async with a.drift.claiming(scope, guard, effect) as place:
+        answer = take_early_grant(a, scope, effect.request)
+        if answer is None:
+            answer = await a.drift.asking(scope, place, lambda: _claim_priced(a, scope, effect))
+        if not _is_plain(answer):
+            call_ends.enter_context(a.drift.calling(place))
+    return answer
 
 
 async def perform_all(

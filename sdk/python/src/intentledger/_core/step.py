@@ -48,9 +48,10 @@ _MAX_LOST_BEGINS = 3
 
 async def begin(cluster: Cluster, renew: Callable[[Lease], None], scope: Scope, step: Step) -> AttemptState:
     """`renew` is handed the attempt's lease, to keep it alive."""
-    loop, timer = asyncio.get_running_loop(), None
-    late = DeadlineExceeded(f"{step.task}/{step.name} ran past its deadline of {step.deadline} s")
+    timer = None
     if step.deadline is not None:
+        loop = asyncio.get_running_loop()
+        late = DeadlineExceeded(f"{step.task}/{step.name} ran past its deadline of {step.deadline} s")
         timer = loop.call_later(step.deadline, scope.cancel, late)
     try:
         a = await _begin(cluster, renew, scope, step)

@@ -149,6 +149,7 @@ async def standing(cluster: Cluster, task: str) -> Standing:
         totals_by_budget=_sums(parts, attrgetter("kind", "budget"), "amount"),
         totals_by_currency=_sums(parts, attrgetter("kind", "currency"), "amount"),
         held={kind: held for kind, held in _sums(parts, attrgetter("kind"), "held").items() if held},
+        uncommitted_totals=_sums(list(pages[0].uncommitted_totals), attrgetter("kind", "currency"), "amount"),
     )
 
 

@@ -140,16 +140,17 @@ class Server:
     async def _find(self, batch: _Batch, chores: list[pb.Chore]) -> list[pb.Finding]:
         """What a function gets wrong is "unknown", so that it neither voids a claim nor spoils other findings."""
         p, kind = self._provider, chores[0].kind
-        claims = [Claim(c.claim, born=batch.polled - c.age_ms / 1000) for c in chores]
+        checking = kind == pb.ChoreKind.CHECK
+        claims = [Claim(c.claim, born=batch.polled - c.age_ms / 1000, for_check=checking) for c in chores]
         present = time.time() + self._traits.future_tolerance
         answers = [Finding("unknown")] * len(chores)
         try:
-            if kind == pb.ChoreKind.CHECK and p.check_batch is not None:
+            if checking and p.check_batch is not None:
                 got = list(await self._run(batch, p.check_batch, claims))
                 if len(got) != len(claims):
                     raise Invalid(f"{len(got)} findings for {len(claims)} claims")
                 answers = got
-            elif (function := p.check if kind == pb.ChoreKind.CHECK else p.cancel) is not None:
+            elif (function := p.check if checking else p.cancel) is not None:
                 answers = [await self._run(batch, function, claims[0])]
         except Exception as e:
             self._warn(f"the {kind.name.lower()} of {claims[0].token} failed, and will be repeated", e)

@@ -53,7 +53,7 @@ class FakeProvider:
         """What their holds still set aside."""
         held: Counter[str] = Counter()
         for part in self._standing_parts():
-            if part.purpose == "release" or part.releases_rest:
+            if part.purpose == "release" or (part.purpose == "capture" and part.releases_rest):
                 held[part.sale] = 0
             else:
                 held[part.sale] += {"hold": 1, "capture": -1}.get(part.purpose, 0) * part.amount

@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     from protobuf import DescFile
 
 
-_TermsFields: TypeAlias = Literal["purpose", "currency", "key", "of", "releases_rest", "net"]
+_TermsFields: TypeAlias = Literal["purpose", "currency", "key", "of", "releases_rest", "net", "step_key"]
 
 class Terms(Message[_TermsFields]):
     """
@@ -56,7 +56,7 @@ class Terms(Message[_TermsFields]):
             string of = 4;
             ```
         releases_rest:
-            With CAPTURE: the provider gives up the rest of the hold.
+            With CAPTURE: the provider gives up the rest of the hold. With ADD and of: the sale gives up what the intent leaves out.
 
             ```proto
             bool releases_rest = 5;
@@ -68,9 +68,16 @@ class Terms(Message[_TermsFields]):
             ```proto
             bool net = 6;
             ```
+        step_key:
+            Only in a Report, where key is the provider's id: the key that a step gave the call, if a restore has forgotten
+            that. It is empty if the step gave none, and equal to key if no step made the call. A held ledger needs it.
+
+            ```proto
+            optional string step_key = 195;
+            ```
     """
 
-    __slots__ = ("purpose", "currency", "key", "of", "releases_rest", "net")
+    __slots__ = ("purpose", "currency", "key", "of", "releases_rest", "net", "step_key")
 
     if TYPE_CHECKING:
 
@@ -83,6 +90,7 @@ class Terms(Message[_TermsFields]):
             of: str = "",
             releases_rest: bool = False,
             net: bool = False,
+            step_key: str | None = None,
         ) -> None:
             pass
 
@@ -92,6 +100,7 @@ class Terms(Message[_TermsFields]):
         of: str
         releases_rest: bool
         net: bool
+        step_key: str
 
 _PartFields: TypeAlias = Literal["purpose", "stated", "amount", "currency", "key", "sale", "paid", "held", "releases_rest", "failed", "failed_cancels"]
 
@@ -530,7 +539,7 @@ class Source(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1bintentledger/v1/money.proto\x12\x0fintentledger.v1"\xb0\x01\n\x05Terms\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x03 \x01(\tR\x03key\x12\x0e\n\x02of\x18\x04 \x01(\tR\x02of\x12#\n\rreleases_rest\x18\x05 \x01(\x08R\x0creleasesRest\x12\x10\n\x03net\x18\x06 \x01(\x08R\x03net"\xb8\x02\n\x04Part\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x16\n\x06stated\x18\x02 \x01(\x08R\x06stated\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\x04 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x05 \x01(\tR\x03key\x12\x12\n\x04sale\x18\x06 \x01(\tR\x04sale\x12\x12\n\x04paid\x18\x07 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x08 \x01(\x03R\x04held\x12#\n\rreleases_rest\x18\t \x01(\x08R\x0creleasesRest\x12\x16\n\x06failed\x18\n \x01(\x08R\x06failed\x12%\n\x0efailed_cancels\x18\x0b \x01(\rR\rfailedCancels"\x91\x03\n\x05Entry\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n\x04sale\x18\x04 \x01(\tR\x04sale\x122\n\x07purpose\x18\x05 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x10\n\x03key\x18\x06 \x01(\tR\x03key\x12/\n\x06source\x18\x07 \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\t \x01(\tR\x04kind\x12\x16\n\x06budget\x18\n \x01(\tR\x06budget\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1a\n\x08currency\x18\x0b \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\r \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x0e \x01(\x03R\x08refunded"V\n\x12ListEntriesRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"h\n\x13ListEntriesResponse\x120\n\x07entries\x18\x01 \x03(\x0b2\x16.intentledger.v1.EntryR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor*\xbd\x01\n\x07Purpose\x12\x17\n\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x10\n\x0cPURPOSE_BOOK\x10\x01\x12\x12\n\x0ePURPOSE_CHARGE\x10\x02\x12\x10\n\x0cPURPOSE_HOLD\x10\x03\x12\x13\n\x0fPURPOSE_CAPTURE\x10\x04\x12\x13\n\x0fPURPOSE_RELEASE\x10\x05\x12\x0f\n\x0bPURPOSE_ADD\x10\x06\x12\x12\n\x0ePURPOSE_REFUND\x10\x07\x12\x12\n\x0ePURPOSE_CANCEL\x10\x08*\x7f\n\x06Source\x12\x16\n\x12SOURCE_UNSPECIFIED\x10\x00\x12\x11\n\rSOURCE_ANSWER\x10\x01\x12\x10\n\x0cSOURCE_CHECK\x10\x02\x12\x11\n\rSOURCE_REPORT\x10\x03\x12\x11\n\rSOURCE_PERSON\x10\x04\x12\x12\n\x0eSOURCE_OPENING\x10\x05B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1bintentledger/v1/money.proto\x12\x0fintentledger.v1"\xde\x01\n\x05Terms\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x03 \x01(\tR\x03key\x12\x0e\n\x02of\x18\x04 \x01(\tR\x02of\x12#\n\rreleases_rest\x18\x05 \x01(\x08R\x0creleasesRest\x12\x10\n\x03net\x18\x06 \x01(\x08R\x03net\x12\x1f\n\x08step_key\x18\xc3\x01 \x01(\tH\x00R\x07stepKey\x88\x01\x01B\x0b\n\t_step_key"\xb8\x02\n\x04Part\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x16\n\x06stated\x18\x02 \x01(\x08R\x06stated\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\x04 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x05 \x01(\tR\x03key\x12\x12\n\x04sale\x18\x06 \x01(\tR\x04sale\x12\x12\n\x04paid\x18\x07 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x08 \x01(\x03R\x04held\x12#\n\rreleases_rest\x18\t \x01(\x08R\x0creleasesRest\x12\x16\n\x06failed\x18\n \x01(\x08R\x06failed\x12%\n\x0efailed_cancels\x18\x0b \x01(\rR\rfailedCancels"\x91\x03\n\x05Entry\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n\x04sale\x18\x04 \x01(\tR\x04sale\x122\n\x07purpose\x18\x05 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x10\n\x03key\x18\x06 \x01(\tR\x03key\x12/\n\x06source\x18\x07 \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\t \x01(\tR\x04kind\x12\x16\n\x06budget\x18\n \x01(\tR\x06budget\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1a\n\x08currency\x18\x0b \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\r \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x0e \x01(\x03R\x08refunded"V\n\x12ListEntriesRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"h\n\x13ListEntriesResponse\x120\n\x07entries\x18\x01 \x03(\x0b2\x16.intentledger.v1.EntryR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor*\xbd\x01\n\x07Purpose\x12\x17\n\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x10\n\x0cPURPOSE_BOOK\x10\x01\x12\x12\n\x0ePURPOSE_CHARGE\x10\x02\x12\x10\n\x0cPURPOSE_HOLD\x10\x03\x12\x13\n\x0fPURPOSE_CAPTURE\x10\x04\x12\x13\n\x0fPURPOSE_RELEASE\x10\x05\x12\x0f\n\x0bPURPOSE_ADD\x10\x06\x12\x12\n\x0ePURPOSE_REFUND\x10\x07\x12\x12\n\x0ePURPOSE_CANCEL\x10\x08*\x7f\n\x06Source\x12\x16\n\x12SOURCE_UNSPECIFIED\x10\x00\x12\x11\n\rSOURCE_ANSWER\x10\x01\x12\x10\n\x0cSOURCE_CHECK\x10\x02\x12\x11\n\rSOURCE_REPORT\x10\x03\x12\x11\n\rSOURCE_PERSON\x10\x04\x12\x12\n\x0eSOURCE_OPENING\x10\x05B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [],
     {
         "Terms": Terms,

@@ -207,7 +207,7 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
         with_entries: bool
         cursor: str
 
-_ListSpendingResponseFields: TypeAlias = Literal["totals", "entries", "next_cursor", "unreached"]
+_ListSpendingResponseFields: TypeAlias = Literal["totals", "entries", "next_cursor", "unreached", "erased_tasks"]
 
 class ListSpendingResponse(Message[_ListSpendingResponseFields]):
     """
@@ -238,9 +238,15 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
             ```proto
             repeated uint32 unreached = 4 [packed = true];
             ```
+        erased_tasks:
+            Erased tasks that may have had entries in the period, which are not counted. There are none if the feed has kept the period.
+
+            ```proto
+            uint64 erased_tasks = 190;
+            ```
     """
 
-    __slots__ = ("totals", "entries", "next_cursor", "unreached")
+    __slots__ = ("totals", "entries", "next_cursor", "unreached", "erased_tasks")
 
     if TYPE_CHECKING:
 
@@ -251,6 +257,7 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
             entries: list[FeedEvent] | None = None,
             next_cursor: str = "",
             unreached: list[int] | None = None,
+            erased_tasks: int = 0,
         ) -> None:
             pass
 
@@ -258,6 +265,7 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
         entries: list[FeedEvent]
         next_cursor: str
         unreached: list[int]
+        erased_tasks: int
 
 _SpendingFields: TypeAlias = Literal["provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented"]
 
@@ -329,7 +337,7 @@ class Spending(Message[_SpendingFields]):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\x9a\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor"\xbe\x01\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached"\xd3\x01\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\x9a\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor"\xe2\x01\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12"\n\x0cerased_tasks\x18\xbe\x01 \x01(\x04R\x0berasedTasks"\xd3\x01\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         feed_pb.desc(),
         ledger_pb.desc(),

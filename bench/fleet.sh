@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Runs the TLS fleet through a rack's loss, in two minutes, and prints its figures on one line. It needs 12 cores and jq.
+#
+#   bench/fleet.sh BIN             BIN has intentledger and wayfarer
+#   FEED=1 bench/fleet.sh BIN      with the index on, and a feed that BIN/feedlag follows
+#   RATE=15000 bench/fleet.sh BIN  at that many effects a second, and with no loss
+set -euo pipefail
+bin=${1:?usage: fleet.sh BIN} port=${PORT:-10000}
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+edit='.duration_s = 76 | .warmup_s = 30 | .events[].at_s = 45 | .events[0].for_s = 31'
+[[ -z ${RATE:-} ]] || edit='.duration_s = 65 | .warmup_s = 35 | .events = []'
+jq "$edit" "$(dirname "$0")/../workloads/fleet-secure.json" >"$work/fleet.json"
+"$bin/wayfarer" run "$work/fleet.json" --tls --seed "$RANDOM" --scale "$(jq -n "${RATE:-6000} / 6000")" \
+  --dir "$work" --base-port "$port" --report "$work/report.json" >"$work/log" 2>&1 &
+fleet=$!
+
+if [[ -n ${FEED:-} ]]; then
+  until grep -qs 'nodes serve at' "$work/log"; do
+    kill -0 "$fleet"
+    sleep 0.1
+  done
+  key=$(find "$work" -name first.key -print -quit)
+  INTENTLEDGER_KEY=$(<"$key")
+  export INTENTLEDGER_KEY INTENTLEDGER_CA=${key%/*}/ca.crt INTENTLEDGER_ADDR=127.0.0.1:$port
+  "$bin/intentledger" feed --keep 1h >/dev/null
+  "$bin/intentledger" index on >/dev/null
+  timeout 76 "$bin/feedlag" "127.0.0.1:$port" &
+fi
+
+status=0
+wait "$fleet" || status=$?
+[[ -s $work/report.json ]] || { tail "$work/log"; exit 1; }
+jq -c '{effects_per_s, p50: .ledger_wait.p50, p99: .ledger_wait.p99, us_an_effect: (.server_cpu_s_per_1000_effects * 1000),
+    live_attempts_mean, node_rss_mib_max, generator_p99: .generator.lateness.p99, fenced: .healthy_attempts_fenced, passed}
+  + ([.events[]? | select(.do == "pause") | {serving_again_ms}] | add)
+  + ([.events[]? | select(.do == "orphan") | {calm_p50: .ledger_wait_prior_30s.p50, calm_p99: .ledger_wait_prior_30s.p99,
+    after_p50: .ledger_wait_next_30s.p50, after_p99: .ledger_wait_next_30s.p99, after_p999: .ledger_wait_next_30s.p999,
+    provider_p99: .provider_wait_next_30s.p99, resolved_p99_s}] | add)
+  | map_values(if type == "number" then . * 10 | round / 10 else . end)' "$work/report.json"
+exit $status

@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"intentledger/client"
+	"intentledger/internal/common/duplex"
+)
+
+func TestOnlyConnectSaysThatItsHandshakeCanWait(t *testing.T) {
+	t.Parallel()
+	for _, connects := range []bool{true, false} {
+		unhurried := make(chan bool, 1000)
+		door := httptest.NewUnstartedServer(nil)
+		door.Config.ErrorLog = log.New(io.Discard, "", 0)
+		door.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			unhurried <- slices.Contains(hello.SupportedProtos, duplex.Unhurried)
+			return nil, errors.Join(errors.New("dial again"), hello.Conn.Close())
+		}}
+		door.StartTLS()
+		t.Cleanup(door.Close)
+		c := connectTo(t, client.Options{Addrs: []string{door.Listener.Addr().String()}, TLS: door.Client().Transport.(*http.Transport).TLSClientConfig})
+		if connects {
+			go func() { _ = c.Connect(t.Context()) }()
+		} else {
+			go func() { _, _ = c.GetTask(t.Context(), "trip") }()
+		}
+		said := false
+		for range 5 { // The first dials may precede the call.
+			said = <-unhurried || said
+		}
+		c.Close()
+		equal(t, "a hello that can wait", said, connects)
+	}
+}

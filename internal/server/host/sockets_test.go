@@ -1,0 +1,26 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"intentledger/internal/server/socket"
+)
+
+func TestABusyShardLeavesItsClientsBeforeItsPeers(t *testing.T) {
+	clients, err := socket.NewSet(socket.Pace{CheckEvery: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer clients.Close()
+	s := sockets{clients: clients, hasSecondCore: true, windowAt: time.Now()}
+	for i, window := range []struct {
+		busyPercent    time.Duration
+		peers, clients bool
+	}{{10, true, true}, {60, true, true}, {99, true, false}, {50, true, false}, {99, false, false}, {80, true, false}, {10, true, true}} {
+		s.busy, s.busySince = busyWindow*window.busyPercent/100, s.windowAt.Add(busyWindow)
+		if s.weigh(s.busySince); s.attendsPeers != window.peers || s.attends != window.clients {
+			t.Errorf("after window %d it reads its peers: %v, and its clients: %v", i, s.attendsPeers, s.attends)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A turn's follow-ups add up. Of a charge of 300 a turn may refund 80 or 250, but if it asks for both, neither is sent.
+
+// A plannedSale is a sale as the calls of a turn so far would leave it.
+type plannedSale struct {
+	slot
+	balance
+	standing *claim    // Its last part before the turn, or nil if the turn opens it.
+	calls    []*stated // The turn's.
+	unpriced bool      // One of them has no amount yet, so the later ones are judged only when they are made.
+}
+
+func (p *plannedSale) released() bool { return p.isHold && !p.captured && p.held == 0 && !p.unpriced }
+
+// plannedSaleOf returns the planned sale that a follow-up means, or nil.
+func (u *turn) plannedSaleOf(r *v1.ClaimRequest) *plannedSale {
+	named, wanted := u.findClaimByText(r.Terms.Of), slotOf(r.Intent)
+	for _, p := range slices.Backward(u.sales) {
+		if r.Terms.Of == "" && p.slot == wanted || named != nil && p.standing != nil && u.heir(named).at == p.standing.at {
+			return p
+		}
+	}
+	return nil
+}
+
+// judgeAfterPlanned is for a follow-up of a sale that an earlier call opens or changes.
+func (u *turn) judgeAfterPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	p := u.plannedSaleOf(r)
+	if p == nil {
+		return claimGranted
+	}
+	capturesNothing := r.Terms.Purpose == purposeCapture && p.held == 0
+	if p.unpriced = p.unpriced || v.unpriced && !capturesNothing; p.unpriced {
+		return claimGranted
+	}
+	var first *stated // The call that has the key already.
+	if i := slices.IndexFunc(p.calls, func(call *stated) bool { return call.purpose == r.Terms.Purpose && call.key == r.Terms.Key }); i >= 0 {
+		first = p.calls[i]
+	} else if part := u.partOnRecord(p, r.Terms); part != nil && !part.failed() {
+		first = part.stated
+	}
+	switch why := p.whyNot(r.Terms, r.Amount); {
+	case first != nil && first.asked != r.Amount && !v.unpriced:
+		return v.keyIsTaken(nil, first, r)
+	case first != nil, p.released() && r.Terms.Purpose == purposeRelease:
+	case p.released(), capturesNothing && v.unpriced:
+		return v.misstated(v1.Reason_REASON_UNMET, nil, "after the turn's earlier calls, nothing is held")
+	case why != "":
+		return v.misstated(v1.Reason_REASON_CONFLICT, nil, "after the turn's earlier calls, %s", why)
+	default:
+		p.add(p.followUp(r.Terms, r.Amount))
+	}
+	return claimGranted
+}
+
+func (u *turn) partOnRecord(p *plannedSale, terms *v1.Terms) *claim {
+	if p.standing != nil {
+		return u.partWithKey(p.standing, terms)
+	}
+	for _, at := range p.calls[0].refundSources() {
+		if part := u.partWithKey(u.claimAt(at), terms); part != nil && terms.Purpose == purposeRefund {
+			return part
+		}
+	}
+	return nil
+}
+
+func (p *plannedSale) add(call *stated, atGrant status) {
+	p.calls, p.saleTotals = append(p.calls, call), atGrant.totals()
+	if call.purpose == purposeCapture {
+		p.noteCapture(call, atGrant.details().own)
+	}
+}
+
+// planSale follows the first call of the turn that would be granted for a sale.
+func (u *turn) planSale(v *claimVerdict) {
+	if v.stated == nil || v.stated.purpose == unstated {
+		return
+	}
+	p := &plannedSale{slot: v.slot, unpriced: v.unpriced, balance: balance{currency: v.stated.currency, isHold: v.stated.purpose == purposeHold}}
+	if isFollowUp(v.stated.purpose) {
+		p.standing, p.balance = v.base, u.balanceOf(v.base)
+	} else {
+		p.unpriced = p.unpriced || v.stated.asked == 0 // Its provider may name the price.
+		p.refundsLeft = u.refundsCarriedBy(v.stated)
+	}
+	p.add(v.stated, v.atGrant)
+	u.sales = append(u.sales, p)
+}
+
+// onlyFollowedUp returns the planned sale of a payment whose money the turn has only moved along, or nil.
+// Such calls keep no later one from replacing or cancelling it.
+func (u *turn) onlyFollowedUp(is func(*claim) bool) *plannedSale {
+	for _, p := range u.sales {
+		adds := slices.ContainsFunc(p.calls, func(call *stated) bool { return call.purpose == purposeAdd })
+		if p.standing != nil && is(p.standing) && hasClaim(u.dry.amended, p.standing) && u.isPayment(p.standing) && !adds {
+			return p
+		}
+	}
+	return nil
+}
+
+// forgetFollowUps takes them out of a dry run. The sale then stands as it did, or has gone.
+func (d *dryRun) forgetFollowUps(p *plannedSale, gone bool) {
+	isIt := func(c *claim) bool { return c.at == p.standing.at }
+	d.amended = slices.DeleteFunc(slices.Clone(d.amended), isIt)
+	d.beside = slices.DeleteFunc(slices.Clone(d.beside), func(other plannedClaim) bool { return other.slot == p.slot })
+	if !gone {
+		d.cancelled = slices.DeleteFunc(slices.Clone(d.cancelled), isIt)
+	}
+}
+
+// followsUpNew reports whether a call follows up a sale that only another call of the turn can open.
+func (u *turn) followsUpNew(c, other *turnCall) bool {
+	if !followsUp(c.Claim) || c.Claim.Terms.Of != "" || followsUp(other.Claim) || !other.meets(&v1.Need{Intent: c.Claim.Intent}) {
+		return false
+	}
+	wanted := slotOf(c.Claim.Intent)
+	if u.changeLog != nil { // It may mean a sale that has gone, as a retry's repeat does.
+		if changes := u.changesAround(&wanted, 0); len(changes[0])+len(changes[1]) > 0 {
+			return false
+		}
+	}
+	return len(u.holders(&wanted)) == 0
+}

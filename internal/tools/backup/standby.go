@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/standby"
+	"intentledger/internal/tools/apiclient"
+)
+
+// A Standby is a cluster that was made to follow another. It may have taken over since. docs/standby.md is the guide.
+type Standby struct {
+	*cluster
+	Routes *v1.GetRoutesResponse
+	Origin *v1.Origin
+}
+
+// DialStandby fails for a cluster that never was one.
+func DialStandby(ctx context.Context, o Options) (*Standby, error) {
+	cl, found, err := dial(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	if found.Origin == nil {
+		return nil, fmt.Errorf("%w, and is not a standby; intentledger standby init makes one of this release's nodes, on empty data folders", ErrInUse)
+	}
+	return &Standby{cluster: cl, Routes: found.Routes, Origin: found.Origin}, nil
+}
+
+// CreateStandby takes the place of Init, and copies the providers and keys. It goes on with the standby that an interrupted call left.
+func CreateStandby(ctx context.Context, from, o Options, shape *v1.InitRequest) (_ *Standby, warnings []string, _ error) {
+	first, found, err := dialFirst(ctx, from)
+	if err != nil {
+		return nil, nil, err
+	}
+	if found.Departure.GetState() == standby.Moved {
+		return nil, nil, errors.New(standby.WhereTo(found.Departure.To))
+	}
+	request := shape.CloneVT()
+	request.Restore, request.Predecessors = "standby of "+first.id, append(found.Origin.GetPredecessors(), first.id)
+	request.PredecessorPartitions = append(found.Origin.GetPredecessorPartitions(), uint32(len(found.Routes.Routes)))
+	if _, warnings, err = initOnce(ctx, o, request); err != nil {
+		if key := o.Client.Key(); key != "" && key == from.Client.Key() {
+			err = fmt.Errorf("%w. New nodes take only their first key, so give that in --key-file, and the first cluster's in --from-key-file", err)
+		}
+		return nil, warnings, err
+	}
+	s, err := DialStandby(ctx, o)
+	if err == nil {
+		err = s.checkFollows(first.id)
+	}
+	if err == nil {
+		err = s.copyCatalog(ctx, first.catalog)
+	}
+	return s, warnings, err
+}
+
+func (s *Standby) checkFollows(first string) error {
+	if own := s.Origin.Predecessors[len(s.Origin.Predecessors)-1]; own != first {
+		return fmt.Errorf("this is a standby of cluster %s, and --from leads to %s", own, first)
+	}
+	return nil
+}
+
+// copyCatalog first checks the level, since the standby must be able to read all that the first cluster writes.
+func (s *Standby) copyCatalog(ctx context.Context, c catalogCopy) error {
+	found, err := s.describe(ctx)
+	if err != nil {
+		return err
+	}
+	if found.Level < c.level {
+		return fmt.Errorf("the first cluster is at level %d, and the standby at level %d; upgrade the standby", c.level, found.Level)
+	}
+	_, err = call(ctx, s.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.CopyCatalogResponse, error) {
+		return client.Standby.CopyCatalog(ctx, &v1.CopyCatalogRequest{Cluster: s.id, Catalog: c.content, Version: c.version})
+	})
+	return err
+}
+
+// describe reads the directory, and learns of its members.
+func (c *cluster) describe(ctx context.Context) (*v1.ReadCatalogResponse, error) {
+	found, err := call(ctx, c, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.ReadCatalogResponse, error) {
+		return client.Backup.ReadCatalog(ctx, &v1.ReadCatalogRequest{Cluster: c.id})
+	})
+	if err == nil {
+		c.learn(found.Routes.Members)
+	}
+	return found, err
+}
+
+func (s *Standby) copyTasks(ctx context.Context, request *v1.CopyTasksRequest) (*v1.CopyTasksResponse, error) {
+	request.Cluster = s.id
+	return call(ctx, s.cluster, request.Partition, func(ctx context.Context, client *apiclient.Client) (*v1.CopyTasksResponse, error) {
+		return client.Standby.CopyTasks(ctx, request)
+	})
+}
+
+func (s *Standby) takeOver(ctx context.Context, number uint64) (*v1.Arrival, error) {
+	response, err := call(ctx, s.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.TakeOverResponse, error) {
+		return client.Standby.TakeOver(ctx, &v1.TakeOverRequest{Cluster: s.id, Number: number, Forced: number == 0})
+	})
+	return response.GetArrival(), err
+}
+
+// AwaitOpening returns once no partition stands by any more.
+func (s *Standby) AwaitOpening(ctx context.Context) (held bool, err error) {
+	status, err := call(ctx, s.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.StatusResponse, error) {
+		status, err := client.Admin.Status(ctx, &v1.StatusRequest{})
+		closed := func(p *v1.PartitionStatus) bool { return p.Hold == v1.HoldState_HOLD_STATE_STANDBY }
+		if err == nil && (!status.Serving || slices.ContainsFunc(status.Partitions, closed)) {
+			return nil, errors.New("the standby has taken over, but not every partition serves yet; see intentledger status")
+		}
+		return status, err
+	})
+	return status.GetHeld(), err
+}
+
+// Promote has the standby take over with what it has, and leaves it held. If it has taken over already, nothing changes.
+func (s *Standby) Promote(ctx context.Context) (*v1.Arrival, error) {
+	arrival, err := s.takeOver(ctx, 0)
+	if err == nil {
+		_, err = s.AwaitOpening(ctx)
+	}
+	return arrival, err
+}
+
+// Retire follows Promote. It seals the first cluster for good, which then sends its clients to the standby.
+func (s *Standby) Retire(ctx context.Context, from Options) error {
+	first, _, err := dialFirst(ctx, from)
+	if err == nil {
+		err = s.checkFollows(first.id)
+	}
+	if err != nil {
+		return err
+	}
+	departure, err := first.depart(ctx, &v1.DepartRequest{State: standby.Moved, Forced: true, To: successorOf(s.Routes)})
+	return cmp.Or(err, s.checkNoRival(departure))
+}
+
+// ErrRival means that two clusters would grant the same slots if this standby served.
+var ErrRival = errors.New("the ledger has moved, or is moving, to another standby")
+
+// LookForRival comes before Promote. It fails with ErrRival if the first cluster has chosen another successor.
+func (s *Standby) LookForRival(ctx context.Context, from Options) error {
+	first, found, err := dialFirst(ctx, from)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(s.checkFollows(first.id), s.checkNoRival(found.Departure))
+}
+
+func (s *Standby) checkNoRival(d *v1.Departure) error {
+	if leaves := d.GetState() == standby.Moved || d.GetState() == standby.Sealing; !leaves || d.To.Cluster == s.id {
+		return nil
+	}
+	return fmt.Errorf("%w: cluster %s, at %s. Only one of the two may serve", ErrRival, d.To.Cluster, strings.Join(d.To.Addrs[:min(len(d.To.Addrs), 3)], ","))
+}
+
+func successorOf(routes *v1.GetRoutesResponse) *v1.Successor {
+	to := &v1.Successor{Cluster: routes.Cluster}
+	for _, m := range routes.Members {
+		to.Addrs = append(to.Addrs, m.Addr)
+	}
+	return to
+}
+
+func (c *cluster) depart(ctx context.Context, request *v1.DepartRequest) (*v1.Departure, error) {
+	request.Cluster = c.id
+	response, err := call(ctx, c, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.DepartResponse, error) {
+		return client.Standby.Depart(ctx, request)
+	})
+	return response.GetDeparture(), err
+}

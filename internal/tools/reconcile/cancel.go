@@ -1,0 +1,104 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A cancellation's fee is what its sale had paid, less what it gave back. So it comes after the sale's other fixes: a
+// charge of 300 has a refund of 80 confirmed, and then a cancellation that gives back 220 has no fee.
+
+// A saleNow is a sale as the fixes so far have left it.
+type saleNow struct {
+	lastPart  string
+	paid      int64
+	unjoined  map[string]v1.ClaimState // By token: its follow-ups that are in doubt or FOUND.
+	isFound   bool                     // Its first part is.
+	fixesLeft int
+}
+
+func (f *Finding) changesSale() bool { return f.Call != nil && f.Fix != Cancel && f.Fix != Import }
+
+// sale returns that of a finding's call.
+func (x fixer) sale(f *Finding) *saleNow {
+	first := (&call{ProviderCall: f.Call}).sale()
+	if x.sales[first] == nil {
+		s := &saleNow{lastPart: cmp.Or(f.Call.LastPart, f.Call.Token), paid: f.Call.SalePaid, unjoined: map[string]v1.ClaimState{}}
+		s.isFound = f.Call.State == found && f.Call.Sale == ""
+		for _, part := range x.followUps[first] {
+			if part.isOpen() || part.State == found {
+				s.unjoined[part.Token] = part.State
+			}
+		}
+		x.sales[first] = s
+	}
+	return x.sales[first]
+}
+
+// follow takes the ledger's answer to a fix.
+func (s *saleNow) follow(f *Finding, part *v1.Claim) {
+	s.fixesLeft--
+	_, wasUnjoined := s.unjoined[part.Token]
+	delete(s.unjoined, part.Token)
+	switch {
+	case f.Fix == Bar, f.Call.State == void && f.Fix != Record, f.Fix == End && wasUnjoined: // It is no part of the sale.
+	case f.Fix == End:
+		s.paid -= f.Call.GetAmount()
+	case wasUnjoined && part.State == found:
+		s.unjoined[part.Token] = found
+	default:
+		s.endsWith(part)
+	}
+}
+
+func (s *saleNow) endsWith(part *v1.Claim) {
+	s.lastPart, s.paid, s.isFound = part.Token, part.Amount-part.Part.GetHeld(), part.State == found
+}
+
+// adoptFound commits the part of a sale that a finding's line has followed up or cancelled, if that is only FOUND.
+func (x fixer) adoptFound(ctx context.Context, f *Finding) error {
+	if f.Call == nil {
+		return nil
+	}
+	s := x.sale(f)
+	if s.isFound && f.Fix == Record {
+		s.unjoined[s.lastPart] = found
+	}
+	for token, state := range s.unjoined {
+		if state != found {
+			return unfit{fmt.Errorf("the call %s of its sale is not final; report this again once it is", token)}
+		}
+		adopted, err := x.settle(ctx, f, &v1.Finding{Token: token, Outcome: v1.Outcome_OUTCOME_KEPT})
+		if err != nil {
+			return err
+		}
+		s.endsWith(adopted)
+		delete(s.unjoined, token)
+	}
+	return nil
+}
+
+func (x fixer) cancel(ctx context.Context, f *Finding) error {
+	s := x.sale(f)
+	if s.fixesLeft > 0 {
+		return unfit{errors.New("another line of its sale must be put right first")}
+	}
+	if err := x.adoptFound(ctx, f); err != nil {
+		return err
+	}
+	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true)}
+	if l := f.Line; l.purpose == purposeCancel && l.Amount != nil {
+		if finding.Amount = new(s.paid + *l.Amount); *finding.Amount < 0 {
+			return unfit{fmt.Errorf("it gives back %d, and the ledger has %d as paid", -*l.Amount, s.paid)}
+		}
+	}
+	now, err := x.settle(ctx, f, finding)
+	if err == nil && now.State != v1.ClaimState_CLAIM_STATE_COMPENSATED {
+		return unfit{fmt.Errorf("the claim is still %s; if its provider has cancelled it unasked, report that it ended", stateOf(now))}
+	}
+	return err
+}

@@ -1,0 +1,49 @@
+# What a partition costs
+
+## The problem
+
+A cluster keeps the partitions that `init` gave it, unless it moves to a standby. So a small cluster should be able to afford many. In 0.6.0, three nodes with 240 kept 74% of the peak of 12, and 1,200 kept 22%.
+The goal is 85% with 300.
+
+Profiles of 12 and of 300, scaled to the same number of requests, showed four costs.
+
+| Cost | Cause | What was done |
+| --- | --- | --- |
+| Scans | Each pass looked at every replica about eight times, and again for every 64 new calls. | A pass looks only at the replicas that have work. With over 32, it stops when its slice is used up. |
+| Small entries | Each slice began one replica after the last one's *start*. So the same leaders were served again and again with a request or two, while others waited. | A slice begins where the last one *stopped*. |
+| Ticks | Every replica ran its timers 100 times a second, from memory that was in no cache. | A calm shard with over 32 replicas ticks most of them every 50 ms. |
+| Raft | Each entry and each heartbeat goes through the library on three nodes. | Nothing |
+
+A change of leader, a suspicion or a repair brings back every tick for 3 s. A leader with chores, account mail or paced requests also gets every tick.
+Otherwise a lease's end, a wait's end or a first chore may be noticed up to 40 ms later than with few partitions. The simulator's runs with tiny sizes doze from two replicas.
+
+## What it gained
+
+**The goal is not shown, and is probably missed.** The one timing of the peak on a quiet machine was void: a mistake in the script gave three clusters the same ports.
+These are single runs on two noisy cores, which three nodes and the client shared. That exaggerates every fixed cost, and the rate with 12 partitions itself varied from 25,000 to 37,000.
+
+| | 12 partitions | 300, before | With scans and turns | And dozing |
+| --- | --- | --- | --- | --- |
+| Batched effects/s, from 8,000 at once | 25,200 to 37,300 | 16,400, 17,900 | 20,500 | 16,300, 17,000 |
+| Median and p99 at 1,000 effects/s, ms | 22, 64 | 68, 252 | Not run | 46, 124; 30, 75 |
+
+So waits probably fell, and no gain at the peak stands out from the noise. Dozing skips 77% of the replicas' ticks, by count. The early end of a scan, and the scan for new calls, came after these runs.
+
+| What is left at the peak, estimated from profiles | The loop's time for a write, µs |
+| --- | --- |
+| With 12 partitions | 7.4 |
+| About 40 µs of Raft for an entry, which held 13 writes with 8,000 effects at once, and 30 with 32,000 | +3.1, or +1.3 |
+| Heartbeats and ticks, about 7% of a core | +0.7 |
+
+That predicts 66 to 79%. To reach 85%, an entry must cost less in the Raft library, or several partitions must share a group.
+
+## The default
+
+It stays at 4 for each node, because more partitions still cost the fleet. This is `fleet-secure.json` with TLS, trips of two steps and no failure, after all the changes above.
+The three clusters ran side by side on one 32-core machine and one disk, so only the ratios count. Each cell is the middle of six readings, for each of two runs.
+
+| Partitions | Median wait, ms | p99 |
+| --- | --- | --- |
+| 12 | 23, 32 | 44, 64 |
+| 48 | 32, 40 | 69, 91 |
+| 300 | 69, 80 | 175, 165 |

@@ -1,0 +1,64 @@
+"""An async tool reads `grant.token` at an idempotent provider, while the ledger's node is frozen for 3 s.
+
+Right: the event loop's other tasks run on. Wrong: they stop for as long as the node does."""
+
+import asyncio
+import os
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from typing import Any
+
+FREEZE = 3
+LEDGER = f"{os.environ['BLACKBOX_BUILT']}/intentledger"
+
+
+async def longest_stop(addr: str, node: subprocess.Popen[bytes]) -> float:
+    import intentledger as il  # main has just installed it.
+
+    async def charge(grant: Any) -> Any:
+        node.send_signal(signal.SIGSTOP)
+        os.waitpid(node.pid, os.WUNTRACED)
+        threading.Timer(FREEZE, node.send_signal, [signal.SIGCONT]).start()
+        return await grant.read_token() if "--control" in sys.argv else grant.token
+
+    bank = il.Provider("bank", check=il.checks.idempotent(lambda claim: claim.token, key_life=86400))
+    async with il.AsyncLedger(addr) as ledger:
+        await ledger.set_provider(bank)
+        async with await ledger.begin("trip", "pay", lease=30) as attempt:
+            paying, longest = asyncio.create_task(attempt.perform(il.Intent("payment"), charge, provider=bank)), 0.0
+            while not paying.done():
+                began = time.monotonic()
+                await asyncio.sleep(0.01)
+                longest = max(longest, time.monotonic() - began)
+            await paying
+    return longest
+
+
+def main(folder: str) -> int:
+    subprocess.run([sys.executable, "-m", "pip", "install", "-q", "--target", folder, "./sdk/python"], check=True)
+    sys.path.insert(0, folder)
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        addr = f"127.0.0.1:{probe.getsockname()[1]}"
+    node = subprocess.Popen([LEDGER, "node", "--data", f"{folder}/node", "--listen", addr])
+    try:
+        subprocess.run([LEDGER, "init", "--addr", addr, "--replicas", "1"], check=True)
+        longest = asyncio.run(longest_stop(addr, node))
+    finally:
+        node.kill()
+        node.wait()
+    print(f"The event loop stopped for {longest:.1f} s.")
+    return int(longest > FREEZE / 2)
+
+
+with tempfile.TemporaryDirectory() as scratch:
+    try:
+        status = main(scratch)
+    except Exception as failure:
+        print(repr(failure))
+        status = 2
+sys.exit(status)
