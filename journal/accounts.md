@@ -53,13 +53,13 @@ They ran side by side on a quiet 32-core machine with one disk. Each figure is t
 | p99 before the loss, ms | 29 (24 to 42) | 73 (66 to 87) |
 | p99 after it, ms | 35 (33 to 39) | 139 (127 to 207) |
 
-Three later runs of 40 s (c14cfaa1), with shorter steps, counted the mail. Before the loss the p50 was 22 ms against 10, and the p99 45 to 48 against 18 to 22.
+Three later runs of 40 s, with shorter steps, counted the mail. Before the loss the p50 was 22 ms against 10, and the p99 45 to 48 against 18 to 22.
 A claim waited 6 ms on average for its accounts, which is half of the difference.
 
 A shard also spaces its rounds by its rate of writes, and counted mail and second verdicts as writes. So accounts lengthened a gap that every write waits for, and their claims three times.
 Those no longer count. On one node with a third of the load, on a crowded machine with no real disk, that took the p50 from 11 and 14 ms to 7.7 and 7.8. Without accounts it was 4.2 and 4.5.
 
-One last run of 36 s at e15f2baa, on three nodes, did not confirm that gain. Before the loss the p50 was 21 ms against 10, and the p99 48 against 19.
+One last run of 36 s on a build shortly before 653dab8b, on three nodes, did not confirm that gain. Before the loss the p50 was 21 ms against 10, and the p99 48 against 19.
 In the 14 s after it the p99 was **569 ms against 34**, which is worse than in the table. Both audits were clean. The run is shorter, and has shorter steps, so the two do not compare exactly.
 But shorter gaps cost CPU that a survivor may lack, so time that change alone through a rack loss.
 

@@ -9,7 +9,7 @@ up to 1,024 operations in a message, on four connections, and reads a sample of 
 ## Where the time went
 
 An earlier estimate had four designs halve the cost: history files, a joined Begin, batches that are admitted and queued as one unit, and flat rows for first attempts.
-The first two had been built. This profile is of f667cabc on a quiet 32-core machine, at 67,000 to 84,000 effects/s and 56 to 67 µs an effect.
+The first two had been built. This profile is of a build between 2ff9d371 and 653dab8b, before the changes below, on a quiet 32-core machine, at 67,000 to 84,000 effects/s and 56 to 67 µs an effect.
 
 | Part | Share of the nodes' CPU | On the shard's loop |
 | --- | --: | --- |
@@ -36,10 +36,10 @@ The nodes used 4.7 of their 6 cores, and each loop 0.85 of a core. No function o
 
 ## Not kept, or not built
 
-- **A profile for the compiler** (9238b813) is built, but not merged: it came too late to run the timed tests with. A first build takes about twice as long with it.
-  [Two](throughput.md) [earlier](scheduling.md) trials had gained nothing. Its profile is of the project's own loads, not of the measured driver.
-- **Serving in order of arrival while no call has waited 100 ms** (c14cfaa1). A driver waits for its whole message, and new tasks are served last, so I expected the loop to run dry less often.
-  On a crowded machine it won one pair of runs in four, once passes were longer. It would weaken the rule that running attempts go first, so it was dropped.
+- **A profile for the compiler** was built, but came too late to run the timed tests with, and its commit was lost. A first build takes about twice as long with it.
+  [Two](throughput.md) [earlier](scheduling.md) trials had gained nothing. Its profile was of the project's own loads, not of the measured driver.
+- **Serving in order of arrival while no call has waited 100 ms.** A driver waits for its whole message, and new tasks are served last, so I expected the loop to run dry less often.
+  On a crowded machine it won one pair of runs in four, once passes were longer. It would weaken the rule that running attempts go first, so it was dropped. Its code was lost.
 - **A batch as one unit.** A message's operations belong to different partitions and lanes, and each may be shed, parked or forwarded alone. So each needs its own record.
   What could be shared is the map of open ids, the budget, the hand-over to the loop and the outbox's lock, which add up to about 5% of the profile. The estimate had been 16%.
 - **Flat rows for first attempts** would be a second set of rules, to save part of 17%.
@@ -49,23 +49,24 @@ The nodes used 4.7 of their 6 cores, and each loop 0.85 of a core. No function o
 
 **The goal is missed, and no gain over 0.6.0 is shown.** These are three turns on a 32-core machine that ran nothing else, with a real disk, in thousands of effects a second.
 Each run is 4 s with 8,000 tasks in flight. The first two rows give the better of 8,000 and 12,000, and the bare ledger had 12,000.
+*The new build* has the changes above. It is from shortly before 653dab8b, and its own commit was lost.
 
 | | Turn 1 | 2 | 3 | Median |
 | --- | --: | --: | --: | --: |
-| e15f2baa | 51 | 68 | 96 | 68 |
+| The new build | 51 | 68 | 96 | 68 |
 | 0.6.0 | 78 | 84 | 87 | 84 |
 | Valkey | 94 | 71 | 88 | 88 |
 | The bare ledger | 396 | 764 | 552 | 552 |
-| e15f2baa with a feed and the index on, and no reader | 50 | 74 | 89 | 74 |
-| e15f2baa with passes of one slice | 52 | 89 | 83 | 83 |
-| e15f2baa with a profile for the compiler | 67 | 75 | 92 | 75 |
+| The new build with a feed and the index on, and no reader | 50 | 74 | 89 | 74 |
+| The new build with passes of one slice | 52 | 89 | 83 | 83 |
+| The new build with a profile for the compiler | 67 | 75 | 92 | 75 |
 
 So the median is 0.78 of Valkey's, 0.81 of 0.6.0's and 12% of the bare ledger's. The machine's speed changed by almost a factor of two from one minute to the next, as the bare row shows.
 That hides every change's own gain, and **a loss against 0.6.0 is not ruled out**. Longer passes had won four pairs of five on a crowded machine, and lost two of three here.
 The prefetching and the two small changes were not timed alone. A feed with the index stayed within a tenth of the plain run just before it, or was faster.
 
 One run of two minutes carried 56,000, or 60% of the short run in its turn, for a goal of 85%. The host withheld 81 s of CPU in that turn.
-In one pair of runs of `throughput.json` at 36,000 effects/s, e15f2baa carried all with a p99 of 275 ms. The first working version, 884c26b, carried 15,700 with 2,800 ms. Both audits were clean.
+In one pair of runs of `throughput.json` at 36,000 effects/s, the new build carried all with a p99 of 275 ms. The first working version, 884c26b, carried 15,700 with 2,800 ms. Both audits were clean.
 
 A run of the variants side by side was void, since my script gave them all one port. Do that first: it cancels the machine's swings, which runs in turn do not.
 

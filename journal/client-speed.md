@@ -18,9 +18,9 @@ Its host was busy during two of the three new runs. The third had 1,235, 1,417 a
 
 The floor is 1.05 ms, taken as two thirds of three bare replicated syncs. So a lone caller waits 1.9 times that in Go, and about 3.1 times in Python and TypeScript.
 
-The later changes were timed in turn with 2ff9d371, three runs each, on a host where Python ran slower. The goals are still missed.
+The later changes, which are part of 653dab8b, were timed in turn with 2ff9d371, three runs each, on a host where Python ran slower. The goals are still missed.
 
-| 2ff9d371 → f96bd426 | Python, threads | Python, asyncio | TypeScript | Go | JSON |
+| 2ff9d371 → with them | Python, threads | Python, asyncio | TypeScript | Go | JSON |
 | --- | --- | --- | --- | --- | --- |
 | Steps a second, 64 callers | 638 → 960 | 962 → 1,348 | 4,530 → 4,519 | | |
 | The worst run | 591 → 912 | 915 → 1,163 | 4,326 → 4,391 | | |
@@ -49,7 +49,7 @@ Two later tries went at the copying. Each ran side by side with the code before 
 
 | Try | µs of CPU a step | Of that, on the caller's thread | |
 | --- | --- | --- | --- |
-| Answers cross as encoded bytes, and requests with only the fields that are set (cd777c06) | 294 → 318 | 140 → 157 | Lost. Decoding costs more than V8's copy. |
+| Answers cross as encoded bytes, and requests with only the fields that are set | 294 → 318 | 140 → 157 | Not kept: decoding costs more than V8's copy. Its code was lost. |
 | Only the second of those, with no release after a finish, and cheaper sizes, routes and clock | 259 → 234 | 132 → 121 | Kept. The parts were not timed apart, and runs in turn showed no gain. |
 
 ## Python

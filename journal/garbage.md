@@ -13,7 +13,7 @@ Each row is one run. A node with more CPU to spare runs more rounds, which the R
 
 | Build | MB | Of which in the library |
 | --- | --: | --: |
-| Before (f667cabc) | 357 | 108 |
+| Before, on a build between 2ff9d371 and 653dab8b | 357 | 108 |
 | Envelopes and Raft messages are reused, both ways | 264 | |
 | Marks' and renewals' calls are too, but received envelopes are not | 297 | |
 | All of these, and the two changes below | 228 | 68 |
@@ -37,8 +37,8 @@ One node that led 53,000 live attempts, from one client, showed two more. The fi
 Bytes do not set its time: four fifths of the live heap is histories and packed tasks, which have no pointers. That node's mark took about 150 ms of CPU, or 2.5 µs for each task that it led.
 Such a task is five or six objects. Six tenths of the time goes to finding the span that a pointer leads into, each a miss of the processor's cache. A TLS connection is about 40 objects, and has no goroutine.
 
-I expected a sixth from keeping leases in pages, named by number, which removes a fifth of the objects (d3329b5f). In one pair of runs the marks took 125 to 184 ms, against 87 to 118.
-The host was noisy, but the profile showed no gain either, so it was not kept.
+I expected a sixth from keeping leases in pages, named by number, which removes a fifth of the objects. In one pair of runs the marks took 125 to 184 ms, against 87 to 118.
+The host was noisy, but the profile showed no gain either, so it was not kept. Its code was lost.
 
 These were considered and not built:
 

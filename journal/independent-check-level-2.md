@@ -2,6 +2,7 @@
 
 A model that wrote none of the product read every change to a fault test since d979f05, and then ran `test/promises` and `wayfarer`
 on separate machines while the request path was being rewritten. [The earlier checks](independent-check.md) describe the method.
+Builds are numbered 1 to 13, in the order of their runs. Their commits are no longer in the history, which has their work as one commit, 4eab22e2.
 
 ## Tests that were changed
 
@@ -44,31 +45,31 @@ any successor stays, as protocol.md does. The ledger was fixed, and `successors.
 Five 2-core VMs with TLS and keys, and two for the clients. The VMs' speeds vary, and their network is tunnelled. Each run had a new cluster, fresh seeds, and
 100 to 180 s of faults: power cuts of one node and of all, and partitions of both kinds. Each start drew 1 to 3 shards.
 
-- *Mixed* is about 3,600 effects/s of whole trips, hot tasks, wide tasks and large payloads, with bursts. It adds SIGKILL, SIGTERM and pauses. From 823ea25 on a disk is emptied too.
+- *Mixed* is about 3,600 effects/s of whole trips, hot tasks, wide tasks and large payloads, with bursts. It adds SIGKILL, SIGTERM and pauses. From build 8 on a disk is emptied too.
 - *Race* is that at an eighth to a fifth of the rate, on nodes with the race detector and poisoned pools, with no disk emptied.
 - *Surge* offers three nodes 40,000 effects/s for 12 s, twice. They carry about 15,000. The first run offered 60,000.
 
-| commit | run | effects audited | events in the outside check | slowest return to service |
+| build | run | effects audited | events in the outside check | slowest return to service |
 | --- | --- | --: | --: | --: |
-| 8ffd773 | mixed | 644,955 | 324,931 | 3.4 s |
-| 23bfdb4 | surge | 1,022,803 | 219,620 | 9.0 s |
-| 23bfdb4 | race | 68,886 | 128,187 | 20 s |
-| dfc0bb5 | race | 84,954 | 115,778 | 15 s |
-| 5b2fa8e | surge | 1,116,701 | 204,494 | 10.3 s |
-| 99965b5 | mixed, at `--memory 512MiB`, with slow disks | 645,793 | 314,190 | 3.8 s |
-| 842c03f | surge | 1,118,473 | 232,941 | 19.7 s |
-| d183ca8 | race | 76,716 | 66,861 | 30 s |
-| 823ea25 | mixed | 590,242 | 379,341 | 8.0 s |
-| 11861cd | surge | 1,043,191 | 177,986 | 13.5 s |
-| 11861cd | mixed | 675,924 | 389,635 | 9.3 s |
-| be7e1ba | mixed | 643,675 | 307,350 | 10.7 s |
-| be7e1ba | surge | 954,219 | 162,941 | 17.5 s |
-| be7e1ba | race | 65,384 | 60,938 | 31 s |
-| bcdad7a | mixed | 507,435 | 266,607 | 7.1 s |
-| bcdad7a | surge | 833,545 | 142,164 | 21.5 s |
+| 1 | mixed | 644,955 | 324,931 | 3.4 s |
+| 2 | surge | 1,022,803 | 219,620 | 9.0 s |
+| 2 | race | 68,886 | 128,187 | 20 s |
+| 3 | race | 84,954 | 115,778 | 15 s |
+| 4 | surge | 1,116,701 | 204,494 | 10.3 s |
+| 5 | mixed, at `--memory 512MiB`, with slow disks | 645,793 | 314,190 | 3.8 s |
+| 6 | surge | 1,118,473 | 232,941 | 19.7 s |
+| 7 | race | 76,716 | 66,861 | 30 s |
+| 8 | mixed | 590,242 | 379,341 | 8.0 s |
+| 9 | surge | 1,043,191 | 177,986 | 13.5 s |
+| 9 | mixed | 675,924 | 389,635 | 9.3 s |
+| 10 | mixed | 643,675 | 307,350 | 10.7 s |
+| 10 | surge | 954,219 | 162,941 | 17.5 s |
+| 10 | race | 65,384 | 60,938 | 31 s |
+| 11 | mixed | 507,435 | 266,607 | 7.1 s |
+| 11 | surge | 833,545 | 142,164 | 21.5 s |
 
 Every audit had 0 in every item. No race was reported, and no node panicked or exited by itself. The outside check found only what is described above.
-The race run at 23bfdb4 had 16 alarms from the first check of losses, and was not checked again. Three surges' generators exited with 1, for starting trips late.
+The race run at build 2 had 16 alarms from the first check of losses, and was not checked again. Three surges' generators exited with 1, for starting trips late.
 
 **After a power cut of all nodes at overload, service can take over 15 s to return.** The column is the time from a process's start until `status` at that node
 showed every partition serving. Saving tasks once made it longer, since more of the log is folded again. Lowering that bound from 32 to 4 MiB did not bring it
@@ -76,11 +77,11 @@ under 15 s. After the power cut of one node it was about 1 s in the surges.
 
 ## Fresh seeds of the simulator
 
-| commit | seeds | failed |
+| build | seeds | failed |
 | --- | --- | --- |
-| 11861cd | 100,000 from 73000000 | Two replicas stopped for good after a snapshot, which be7e1ba mends. Two links were flooded by calls that kept coming back, which 072b78f mends. In 73073716 the level rose on the word of a node's old process. |
-| be7e1ba | 100,100 from 74000000 | One more flood, and the audit's own fault above. |
-| bcdad7a | 30,000, in runs from 76000000, 76100000 and so on to 76600000 | Two. In 76604078 a committed entry is replaced. The trace has a `vouch` while a node's old process ran, and that process's return; I did not establish the cause. In 76602849 two replicas have different damaged records of one task, the third is behind, and the task stays unavailable. |
+| 9 | 100,000 from 73000000 | Two replicas stopped for good after a snapshot, which build 10 mends. Two links were flooded by calls that kept coming back, which a later change mends. In 73073716 the level rose on the word of a node's old process. |
+| 10 | 100,100 from 74000000 | One more flood, and the audit's own fault above. |
+| 11 | 30,000, in runs from 76000000, 76100000 and so on to 76600000 | Two. In 76604078 a committed entry is replaced. The trace has a `vouch` while a node's old process ran, and that process's return; I did not establish the cause. In 76602849 two replicas have different damaged records of one task, the third is behind, and the task stays unavailable. |
 | With those three mended; see [old processes](old-processes.md) and [repair](repair.md) | 100,800, in runs from 81000000 to 82500000 | Two older faults, both mended. In 81604263 a new leader's first entry was a hold, which fenced by the rules of level 0. In 81605034 a follower applied an old change of members after Raft had taken a snapshot's, and panicked. |
 
 ## After the request path was rebuilt
@@ -88,7 +89,7 @@ under 15 s. After the power cut of one node it was about 1 s in the surges.
 Another model that wrote none of the product repeated the check after calls stayed encoded in reused memory, the log was written directly,
 followers relayed calls, and Python and TypeScript got their new connection.
 
-### Tests that were changed since eb0cae2
+### Tests that were changed since the check above
 
 | Change | Verdict |
 | --- | --- |
@@ -117,24 +118,24 @@ On 2-core VMs with TLS, each run had 150 s of one of two schedules. A power cut 
 
 *Unary* adds a small generator with `--transport proto`. Its redials after a restart are a storm of handshakes. The VMs' speeds differ by up to a factor of two.
 
-| commit | schedule | nodes and load | effects audited | events | service after the cut of all |
+| build | schedule | nodes and load | effects audited | events | service after the cut of all |
 | --- | --- | --- | --: | --: | --: |
-| e1fafcb | A, B | 5, mixed | 682,413 and 685,205 | 184,877 and 185,167 | 8.2 and 7.3 s |
-| e1fafcb | A, B | 3, surge | 1,460,221 and 1,463,810 | 197,733 and 231,138 | 8.7 and 5.3 s |
-| e1fafcb | A, B | 3, race | 65,851 and 56,772 | 17,683 and 19,267 | 29 and 17 s |
-| e1fafcb | A | 3, poisoned, 768 MiB, unary | 350,320 | 59,075 | 33 s |
-| e1fafcb | B | The same: **an outage** | 237,610 | 71,752 | 16 s |
-| e1fafcb | B | The same again, and three plain clusters at 768 MiB | 1,959,732 | 397,782 | 5.3 to 13.5 s |
-| e1fafcb | B | 3, poisoned, 512 MiB, unary: **an outage** | 255,207 | 75,925 | 20 s |
-| cf3d1e3 | B | The same: **an outage** | 417,947 | 47,108 | 10.5 s |
-| cf3d1e3 | B | 3, poisoned, 768 MiB, unary | 349,979 | 77,691 | 11.7 s |
-| cf3d1e3 | A, B | 5, mixed | 692,610 and 688,656 | 166,387 and 168,441 | 9.4 and 7.2 s |
-| cf3d1e3 | B | 5, 512 MiB, unary | 670,278 | 113,290 | 9.9 s |
-| cf3d1e3 | B | 3, 1 GiB, unary | 545,381 | 106,243 | 8.0 s |
-| cf3d1e3 | B | 3, 6 GiB, unary, offered more than they carry | 323,679 | 52,365 | **54 s** |
-| cf3d1e3 | A | Those three, with no unary calls | 596,809 | 91,122 | 11.1 s |
-| cf3d1e3 | A | 3, surge | 1,466,438 | 248,379 | 7.9 s |
-| cf3d1e3 | A | 3, race | 63,930 | 18,027 | 33 s |
+| 12 | A, B | 5, mixed | 682,413 and 685,205 | 184,877 and 185,167 | 8.2 and 7.3 s |
+| 12 | A, B | 3, surge | 1,460,221 and 1,463,810 | 197,733 and 231,138 | 8.7 and 5.3 s |
+| 12 | A, B | 3, race | 65,851 and 56,772 | 17,683 and 19,267 | 29 and 17 s |
+| 12 | A | 3, poisoned, 768 MiB, unary | 350,320 | 59,075 | 33 s |
+| 12 | B | The same: **an outage** | 237,610 | 71,752 | 16 s |
+| 12 | B | The same again, and three plain clusters at 768 MiB | 1,959,732 | 397,782 | 5.3 to 13.5 s |
+| 12 | B | 3, poisoned, 512 MiB, unary: **an outage** | 255,207 | 75,925 | 20 s |
+| 13 | B | The same: **an outage** | 417,947 | 47,108 | 10.5 s |
+| 13 | B | 3, poisoned, 768 MiB, unary | 349,979 | 77,691 | 11.7 s |
+| 13 | A, B | 5, mixed | 692,610 and 688,656 | 166,387 and 168,441 | 9.4 and 7.2 s |
+| 13 | B | 5, 512 MiB, unary | 670,278 | 113,290 | 9.9 s |
+| 13 | B | 3, 1 GiB, unary | 545,381 | 106,243 | 8.0 s |
+| 13 | B | 3, 6 GiB, unary, offered more than they carry | 323,679 | 52,365 | **54 s** |
+| 13 | A | Those three, with no unary calls | 596,809 | 91,122 | 11.1 s |
+| 13 | A | 3, surge | 1,466,438 | 248,379 | 7.9 s |
+| 13 | A | 3, race | 63,930 | 18,027 | 33 s |
 
 But for the three outages, every audit had 0 in every item and the workers' check was clean. Twice the unary generator ran out of ports and gave no audit.
 No race was reported and no node panicked. A single node served within 3 s of its start after a power cut, and within 5 s after a kill. With an emptied disk it took up to 35 s in saturated clusters.
@@ -146,7 +147,7 @@ Six tasks were undecided, and all are linearizable. One passed by itself. For th
 Three saturated nodes lose a disk. One survivor's live heap passes the collector's limit, its loops fall up to 32 s behind, and no partition has a majority.
 The first time, a restart of that node ended it, after 165 s. At 512 MiB a restart did not, and service returned only when the clients stopped.
 
-My first guess, from stacks alone, was the inbox, which counted envelopes and not bytes. cf3d1e3 bounds it, and the outage came again.
+My first guess, from stacks alone, was the inbox, which counted envelopes and not bytes. Build 13 bounds it, and the outage came again.
 A heap profile then showed that peers' frames were 64 of 505 MB, and that about 160 MB belonged to `Renew`. A renewal is charged its encoded size, but holds its decoded attempts
 and a call for each partition, and it is the last to be refused. A throwaway build charged 256 bytes more for each attempt and 1 KiB for each partition.
 In one run its nodes stayed under 550 MiB where they had reached 800. It served almost nothing for about a minute, recovered by itself, and audited clean.
@@ -157,7 +158,7 @@ I did not examine the rest. No audit found a fenced commit or a nonlinearizable 
 
 ### Fresh seeds
 
-Of 300,240 seeds at e1fafcb, in runs from 91000000 to 92710000, ten fail. No later commit changes what the simulator runs. None is mended.
+Of 300,240 seeds at build 12, in runs from 91000000 to 92710000, ten fail. No later commit changes what the simulator runs. None is mended.
 
 - Eight flood a link: 91000644, 91414274, 91518952, 91912443, 92320515, 92515129, 92516046 and 92713425. In the first, a leader that is probing a follower sends the same large append again
   about as often as it hears a heartbeat's answer. Six more show the same repeated appends. I did not classify 92320515.

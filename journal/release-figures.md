@@ -3,10 +3,11 @@
 [Performance](../docs/performance.md#method) has the method, and [the last section](#goals-and-method) what was particular to these. These are all the runs, in the order
 in which they ran. None was dropped or repeated. *Withheld* is the CPU time for which the virtual machine waited for its host, over the whole run.
 The first two series are of earlier states of 0.3.0. The docs quote the last three.
+The commits of these builds of 0.3.0 are no longer in the history, which has their work as one commit, 4eab22e2.
 
 ## The first series
 
-0.2.0 is d979f05, and 0.3.0 is dd76776. A run was `fleet-rack-loss.json` with TLS and then the batched rates, and took about 190 s.
+0.2.0 is d979f05, and 0.3.0 is an early build. A run was `fleet-rack-loss.json` with TLS and then the batched rates, and took about 190 s.
 
 | Release | Withheld, s | p99 before, ms | p99 after | p99.9 after | CPU an effect, µs | 99% resolved, s | Batched, within 50 ms | Batched, peak |
 | --- | --: | --: | --: | --: | --: | --: | --: | --: |
@@ -21,7 +22,7 @@ The host was busy during two runs of 0.2.0 and one of 0.3.0, so the medians favo
 
 ## The second series
 
-This ran on a fresh machine of the same kind, and 0.3.0 is f9dc701. A run was the bare ledger, the release under the same driver, `fleet-secure.json` for 0.3.0 only, and one caller for 9 s.
+This ran on a fresh machine of the same kind, and 0.3.0 is a later build. A run was the bare ledger, the release under the same driver, `fleet-secure.json` for 0.3.0 only, and one caller for 9 s.
 
 | Release | Withheld, s | Bare, effects/s | The release | Its CPU an effect, µs | One caller's p50 and p99, ms | Three bare syncs' p50, ms |
 | --- | --: | --: | --: | --: | --- | --: |
@@ -42,7 +43,7 @@ The generator's own p99 lateness after the loss was under 2 ms in all three. The
 
 ## The third series: stalls, sustained load, memory and overload
 
-These are single runs of ac8e6f6, one after another on a fresh machine. At most 1.6 s was withheld in any.
+These are single runs of a third build of 0.3.0, one after another on a fresh machine. At most 1.6 s was withheld in any.
 
 | Case | Its own figure | Bystanders' p99, ms | Their worst wait | Peak, MiB |
 | --- | --- | --: | --: | --: |
@@ -97,7 +98,7 @@ After the surge it was 2,474 ms at 5 s, 938 at 10 s, 75 at 14 s and 209 at 19 s.
 
 ## The fourth series
 
-This repeats the first, on a fresh machine. 0.3.0 is e1fafcb.
+This repeats the first, on a fresh machine. 0.3.0 is build 12 of [the outside check](independent-check-level-2.md).
 
 | Release | Withheld, s | p99 before, ms | p99 after | p99.9 after | CPU an effect, µs | 99% resolved, s | Batched, within 50 ms | Batched, peak |
 | --- | --: | --: | --: | --: | --: | --: | --: | --: |
@@ -112,7 +113,7 @@ The first run failed because its generator started trips 176 ms late at p99. It 
 
 ## The fifth series
 
-This repeats the second, on a fresh machine, with the latency floor in 0.2.0's turns. 0.3.0 is cf3d1e3, which adds a bound on the bytes that wait for a loop.
+This repeats the second, on a fresh machine, with the latency floor in 0.2.0's turns. 0.3.0 is that check's build 13, which adds a bound on the bytes that wait for a loop.
 
 | Release | Withheld, s | Bare, effects/s | The release | Its CPU an effect, µs | One caller's p50 and p99, ms | Three bare syncs' p50, ms |
 | --- | --: | --: | --: | --: | --- | --: |

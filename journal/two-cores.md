@@ -4,7 +4,7 @@
 
 After a rack's loss the fleet's p99 was 111 ms, for a goal of 30. [Short passes](short-passes.md) had been tuned against a lean generator, and moved no wait.
 This time the load was Wayfarer's own fleet. A throwaway build logged every request at its client, and each node's stages by tenths of a second. Variants took turns by the second within one run.
-Commits b30c97cc, 9199f96e and 62b88a3f have the counters, and every switch that lost.
+The commits between 2ff9d371 and 653dab8b were lost, and with them the code of the counters and of every variant that was not kept. What was kept is part of 653dab8b.
 
 Unless a table says otherwise, runs shared a busy machine, and a sleep of about 0.5 ms stood in for the sync. That machine's cores are 30% faster than the quiet one's, so it carried 1.3 times the load.
 A *write* is one Begin, Claim or Commit as its client saw it. An effect waits for about four.
@@ -30,7 +30,7 @@ This is one profile at 6,800 effects a second, with a node down, on the disk. Th
 
 No kind of work is large enough to remove. A batched effect is ten times cheaper because each write here is a packet of its own each way, on a connection and a task that are in no cache.
 A settled survivor forwards nothing, and keep-alives are 3% of its messages. Workers that have yet to dial a leader cause forwards: 28% of writes at 30 s, and 1% by 43 s. After the loss that is 7 to 17%,
-until the new workers have dialled, about 12 s after their start. A write's median was no higher in those seconds, so dialling sooner (8b159536) was left out.
+until the new workers have dialled, about 12 s after their start. A write's median was no higher in those seconds, so dialling sooner was left out.
 
 ## Where the slow writes are
 
@@ -98,7 +98,7 @@ Its work goes to other workers meanwhile. Wayfarer's workers have unlimited room
 
 | | Calm p99, ms | p99 after the loss | p99.9 after it | A node's memory, MiB |
 | --- | --: | --: | --: | --: |
-| f8e2962b | 15.8 | 39 | 71 | 1,374 |
+| With all the changes above | 15.8 | 39 | 71 | 1,374 |
 | Workers take work before they have connected | 14.0 | 45 | 104 | 1,390 |
 | With the index on, and a feed that is followed | 17.9 | 38 | 72 | 1,588 |
 | The same, a few commits earlier | 16.8 | 54 | 88 | 1,691 |
@@ -108,14 +108,14 @@ The feed was at most 206 ms behind.
 ## The lone caller
 
 It had seemed 6 to 21% slower than before short passes. Three pairs on tmpfs gave 484, 411 and 604 effects/s for 0.6.0, and 430, 552 and 572 for 2ff9d371, which is no difference.
-Three more, with `GOGC=400` and on a machine that was getting busier, gave 557, 564 and 472 against 504, 395 and 262. After each of the closing runs below, on the disk, 0.6.0 did 165, 222 and 194, and e15f2baa 251, 231 and 200. So no slowing shows beyond the noise.
+Three more, with `GOGC=400` and on a machine that was getting busier, gave 557, 564 and 472 against 504, 395 and 262. After each of the closing runs below, on the disk, 0.6.0 did 165, 222 and 194, and the new build 251, 231 and 200. So no slowing shows beyond the noise.
 
 ## The result
 
 `bench/fleet.sh` ran each build three times in turn, with the floor, on a 32-core machine and its disk. **Its host was busy:** it withheld 38 to 641 s of CPU in a turn, where the runs above lost under 1 s.
 So these figures cannot be compared with earlier ones, and even their ratios are rough. The new build's turns include the floor's run.
 
-| | 0.6.0 | e15f2baa | Floor | Goal |
+| | 0.6.0 | The new build, shortly before 653dab8b | Floor | Goal |
 | --- | --- | --- | --- | --- |
 | CPU withheld, s | 397, 38, 384 | 110, 73, 641 | | |
 | Calm p99, ms | 184, 42, 177 | 45, 39, 447 | 4, 14, 29 | 15 |

@@ -18,6 +18,6 @@ So the waits are the ledger's. The remaining fences may be those of a starved cl
 A node now hands over at its control loop's second stall in a row (`balance/starved.go`). The worst wait fell from 2.1 s to 1.1 in two runs on 12 busy cores, and all of it lies in the first second.
 A first version held back while a peer wanted no leaderships. In a surge every follower is a little behind and says so, and the hand-over came most of a second later.
 What is left is the calls that clients had already sent to the starved node. It must read and forward those at a tenth of its speed, since its keep-alives hold the clients there.
-Ending its streams too (3ea13dab) gave 0.3, 1.7 and 0.8 s, and the first of those runs fenced 18 attempts. That was too uneven to keep.
+Ending its streams too gave 0.3, 1.7 and 0.8 s, and the first of those runs fenced 18 attempts. That was too uneven to keep, and its code was lost.
 
 **Test.** `test/known/run.py RD1`.

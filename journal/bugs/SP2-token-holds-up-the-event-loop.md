@@ -13,7 +13,7 @@ for one write, or for a whole outage. Setting `grant.charged` before the call di
 | --- | --- |
 | Record the read before an async tool starts | A tool that then waits, or refuses, and is killed would have its call made by the check. That is P1. |
 | Suspend the task from within the property, with greenlets | Other tasks would run in the middle of a line such as `rooms[grant.token] = len(rooms)`, or while the tool holds a `threading.Lock`. |
-| Raise, as TypeScript's `grant.token` does | Every async tool written for 0.6.0 at such a provider stops working. Commit 843dfc5b tried it, since all 16 sample programs with async tools held. Then only 4,246 of 5,000 generated trips did, so it was taken back. |
+| Raise, as TypeScript's `grant.token` does | Every async tool written for 0.6.0 at such a provider stops working. It was tried, since all 16 sample programs with async tools held. Then only 4,246 of 5,000 generated trips did, so it was taken back. That code was lost. |
 | Hand the token out, and hold the tool at its next `await` | A socket is written to before any `await`. A crash would then void a call that was made. |
 
 **Test.** `test_the_event_loop_runs_on_while_a_tool_awaits_its_marks` lets each Mark go only from the tool's own loop. `test/known/run.py SP2` shows what is left.
