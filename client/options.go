@@ -44,7 +44,8 @@ type Options struct {
 	Log *slog.Logger
 	// ObserveOnly PROTECTS NOTHING. Every call goes out, whatever the ledger would say, and is then recorded.
 	// Changes are refused, and nothing is checked. The calls that protection would have stopped are logged, and
-	// counted in Client.Observed. It is for a roll-out: see docs/observe-only.md.
+	// counted in Client.Observed. Turn it on only to try your names on a running fleet, with no risk of a wrong refusal.
+	// See docs/observe-only.md, and journal/observe-only.md for the reasons.
 	ObserveOnly bool
 	// WallClock replaces time.Now where a claim is stamped, or its age or a lease's is judged. It is for tests.
 	WallClock func() time.Time

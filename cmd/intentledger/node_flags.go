@@ -49,9 +49,12 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.DurationVar(&o.host.RepairAfter, "repair-after", node.DefaultRepairAfter, "rebuild a silent neighbour's replicas elsewhere after this `TIME`")
 	f.DurationVar(&o.host.ScrubEvery, "scrub-every", node.DefaultScrubEvery, "read all files once in this `TIME`, to find damage")
 	f.DurationVar(&o.host.EraseWithin, "erase-within", node.DefaultEraseWithin, "leave a tombstoned task's payloads in no file after this `TIME`")
+	// This keeps a snapshot of a disk, which a node may not notice, from granting forgotten slots again. It is off
+	// because its hold stops all new work. Give it only when a folder was put back. See journal/noticing-old-disks.md.
 	f.BoolVar(&o.host.Restored, "restored", false, "the data folder was put back from a copy: hold its partitions until release-hold")
 	memoryLimit := f.String("memory", "", "keep the process within this `SIZE`, such as 768MiB or 4GiB (default: four fifths of the container's, or else the machine's)")
 	f.IntVar(&o.host.Shards, "shards", 0, "serve requests on `N` loops (default: one for every two cores)")
+	// TLS and keys are off so that a node on loopback needs no setup. Any other node must have them. See journal/security.md.
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")

@@ -11,8 +11,9 @@ nodes: 3
 # With false they only keep to different machines. A node's rack is recorded when it joins, for good.
 zones: true
 
-# For a Kubernetes cluster that spans three regions or more. It spreads the pods over them, and makes each region a site.
-# It needs `zones`. Without it, each zone counts as a site. See docs/sites.md.
+# Spreads the pods over regions and makes each a site, so that the ledger outlasts the loss of one. It is off because it
+# needs a Kubernetes cluster that spans three regions or more. Turn it on, with `zones`, if yours does.
+# Otherwise each zone counts as a site. See docs/sites.md and journal/sites.md.
 regions: false
 
 # For each node. It sizes its loops and its caches by these, and leaves a fifth of the memory free for peaks.

@@ -26,6 +26,9 @@ const (
 	maxCursorBytes = 256 << 10
 )
 
+// SetFeed turns on what lets a reader follow every move of money with one cursor, and a period be added up without
+// reading its tasks. A feed is off by default, since it stores about 100 bytes an event, and keeps an erased task's
+// tokens and amounts. Turn it on to keep books or send webhooks. See journal/feed.md.
 func (v reviewService) SetFeed(ctx context.Context, r *v1.SetFeedRequest) (*v1.SetFeedResponse, error) {
 	who := requestOf(ctx).who
 	return &v1.SetFeedResponse{}, v.s.setFeed(ctx, &v1.StoredFeed{Namespace: who.ledgerNamespace(), KeepMs: r.KeepMs}, who.key.Name)

@@ -21,6 +21,8 @@ func (v reviewService) GetRetention(ctx context.Context, _ *v1.GetRetentionReque
 	return &v1.GetRetentionResponse{Retention: cmp.Or(stored.GetRetention(), &v1.Retention{}), Version: stored.GetVersion()}, nil
 }
 
+// SetRetention stops the disks from filling with tasks that nobody closes. There is no period by default, since an
+// erasure cannot be undone. Set one once you know how long records must be kept. See journal/namespace-retention.md.
 func (v reviewService) SetRetention(ctx context.Context, r *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error) {
 	who := requestOf(ctx).who
 	if refused := ledger.PrepareRetention(r.Retention); refused != nil {

@@ -11,6 +11,8 @@ import (
 // surveyPause keeps a client from spinning while every partition rests or waits for its store.
 const surveyPause = 10 * time.Millisecond
 
+// SetIndex spares a search from reading every task: one among 13 million then takes 26 to 51 ms. The index is off by
+// default, since leaders must scan each receipt for it. Turn it on once searches are too slow. See journal/search.md.
 func (v reviewService) SetIndex(ctx context.Context, r *v1.SetIndexRequest) (*v1.SetIndexResponse, error) {
 	who := requestOf(ctx).who
 	setting := &v1.StoredFeed{Namespace: wire.IndexName(who.ledgerNamespace())}

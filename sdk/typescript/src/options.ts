@@ -24,7 +24,8 @@ export interface LedgerOptions {
   warn?: (message: string) => void;
   /**
    * PROTECTS NOTHING. Calls go out whatever the ledger would say, and are recorded afterwards. Changes are refused. The calls
-   * that protection would have stopped go to `warn`, and are counted in `observed`. It is for a roll-out: see docs/observe-only.md.
+   * that protection would have stopped go to `warn`, and are counted in `observed`. Turn it on only to try your names on
+   * a running fleet, with no risk of a wrong refusal. See docs/observe-only.md, and journal/observe-only.md for the reasons.
    */
   observeOnly?: boolean;
   /** @internal A test's own ledger must not be given the key and the CA of a real one. */

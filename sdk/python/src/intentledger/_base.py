@@ -89,7 +89,8 @@ class BaseLedger:
             timeout: How long a request may go unanswered by all nodes before it is Unavailable.
             observe_only: PROTECTS NOTHING. Calls go out whatever the ledger would say, and are recorded afterwards.
                 Changes to what stands are refused. The calls that protection would have stopped are logged, and
-                counted in `observed`. It is for a roll-out: see docs/observe-only.md.
+                counted in `observed`. Turn it on only to try your names on a running fleet, with no risk of a wrong
+                refusal. See docs/observe-only.md, and journal/observe-only.md for the reasons.
         """
         self._engine = Engine(Settings(addresses, key, ca, silence, timeout, observe_only))
         if observe_only:
