@@ -19,6 +19,8 @@ Two rules keep a forgery from being signed later. A run verifies the folder befo
 because it looks just like one whose signature was taken off. For the same reason a secured restore needs `--unsigned` for any backup of 0.6.0.
 That break is the price: a forger could otherwise just claim to be old.
 
+Those two were not enough: a run could verify a thief's forgery before the theft was known. So a signature also [names the earlier signers](bugs/SG10-a-later-run-vouches-for-a-revoked-node.md).
+
 ## Where revocations live
 
 The directory was the obvious place, and would take one command. But the thief is a member, and could write there first: revoke the others, or undo its own.

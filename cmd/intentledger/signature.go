@@ -47,6 +47,8 @@ func adviseOnSignature(err error) error {
 		return fmt.Errorf("the backup: %w. If it is from a salvage, a keyless cluster or a level below 5, and nobody else could write to it, give --unsigned", err)
 	case errors.Is(err, certs.ErrOtherAuthority):
 		return fmt.Errorf("the backup: %w. If the cluster has new certificates, give the old ca.crt as --signed-by", err)
+	case errors.Is(err, certs.ErrRevoked):
+		return fmt.Errorf("the backup: %w. Back up to a new folder. If that certificate's holder could not write to this one, it can be restored with --unsigned", err)
 	}
 	return fmt.Errorf("the backup: %w", err)
 }

@@ -60,6 +60,8 @@ func TestARevokedNodeIsCutOffAndComesBackWithANewCertificate(t *testing.T) {
 		})
 	}
 	sees(0, "nodes.2.up", "true")
+	s.want(0, "Copied", "backup --to b --addr %s", local(port+4))
+	s.want(0, "Copied", "backup --to b --addr %s", local(port))
 
 	s.want(1, "does not exist", "certs --dir certs --revoke d.invalid")
 	s.want(1, "not a node's certificate", "certs --dir certs --revoke certs/ca.crt")
@@ -68,6 +70,9 @@ func TestARevokedNodeIsCutOffAndComesBackWithANewCertificate(t *testing.T) {
 	sees(1, "nodes.2.up", "false")
 	sees(2, "serving", "false")
 	sees(0, "serving", "true")
+	s.want(1, "has been revoked, and it signed an earlier run", "restore --from b --check")
+	s.want(1, "Back up to a new folder", "backup --to b --addr %s", local(port))
+	s.want(0, "", "restore --from b --check --unsigned")
 
 	s.terminate(thief)
 	s.want(0, "", "certs --dir certs c.invalid")

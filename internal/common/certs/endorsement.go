@@ -39,9 +39,18 @@ var proofAlgorithms = map[x509.PublicKeyAlgorithm]x509.SignatureAlgorithm{
 // ErrOtherAuthority means that an endorsement is not by a node of the given authorities.
 var ErrOtherAuthority = errors.New("it was signed under another authority")
 
-// Check heeds the list of revoked certificates that lies beside the authorities' file. It ignores dates,
-// since a backup outlives the certificate.
-func (e Endorsement) Check(cluster, caFile string) error {
+// Serial is that of the node's certificate.
+func (e Endorsement) Serial() (Serial, error) {
+	cert, err := x509.ParseCertificate(e.Certificate)
+	if err != nil {
+		return "", err
+	}
+	return serialOf(cert.SerialNumber), nil
+}
+
+// Check heeds the list of revoked certificates that lies beside the authorities' file, for the earlier
+// signers of the same backup too. It ignores dates, since a backup outlives the certificate.
+func (e Endorsement) Check(cluster, caFile string, earlier []Serial) error {
 	text, err := ReadText(caFile)
 	if err != nil {
 		return err
@@ -60,6 +69,11 @@ func (e Endorsement) Check(cluster, caFile string) error {
 	}
 	if !signedByAny(cert, authorities) {
 		return fmt.Errorf("%w than that of %s", ErrOtherAuthority, caFile)
+	}
+	for _, serial := range earlier {
+		if err := revoked.checkSerial(serial); err != nil {
+			return fmt.Errorf("%w, and it signed an earlier run", err)
+		}
 	}
 	return errors.Join(revoked.check(cert), cert.CheckSignature(proofAlgorithms[cert.PublicKeyAlgorithm], endorsed(cluster, e.Key), e.Proof))
 }

@@ -22,16 +22,24 @@ import (
 
 const listBlock = "X509 CRL"
 
-// revocations go by serial number alone. Those are random, so no two authorities share one.
+// A Serial is a certificate's serial number, in hexadecimal. Those are random, so no two authorities share one.
+type Serial string
+
+func serialOf(number *big.Int) Serial { return Serial(number.Text(16)) }
+
+// ErrRevoked means that a certificate is on its authority's list.
+var ErrRevoked = errors.New("has been revoked")
+
+// revocations go by serial number alone.
 type revocations []x509.RevocationListEntry
 
-func (r revocations) has(cert *x509.Certificate) bool {
-	return slices.ContainsFunc(r, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(cert.SerialNumber) == 0 })
+func (r revocations) check(cert *x509.Certificate) error {
+	return r.checkSerial(serialOf(cert.SerialNumber))
 }
 
-func (r revocations) check(cert *x509.Certificate) error {
-	if r.has(cert) {
-		return fmt.Errorf("the certificate with the serial number %x has been revoked", cert.SerialNumber)
+func (r revocations) checkSerial(serial Serial) error {
+	if slices.ContainsFunc(r, func(e x509.RevocationListEntry) bool { return serialOf(e.SerialNumber) == serial }) {
+		return fmt.Errorf("the certificate with the serial number %s %w", serial, ErrRevoked)
 	}
 	return nil
 }
@@ -136,7 +144,7 @@ func (a *Authority) revokeFiles(paths ...string) error {
 		if cert.IsCA || cert.CheckSignatureFrom(a.signer.Leaf) != nil {
 			return fmt.Errorf("%s is not a node's certificate from this authority", path)
 		}
-		if !all.has(cert) {
+		if all.check(cert) == nil {
 			all = append(all, x509.RevocationListEntry{SerialNumber: cert.SerialNumber, RevocationTime: time.Now()})
 		}
 	}

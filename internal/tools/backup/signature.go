@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -21,7 +23,10 @@ import (
 // A Signature covers its manifest, without the Value and the checksum.
 type Signature struct {
 	certs.Endorsement
-	Value []byte `json:"value"`
+	// Earlier are the certificates of the runs that this one built on. A thief of one may have forged what
+	// the folder held then, so a later signature counts only while none of them is revoked.
+	Earlier []certs.Serial `json:"earlier,omitempty"`
+	Value   []byte         `json:"value"`
 }
 
 type signer struct {
@@ -38,19 +43,32 @@ func (f *Folder) Verify(caFile string) error {
 	if m.Signature == nil {
 		return ErrUnsigned
 	}
-	if err := m.Signature.Check(m.Cluster, caFile); err != nil {
+	if err := m.Signature.Check(m.Cluster, caFile, m.Signature.Earlier); err != nil {
 		return fmt.Errorf("its signature cannot be trusted: %w", err)
 	}
-	covered, err := m.signedWith(m.Signature.Endorsement, nil).encode()
+	covered, err := m.signedWith(*m.Signature, nil).encode()
 	if err == nil && (len(m.Signature.Key) != ed25519.PublicKeySize || !ed25519.Verify(m.Signature.Key, covered, m.Signature.Value)) {
 		return damaged(manifestName, "it has been changed since it was signed")
 	}
 	return err
 }
 
-func (m Manifest) signedWith(endorsement certs.Endorsement, value []byte) Manifest {
-	m.Signature = &Signature{endorsement, value}
+func (m Manifest) signedWith(s Signature, value []byte) Manifest {
+	s.Value, m.Signature = value, &s
 	return m
+}
+
+// followedBy returns the signature that replaces this one, as yet without a Value. A new folder's is nil.
+func (s *Signature) followedBy(next certs.Endorsement) (Signature, error) {
+	if s == nil {
+		return Signature{Endorsement: next}, nil
+	}
+	earlier := s.Earlier
+	serial, err := s.Serial()
+	if !bytes.Equal(s.Certificate, next.Certificate) && !slices.Contains(earlier, serial) {
+		earlier = append(slices.Clone(earlier), serial)
+	}
+	return Signature{Endorsement: next, Earlier: earlier}, err
 }
 
 // StartSigning comes before Copy. It returns ErrUnsigned if the cluster cannot sign, or if the folder already holds an
@@ -87,6 +105,10 @@ func (s *signer) sign(m Manifest) (Manifest, error) {
 	case s == nil:
 		return m, nil
 	}
-	covered, err := m.signedWith(s.endorsement, nil).encode()
-	return m.signedWith(s.endorsement, ed25519.Sign(s.key, covered)), err
+	signature, err := m.Signature.followedBy(s.endorsement)
+	if err != nil {
+		return m, err
+	}
+	covered, err := m.signedWith(signature, nil).encode()
+	return m.signedWith(signature, ed25519.Sign(s.key, covered)), err
 }

@@ -15,10 +15,18 @@ import (
 
 // newSigner returns one for the cluster "c", and the file of its new authority.
 func newSigner(t *testing.T) (*signer, string) {
-	home := t.TempDir()
-	authority, err := certs.OpenAuthority(home)
+	caFile := filepath.Join(t.TempDir(), certs.CAFile)
+	return signerAt(t, "a.invalid", caFile), caFile
+}
+
+func authorityOf(t *testing.T, caFile string) *certs.Authority {
+	authority, err := certs.OpenAuthority(filepath.Dir(caFile))
 	must(t, err)
-	dir, err := authority.IssueNode("a.invalid")
+	return authority
+}
+
+func signerAt(t *testing.T, host, caFile string) *signer {
+	dir, err := authorityOf(t, caFile).IssueNode(host)
 	must(t, err)
 	node, err := certs.LoadNode(dir)
 	must(t, err)
@@ -26,7 +34,7 @@ func newSigner(t *testing.T) (*signer, string) {
 	must(t, err)
 	endorsement, err := node.Endorse("c", public)
 	must(t, err)
-	return &signer{private, endorsement}, filepath.Join(home, certs.CAFile)
+	return &signer{private, endorsement}
 }
 
 func TestAForgeryWithRightChecksumsIsNoticed(t *testing.T) {
@@ -54,16 +62,29 @@ func TestAForgeryWithRightChecksumsIsNoticed(t *testing.T) {
 			f.signer.key, f.signer.endorsement.Key = stranger.key, stranger.endorsement.Key
 			must(t, f.update(func(*Manifest) {}))
 		}, "cannot be trusted"},
-		"a revoked node": {func(_ *Folder, caFile string) {
-			authority, err := certs.OpenAuthority(filepath.Dir(caFile))
-			must(t, err)
-			must(t, authority.Revoke("a.invalid"))
-		}, "has been revoked"},
+		"a revoked node": {func(_ *Folder, caFile string) { must(t, authorityOf(t, caFile).Revoke("a.invalid")) }, "has been revoked"},
 	} {
 		f, caFile := signedFolder(t)
 		c.forge(f, caFile)
 		if err := f.Verify(caFile); (err == nil) != (c.says == "") || err != nil && !strings.Contains(err.Error(), c.says) {
 			t.Errorf("with %s the check says: %v", name, err)
+		}
+	}
+}
+
+func TestALaterRunDoesNotVouchForARevokedNode(t *testing.T) {
+	t.Parallel()
+	for revoked, refused := range map[string]bool{"a.invalid": true, "b.invalid": true, "c.invalid": true, "idle.invalid": false} {
+		f, caFile := signedFolder(t)
+		signerAt(t, "idle.invalid", caFile)
+		b, c := signerAt(t, "b.invalid", caFile), signerAt(t, "c.invalid", caFile)
+		for _, f.signer = range []*signer{b, c, b, c, c} {
+			must(t, f.update(func(*Manifest) {}))
+		}
+		must(t, f.readManifest())
+		must(t, authorityOf(t, caFile).Revoke(revoked))
+		if err := f.Verify(caFile); (err != nil) != refused || refused && !strings.Contains(err.Error(), "has been revoked") {
+			t.Errorf("with %s revoked the check says: %v", revoked, err)
 		}
 	}
 }
