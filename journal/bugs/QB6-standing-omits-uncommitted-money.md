@@ -13,4 +13,8 @@ It is not in `totals`: programs charge by those, and must not charge for a room 
 
 **Tests.** `TestWhatStandsHasTheMoneyOfEffectsThatWereNeverCommitted`. The random trips of `TestEntriesNeverChangeAndAddUpAcrossAnUpgrade` now check the sum too.
 
-**Cost.** An uncommitted duplicate that was written off stays in its task's memory. One that 0.6.0 had already put in a big task's archive is not in the sum. `task standing` and the entries have it.
+**Cost.** An uncommitted duplicate that was written off stays in its task's memory.
+
+**Old archives.** At first the sum lacked one that 0.6.0 had put in a big task's archive, since only claims in memory are added up. No index leads to those claims.
+So a task with a summary from before level 5 has its history read once more, as it is loaded beside the loop or at its first `GetStanding`. Its next summary notes that.
+`TestWhatStandsHasAWrittenOffDuplicateFromAnOldArchive` opens records that 0.6.0 wrote, and came to 300 for 2,300 before.

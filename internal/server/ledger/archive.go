@@ -15,6 +15,8 @@ type archive struct {
 	filter  filter
 	next    *spill  // Written by Save, and not yet known to be readable.
 	written changes // Readable, and not yet dropped from memory.
+	// keepsWrittenOff says that every claim for which staysInMemory holds is resident. See recoverWrittenOff.
+	keepsWrittenOff bool
 }
 
 // An extent describes the archive as of one summary.
@@ -27,7 +29,7 @@ type extent struct {
 }
 
 func newArchive() *archive {
-	a := &archive{}
+	a := &archive{keepsWrittenOff: true}
 	for class := range a.horizon {
 		a.horizon[class] = math.MinInt64
 	}

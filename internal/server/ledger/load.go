@@ -37,6 +37,7 @@ func (t *Task) LoadFrom(store Store) {
 // buildWhatIsNotStored does for a big task what its first commands would otherwise do on the loop.
 func (t archivist) buildWhatIsNotStored() {
 	t.buildFilter()
+	t.recoverWrittenOff()
 	t.lastOvertaker()
 	if t.changeLog != nil {
 		for s := range t.live.values() {
@@ -90,7 +91,7 @@ func (t archivist) restore(record, firstChunk []byte) {
 	c = history.Decoder(firstChunk)
 	born.code(&c)
 	s.size, s.version = len(record), uint8(born.number)
-	t.totals, t.archive = s.totals, &archive{extent: s.extent}
+	t.totals, t.archive = s.totals, &archive{extent: s.extent, keepsWrittenOff: s.keepsWrittenOff == 1}
 	t.history.SkipTo(s.end)
 	t.copyNames() // Or the budgets would keep the whole record in memory.
 	vacated := t.loadNodes()

@@ -15,6 +15,9 @@ func (t *Task) Read(op *v1.Op) *v1.Result {
 	if t.tomb != nil {
 		return t.refuseRead()
 	}
+	if op.GetGetStanding() != nil {
+		t.archivist().recoverWrittenOff()
+	}
 	request := op.Message()
 	read := OperationOf(request).read
 	if read == nil {

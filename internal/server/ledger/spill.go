@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
 )
 
 // A spill is a summary and the records that go with it. It writes what has changed since the last,
@@ -98,6 +99,9 @@ func (t archivist) spill(w Writer) {
 		w.Put(t.numberedKey(familyMarks, uint64(next.end)), next.marks)
 	}
 	s := summary{extent: next.extent, totals: t.totals}
+	if t.archive.keepsWrittenOff && t.env.Level >= wire.MoneyLevel {
+		s.keepsWrittenOff = 1
+	}
 	next.size += x.put(t.familyKey(familySummary), s.code)
 	t.archive.next, t.facts = next, 0
 }

@@ -10,6 +10,7 @@ import (
 type summary struct {
 	extent
 	totals
+	keepsWrittenOff uint64 // 1 if the archive does. 0.6.0 cannot read that.
 	// Only format 1 stored these here. Now each has a record of its own; see keys.go.
 	live   []*step
 	active []offset // The latest fact of each active claim.
@@ -40,7 +41,7 @@ func (s *summary) code(c *codec) {
 
 // These begin the optional numbers of a summary or a tombstone. They are no bool and not graphTag, so
 // they cannot be taken for what follows.
-const skippedFencesTag, firstSettingsTag = 0xfd, 0xfc
+const skippedFencesTag, firstSettingsTag, keepsWrittenOffTag = 0xfd, 0xfc, 0xe9
 
 // codeCounts handles the totals that every task has. The names that it reads share the record's memory.
 func (t *totals) codeCounts(c *codec) {
@@ -69,6 +70,7 @@ func (s *summary) codeState(c *codec) {
 	}
 	s.codeSkippedFences(c)
 	history.Optional(c, firstSettingsTag, &s.firstSettings)
+	history.Optional(c, keepsWrittenOffTag, &s.keepsWrittenOff)
 	s.codeDue(c)
 	s.codePositions(c)
 	// Only the summary of a task with a graph, or of a closed one, goes on.

@@ -23,6 +23,25 @@ func (s *status) existsUncommitted() bool {
 // staysInMemory is true of an active claim, and of an uncommitted duplicate that was written off.
 func (c *claim) staysInMemory() bool { return c.active() || c.existsUncommitted() }
 
+// recoverWrittenOff brings back into memory the uncommitted duplicates that 0.6.0 archived once they were written off.
+// It reads the whole history, so later summaries note that this has been done.
+func (t archivist) recoverWrittenOff() {
+	if t.archive == nil || t.archive.keepsWrittenOff {
+		return
+	}
+	defer t.env.chunks.Release() // These reads do not count against a page's.
+	for at := offset(0); at < t.summarized(); {
+		var f fact
+		if at = t.read(at, &f); f.kind != factMoved || !f.status.writtenOffDuplicate() {
+			continue
+		}
+		if c := t.claimAt(f.claim); c.step == nil && c.existsUncommitted() {
+			t.keepClaim(c)
+		}
+	}
+	t.archive.keepsWrittenOff = true
+}
+
 // trackUncommitted is a part of track.
 func (t folder) trackUncommitted(c *claim, sign int) {
 	if !c.existsUncommitted() {

@@ -49,3 +49,33 @@ func TestWhatStandsHasTheMoneyOfEffectsThatWereNeverCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatStandsHasAWrittenOffDuplicateFromAnOldArchive(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]func(*script){
+		"asked at once": func(*script) {},
+		"loaded beside the loop": func(s *script) {
+			s.Task = ledger.New(s.env, key)
+			s.LoadFrom(s.store)
+		},
+		"summarized before it is asked": func(s *script) {
+			s.lastAnswer("begin early a")
+			s.reopen()
+		},
+	} {
+		s := storedTask(t, "written-off-summarized", eager)
+		first(s)
+		for _, stage := range []struct {
+			lines string
+			paid  int64
+		}{{"get", 2300}, {"begin last a", 2300}, {"finding A CANCELLED manual note=refunded", 300}} {
+			s.lastAnswer(stage.lines)
+			for _, then := range []func(){s.flush, s.reopen, s.flush} {
+				if got := s.standingAndFees(); got != stage.paid {
+					t.Errorf("%s, after %q what stands comes to %d; want %d", name, stage.lines, got, stage.paid)
+				}
+				then()
+			}
+		}
+	}
+}
