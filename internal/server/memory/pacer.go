@@ -33,15 +33,11 @@ func (p *pacer) pace(h heap) {
 		return
 	}
 	defer collector.Unlock()
-	if since := h.at.Sub(p.measured.at); since >= measureFor {
-		if h.cycles != p.measured.cycles {
-			p.wanted = 0
-		}
-		p.wanted = max(p.wanted, float64(h.allocated-p.measured.allocated)*float64(collectEvery)/float64(since))
-		p.measured = h
-	}
+	p.measure(h)
 	live := float64(h.live)
-	p.runway.extend(int64(h.held), int64(live+allowedGarbage(live, p.wanted, float64(p.roomyHeap))))
+	if p.wanted > leastGarbage { // A slower heap meets new memory too rarely for that to matter.
+		p.runway.extend(int64(h.held), int64(live+allowedGarbage(live, p.wanted, float64(p.roomyHeap))))
+	}
 	garbage := allowedGarbage(live, p.wanted, float64(min(p.roomyHeap, p.runway.end())))
 	// The runtime's smallest heap is 4 MiB times the percentage, however little is live.
 	percent := int(100 * garbage / max(live, 4*mib))
@@ -56,6 +52,19 @@ func (p *pacer) pace(h heap) {
 	if h.nearlyFull(h.allocated - p.allocatedBefore) {
 		go collect(h)
 	}
+}
+
+// measure counts a part of measureFor as the whole, so that a surge shows at the next look.
+func (p *pacer) measure(h heap) {
+	since := h.at.Sub(p.measured.at)
+	wanted := float64(h.allocated-p.measured.allocated) * float64(collectEvery) / float64(max(since, measureFor))
+	if since >= measureFor {
+		if h.cycles != p.measured.cycles {
+			p.wanted = 0
+		}
+		p.measured = h
+	}
+	p.wanted = max(p.wanted, wanted)
 }
 
 // allowedGarbage is what is wanted, within a size of the heap. That gives way to two thirds of what is

@@ -1,0 +1,30 @@
+package memory
+
+import (
+	"runtime/debug"
+	"testing"
+	"time"
+)
+
+func TestOnlyAHeapThatGrowsBrisklyIsGivenARunway(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	touches := 0
+	h := heap{live: 8 * mib, held: 8 * mib}
+	p := pacer{roomyHeap: 256 * mib, runway: runway{starts: make([]uintptr, 128), touch: func(uintptr) { touches++ }}}
+	look := func(bytesPerS uint64) {
+		grown := bytesPerS / uint64(time.Second/lookEvery)
+		h.at, h.allocated, h.held = h.at.Add(lookEvery), h.allocated+grown, h.held+grown
+		p.pace(h)
+	}
+	for range 20 * time.Second / lookEvery {
+		look(mib)
+	}
+	if touches > 0 {
+		t.Fatalf("a slow heap had %d pieces touched", touches)
+	}
+	for range time.Second / lookEvery {
+		if look(40 * mib); p.runway.end() < int64(h.held)+pieceBytes {
+			t.Fatalf("at %d MiB, the runway ends at %d", h.held/mib, p.runway.end()/mib)
+		}
+	}
+}
