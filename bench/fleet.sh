@@ -4,6 +4,7 @@
 #   bench/fleet.sh BIN             BIN has intentledger and wayfarer
 #   FEED=1 bench/fleet.sh BIN      with the index on, and a feed that BIN/feedlag follows
 #   RATE=15000 bench/fleet.sh BIN  at that many effects a second, and with no loss
+#   RATE=30000 WORKERS=8 ...       from so many workers, each in a process. That keeps 200,000 attempts live, and needs 24 cores.
 set -euo pipefail
 bin=${1:?usage: fleet.sh BIN} port=${PORT:-10000}
 work=$(mktemp -d)
@@ -11,9 +12,11 @@ trap 'rm -rf "$work"' EXIT
 
 edit='.duration_s = 76 | .warmup_s = 30 | .events[].at_s = 45 | .events[0].for_s = 31'
 [[ -z ${RATE:-} ]] || edit='.duration_s = 65 | .warmup_s = 35 | .events = []'
+# The longest trips take a minute, so only then are all attempts live.
+[[ -z ${WORKERS:-} ]] || edit+=" | .duration_s = 90 | .warmup_s = 60 | .workers = $WORKERS | .chore_workers = $WORKERS"
 jq "$edit" "$(dirname "$0")/../workloads/fleet-secure.json" >"$work/fleet.json"
 "$bin/wayfarer" run "$work/fleet.json" --tls --seed "$RANDOM" --scale "$(jq -n "${RATE:-6000} / 6000")" \
-  --dir "$work" --base-port "$port" --report "$work/report.json" >"$work/log" 2>&1 &
+  ${WORKERS:+--processes "$WORKERS"} --dir "$work" --base-port "$port" --report "$work/report.json" >"$work/log" 2>&1 &
 fleet=$!
 
 if [[ -n ${FEED:-} ]]; then
