@@ -202,7 +202,10 @@ The six runs after that had 3, 7, 3, 5, 0 and 2. Of those, RU7, RU8, RU10, RU11,
 Seed 3433 was the ledger's ([RU21](bugs/RU21-unpaid-ends-when-a-room-moves.md)). 10076646 was the only disagreement in the 100,000 trips after it. The next two runs had four and two, all the model's. A shorter run found RU22.
 
 The run from 13,000,000 had three. Seed 13007461 is the ledger's ([RU29](bugs/RU29-copy-of-a-confirmation-lists-a-stray.md)): a copy of a pending stray's CONFIRMED lists it as CONTRADICTED once it has ended.
-At 13078791, a step that had not been reopened would have got its grant from both. That keeps the law, but the protocol does not state the exception.
+At 13078791, a step that had not been reopened would have got its grant from both. That keeps the law, and the protocol now states the exception.
+
+The run from 14,000,000 had two. At 14056958 the ledger refused a turn whose calls it granted one by one ([RU30](bugs/RU30-turn-is-undone-though-its-calls-pass.md)). A run in which the earlier step comes last ends the same way, so the grant keeps the law.
+At 14075267 the model was wrong. A void claim turned up as a stray between two reopenings of its step, and the model left it behind for good. It exists at its provider and holds a slot, so the step's caller must be shown it.
 
 ## Why sweeps kept finding more
 

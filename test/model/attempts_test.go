@@ -8,7 +8,7 @@ import (
 
 func (m *record) stepNamed(name string) *step {
 	if m.steps[name] == nil {
-		m.steps[name] = &step{name: name, rank: m.clock, counts: map[*claim]bool{}}
+		m.steps[name] = &step{name: name, rank: m.clock, counts: map[*claim]bool{}, handedAt: map[*claim]int{}}
 	}
 	return m.steps[name]
 }
@@ -91,9 +91,11 @@ func (m *record) begun(a *attempt, r *v1.BeginRequest) answer {
 func (m *record) reopen(s *step) {
 	m.saw("reopened")
 	s.rank = m.clock
-	s.counts = map[*claim]bool{}
+	s.counts, s.handedAt = map[*claim]bool{}, map[*claim]int{}
 	for _, c := range m.where(func(c *claim) bool { return c.by.step == s }) {
-		c.leftBehind = c.leftBehind || s.finishedAt != 0 && !c.holds()
+		if s.finishedAt != 0 {
+			c.leftBehind = !c.holds() // One that was left behind before may have turned up since.
+		}
 		if !c.leftBehind {
 			s.counts[c] = true
 		}

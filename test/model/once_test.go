@@ -35,22 +35,47 @@ func (m *record) repeatedBy(p *plea) *claim {
 	for _, c := range m.unrepeated(p.by) {
 		stands := m.latest(c)
 		same := m.sameCall(c, p) && !m.unfounded(stands) && !m.namesOthers(p.Needs, stands)
-		if c.how != amend && c.intent().EqualVT(p.Intent) && (same || m.isPricedOnLaterWork(p, c)) {
+		if c.how != amend && c.intent().EqualVT(p.Intent) && (same || m.needsLaterWork(p, c, c.claimedAt)) {
 			moved := !stands.intent().EqualVT(p.Intent)
 			if (p.base == nil || c.base != nil || p.base == stands) && (!moved || m.filling(p.Intent) == nil && slices.Contains(m.owed(p.by), stands)) {
 				return c
 			}
 		}
 	}
+	for _, stands := range m.filling(p.Intent) {
+		if c := stands.original(); m.handedEarlier(p.by, c) != 0 && m.needsLaterWork(p, c, m.handedEarlier(p.by, c)) {
+			m.saw("a retry priced what it had been handed")
+			return c
+		}
+	}
 	return nil
 }
 
-// isPricedOnLaterWork reports whether a retry has priced a call on something that its step made only after c, and that it has yet to come to.
-func (m *record) isPricedOnLaterWork(p *plea, c *claim) bool {
+func (m *record) noteHanded(s *step, c *claim) {
+	if first := c.original(); c.by.step != s && first.by.step != s && s.handedAt[first] == 0 {
+		s.handedAt[first] = m.clock
+	}
+}
+
+// handedEarlier returns when an earlier attempt was handed another step's effect, or 0.
+func (m *record) handedEarlier(a *attempt, first *claim) int {
+	if at := a.step.handedAt[first]; at != 0 && at < a.beganAt && m.owed(a) != nil {
+		return at
+	}
+	return 0
+}
+
+// isRepriceOf reports whether a call was priced from its needs, and may be the one that made c.
+func (p *plea) isRepriceOf(c *claim) bool {
+	return p.PricedOn != nil && (string(c.asked.Request) == string(p.Request) || p.Amount != c.amount)
+}
+
+// needsLaterWork reports whether a retry makes the call of c again, and needs something that its step made only after it had c, and that it has yet to come to.
+func (m *record) needsLaterWork(p *plea, c *claim, hadItAt int) bool {
 	bases, met := m.meetNeeds(p.Needs, nil)
-	otherCall := string(c.asked.Request) != string(p.Request) && p.Amount == c.amount
-	return met && p.PricedOn != nil && p.Follows == nil && !otherCall && slices.ContainsFunc(bases, func(b *claim) bool {
-		return slices.Contains(m.unrepeated(p.by), b) && p.by.firstOwed(b).n > c.n
+	same := p.isRepriceOf(c) || m.sameCall(c, p) && m.unfounded(m.latest(c))
+	return met && p.Follows == nil && same && slices.ContainsFunc(bases, func(b *claim) bool {
+		return slices.Contains(m.unrepeated(p.by), b) && p.by.firstOwed(b).claimedAt > hadItAt
 	})
 }
 
@@ -136,7 +161,8 @@ func (m *record) hand(p *plea, part *claim, differs bool) answer {
 	if !stands.in(committed) || stands.disputed {
 		return m.refuseOver(p, "CONFLICT", "the effect is disputed, or has gone", []*claim{stands})
 	}
-	if !differs && a.mayRepeat(part) && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend || p.PricedOn != nil && (m.unfounded(stands) || !m.sameCall(stands, p))) {
+	repeatable := a.mayRepeat(part) || m.handedEarlier(a, part) != 0
+	if !differs && repeatable && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend || p.Needs != nil && (m.unfounded(stands) || !m.sameCall(stands, p))) {
 		a.repeats[p.ClaimId], a.keptUnasked[part] = part, false
 	}
 	if p.IfDiffers == clientDecides {
@@ -150,6 +176,7 @@ func (m *record) hand(p *plea, part *claim, differs bool) answer {
 	}
 	if m.where(isStillToCome) == nil {
 		a.repeated[stands], a.accounted[stands], a.step.counts[stands] = true, true, true
+		m.noteHanded(a.step, stands)
 		for _, c := range m.where(func(c *claim) bool { return m.isAmendedByOther(c) && m.latest(c) == stands }) {
 			a.repeated[c], a.accounted[c] = true, true
 		}
@@ -167,6 +194,7 @@ func (m *record) keepUnasked(a *attempt, stands *claim) {
 
 func (m *record) keep(a *attempt, c *claim) {
 	a.step.counts[c] = true
+	m.noteHanded(a.step, c)
 	for _, part := range m.where(func(o *claim) bool { return o.original() == c.original() && o.wasCommitted() }) {
 		a.repeated[part], a.accounted[part] = true, true
 	}

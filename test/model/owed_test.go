@@ -22,8 +22,12 @@ func (m *record) owedBookings(p *plea, bases []*claim) []*claim {
 		sameSort := c.intent().EqualVT(p.Intent) && (c.how == amend) == (p.how == amend)
 		return c.by.step == p.by.step && c.by != p.by && !c.leftBehind && sameSort && (!c.in(committed) || c == p.base)
 	})
+	handed := m.where(func(c *claim) bool {
+		return m.handedEarlier(p.by, c) != 0 && p.how != amend && c.intent().EqualVT(p.Intent) && p.isRepriceOf(c)
+	})
 	return filter(m.owed(p.by), func(booking *claim) bool {
-		cameAfter := earlier != nil && earlier[0].answeredAt < p.by.firstOwed(booking).claimedAt
+		bookedAt := p.by.firstOwed(booking).claimedAt
+		cameAfter := earlier != nil && earlier[0].answeredAt < bookedAt || handed != nil && m.handedEarlier(p.by, handed[0]) < bookedAt
 		return slices.Contains(bases, booking) && booking != p.base && !p.groupMeets(booking) && !cameAfter
 	})
 }

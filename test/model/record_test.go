@@ -55,6 +55,7 @@ type step struct {
 	finishedAt   int
 	finishedWith []*claim        // What it counted on and stood then. Only the check of the law reads it.
 	counts       map[*claim]bool // Whether it counts on an effect. An amendment with no entry goes by its base.
+	handedAt     map[*claim]int  // When it was first handed another step's effect, or kept it, by that one's first part.
 	rivalries    []*claim        // Effects that it asked to cancel after another step had.
 }
 

@@ -143,7 +143,7 @@ func (t rulebook) mayClaim(v *claimVerdict) *objection {
 	}
 	wouldChangeLast := func(c *claim) bool {
 		isBase := base != nil && c.at == base.at
-		return !isBase && c.stands() && c.stepName != s.name && c.overlaps(&v.slot)
+		return !isBase && (c.stands() || c.endedUnowned()) && c.stepName != s.name && c.overlaps(&v.slot)
 	}
 	if slices.ContainsFunc(v.dry.cancelled, wouldChangeLast) {
 		return nil

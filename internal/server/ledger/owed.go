@@ -63,6 +63,9 @@ func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 		return nil
 	}
 	answered := t.firstAnswerTo(r, v)
+	if handed := t.firstHandingTo(r, v); handed != 0 && (answered == 0 || handed < answered) {
+		answered = handed
+	}
 	return slices.DeleteFunc(owed, func(c *claim) bool {
 		return answered != 0 && answered < t.owedSince(s, c) || hasClaim(v.dry.refusedOver, c)
 	})
@@ -81,7 +84,7 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 		}
 		bookings = slices.DeleteFunc(bookings, func(c *claim) bool { return !t.isBooking(c) })
 	}
-	return r.Amount != 0 && len(r.PricedOn) == 0 && !v.unpriced && r.Amount == totalOf(bookings)
+	return r.Amount != 0 && !v.pricedFromNeeds(r) && r.Amount == totalOf(bookings)
 }
 
 func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPayment(r) }
@@ -107,8 +110,32 @@ func (t rulebook) firstAnswerTo(r *v1.ClaimRequest, v *claimVerdict) offset {
 			continue
 		}
 		left--
-		if c := t.claimOf(e); c.heldSlot() == v.slot {
+		switch c := t.claimOf(e); {
+		case c.heldSlot() != v.slot:
+		case c.mayHaveGoneWithNeed() && !c.books() && c.purpose() != purposeHold && !v.pricedFromNeeds(r):
+			return 0 // Its amount was for the bookings as they were, and a new charge would pass as being for those that stand.
+		default:
 			return t.endOfCall(c)
+		}
+	}
+	return 0
+}
+
+func (c *claim) mayHaveGoneWithNeed() bool {
+	return c.state == compensated && c.flags.has(flagCancelOnLoss) && !c.flags.has(flagEnded)
+}
+
+// firstHandingTo is firstAnswerTo for a call that was handed another step's effect. The history does not
+// tell that from a keep, so the claim must also be the call that made the effect, at the price of what stands.
+func (t rulebook) firstHandingTo(r *v1.ClaimRequest, v *claimVerdict) offset {
+	if !v.pricedFromNeeds(r) || amends(r) || followsUp(r) {
+		return 0
+	}
+	handed := v.step.linked(linkRelies)
+	for _, at := range handed[:min(len(handed), callsSearched)] {
+		first := t.claimAt(t.graph.original(at))
+		if first.stepName != v.step.name && first.heldSlot() == v.slot && t.sameButForPrice(first, r) {
+			return t.handedEarlier(v.step, first)
 		}
 	}
 	return 0

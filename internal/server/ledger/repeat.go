@@ -169,6 +169,9 @@ func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 		if s.awaitsRepeat(original) && (mereHold || !t.outOfDate(effect, r, v)) && t.sameCall(original, r) || t.pricedAhead(original, r, v) {
 			return original
 		}
+		if effect.unfounded() && t.sameCall(original, r) && t.changedNeedsAfter(original, r, v) {
+			return original
+		}
 		if replaced := t.repeatedReplacedSale(effect, r, v); replaced != nil {
 			return replaced
 		}
@@ -381,7 +384,7 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	part := v.repeated
 	x.countOnPart(s, part)
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r) || followsUp(r) ||
-		len(r.PricedOn) > 0 && x.differs(effect, r)
+		len(r.Needs) > 0 && x.differs(effect, r)
 	if part != nil && couldPassForNew && x.isRepeatable(s, effect, part) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}

@@ -17,8 +17,13 @@ import (
 // pricedAhead reports whether a call that was priced from its needs repeats an earlier attempt's, and has another price only
 // because the step went on to change those needs. Once the retry has repeated or kept that change, the new price is meant.
 func (t rulebook) pricedAhead(part *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	return v.pricedFromNeeds(r) && t.changedNeedsAfter(part, r, v) && t.sameButForPrice(part, r)
+}
+
+// changedNeedsAfter reports whether an earlier attempt had a part, and then changed what a call needs, in a way that the retry has yet to come to.
+func (t rulebook) changedNeedsAfter(part *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
 	s := v.step
-	if len(r.PricedOn) == 0 && !v.unpriced || r.Follows != nil {
+	if r.Follows != nil {
 		return false
 	}
 	answered := part.at
@@ -27,15 +32,20 @@ func (t rulebook) pricedAhead(part *claim, r *v1.ClaimRequest, v *claimVerdict) 
 			return false
 		}
 	}
-	// The request may hold the price, so it can differ if that does.
-	payload, _ := t.sameRequest(part, r)
-	if part.provider != r.Provider || !part.sameTool(r) || part.statesOtherwise(r.Terms) || !payload && r.Amount == part.saidAmount() {
-		return false
-	}
 	needs, _ := t.findNeeds(r.Needs, nil)
 	return slices.ContainsFunc(needs, func(c *claim) bool {
 		return s.awaitsRepeat(c) && !v.dry.accountsFor(c) && answered < t.owedSince(s, c)
 	})
+}
+
+func (v *claimVerdict) pricedFromNeeds(r *v1.ClaimRequest) bool {
+	return len(r.PricedOn) > 0 || v.unpriced
+}
+
+// sameButForPrice is sameCall for a call whose amount was worked out anew. The request may hold the price, so it can differ if that does.
+func (t rulebook) sameButForPrice(part *claim, r *v1.ClaimRequest) bool {
+	payload, _ := t.sameRequest(part, r)
+	return part.provider == r.Provider && part.sameTool(r) && !part.statesOtherwise(r.Terms) && (payload || r.Amount != part.saidAmount())
 }
 
 // repeatedFollowUp returns the part that a retry's follow-up repeats, if its key alone would not find that, or nil. The part may
@@ -61,10 +71,10 @@ func (t rulebook) repeatedFollowUp(sale *claim, v *claimVerdict) *claim {
 // factsReplayed bounds the search for what a step's earlier attempts were handed.
 const factsReplayed = 512
 
-// handedEarlier returns where an earlier attempt of a step was handed a stated part of another step's, or 0. It is
+// handedEarlier returns where an earlier attempt of a step was handed a part of another step's, or 0. It is
 // also 0 once the retry owes nothing, since it has then caught up.
 func (t rulebook) handedEarlier(s *step, part *claim) offset {
-	if s.order() == s.began || part.purpose() == unstated || part.stepName == s.name || part.failed() || t.owesNothing(s) {
+	if s.order() == s.began || part.stepName == s.name || part.failed() || t.owesNothing(s) {
 		return 0
 	}
 	for _, at := range take(t.factsBeyond(s.order(), false), factsReplayed) {
