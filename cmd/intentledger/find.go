@@ -14,8 +14,8 @@ import (
 
 const indexHelp = `Usage: intentledger index on|off
 
-Keeps an index of a namespace's subjects and references, so that intentledger find and the console
-need not read every task. The tasks from before are taken in as background work.
+Keeps an index of a namespace's subjects, keys and references, so that intentledger find and the
+console need not read every task. The tasks from before are taken in as background work.
 
 It takes 12 bytes on each replica for each word and reference. Off deletes it.
 
@@ -46,8 +46,9 @@ func runIndex(ctx context.Context, args []string) error {
 
 const findHelp = `Usage: intentledger find TEXT [--csv | --json]
 
-Lists the claims that have all the words of TEXT in their subject, or TEXT as a reference in their
-receipt, newest first. It may miss those of the last 10 s. It exits with 1 if it finds none.
+Lists the claims that have all the words of TEXT in their subject, or TEXT in their key or as a
+reference in their receipt, newest first. Each amount is that of one call, such as a refund of 80.
+It may miss the claims of the last 10 s. It exits with 1 if it finds none.
 It reads every task, unless an operator has run intentledger index on.
 
 Examples:
@@ -71,23 +72,39 @@ func runFind(ctx context.Context, args []string) error {
 			return client.Review.SearchClaims(ctx, &v1.SearchClaimsRequest{Text: text, Cursor: cursor})
 		}, func(page *v1.SearchClaimsResponse) { claims = append(claims, page.Claims...) })
 		if len(claims) == 0 {
-			return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or as a reference; a part of a word is not enough, and a reference needs four letters or digits in a row", text))
+			return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or key, or as a reference; a part of a word is not enough, and a reference needs four letters or digits in a row", text))
 		}
 		slices.SortFunc(claims, newestFirst)
 		claims = slices.CompactFunc(claims, func(a, b *v1.Claim) bool { return newestFirst(a, b) == 0 })
 		if *asJSON {
 			return errors.Join(printJSON(&v1.SearchClaimsResponse{Claims: claims}), err)
 		}
-		out := newListing(*asCSV, "claimed", "task", "token", "provider", "kind", "subject", "state", "amount", "currency")
+		out := newListing(*asCSV, "claimed", "task", "token", "provider", "kind", "subject", "state", "purpose", "amount", "currency", "key")
 		for _, c := range claims {
-			var amount any = c.Amount
-			if c.AmountUnknown {
-				amount = "unknown"
-			}
-			out.row(time.UnixMilli(c.ClaimedAtMs), c.Task, c.Token, c.Provider, c.Intent.GetKind(), c.Intent.GetSubject(), stateWords(c), amount, c.Part.GetCurrency())
+			out.row(time.UnixMilli(c.ClaimedAtMs), c.Task, c.Token, c.Provider, c.Intent.GetKind(), c.Intent.GetSubject(), stateWords(c),
+				callPurpose(c), callAmount(c), c.Part.GetCurrency(), c.Part.GetKey())
 		}
 		return errors.Join(out.flush(), err)
 	})
+}
+
+// callPurpose says what callAmount is.
+func callPurpose(c *v1.Claim) string {
+	if c.Part.GetStated() {
+		return purposeWord(c.Part.Purpose)
+	}
+	return either(c.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND, "new total", "")
+}
+
+// callAmount is that of the claim's own call, and not what its sale had come to afterwards.
+func callAmount(c *v1.Claim) any {
+	switch {
+	case c.AmountUnknown:
+		return "unknown"
+	case c.Part != nil:
+		return c.Part.Amount
+	}
+	return c.Amount
 }
 
 // unreachedFor is far longer than an election.

@@ -8,12 +8,13 @@ import (
 	"time"
 )
 
-func (a *agency) sell(task, subject string, amount int) {
+func (a *agency) sell(task, subject string, amount int) (token string) {
 	attempt := a.payer.begin(task, "pay", "a1")
-	token := a.payer.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"bank","intent":{"kind":"payment","subject":%q},"amount":%d,`+
+	token = a.payer.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"bank","intent":{"kind":"payment","subject":%q},"amount":%d,`+
 		`"terms":{"purpose":"PURPOSE_CHARGE","currency":"eur"}}`, attempt, subject, amount).get("claim.token")
 	receipt := base64.StdEncoding.EncodeToString(fmt.Appendf(nil, `{"id": "ch_%d"}`, amount))
 	a.payer.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"receipt":%q,"finish":true}`, attempt, token, receipt)
+	return token
 }
 
 // onceTheFeedCovers returns the time after a new feed's first second.
@@ -81,5 +82,26 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 	}
 	for _, from := range []string{covered, "1h"} {
 		a.want(0, "bank,,500,0,0,1,1\n", "spending --from %s --csv", from)
+	}
+}
+
+func TestAWebhooksRefundIsFoundByItsIDAndShownWithItsOwnAmount(t *testing.T) {
+	a := newAgency(t)
+	sale := a.sell("trip", "Zoë Park", 300)
+	refund := func(id string, amount int) {
+		a.root.ok("Ledger/Report", `{"token":%q,"outcome":"REPORT_CONFIRMED","amount":%d,"terms":{"purpose":"PURPOSE_REFUND","key":%q}}`, sale, amount, id)
+	}
+	refund("re_3Nk9", 80)
+	eventually(t, "the first refund is stored", func() bool { return finds(a.root, "park") == 2 })
+	a.want(0, ",refund,80,eur,re_3Nk9\n", "find park --csv")
+	a.want(0, ",refund,80,eur,re_3Nk9\n", "find RE_3nk9 --csv")
+
+	a.want(0, "The index is on.", "index on")
+	refund("re_3_12", 20)
+	eventually(t, "the second is stored", func() bool { return finds(a.root, "park") == 3 })
+	for text, want := range map[string]int{"re_3Nk9": 1, "3Nk9": 1, "re_3_12": 1, "re_12_3": 0, "re_3_1": 0, "ch_3Nk9": 0} {
+		if got := finds(a.root, text); got != want {
+			t.Errorf("%s finds %d claims", text, got)
+		}
 	}
 }

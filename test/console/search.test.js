@@ -19,7 +19,10 @@ async function book(task, provider, subject, amount) {
 await book("trip-1", "hotels", "Zoë O'Neil", 44719);
 await book('=cmd("a,b")', "hotels", "<b>Zoë</b> Park", 10000);
 await book("trip-3", "flights", "Bo Park", 30000);
-for (const text of ["44719", "10000", "30000"]) { // The stores are about 10 s behind.
+for (const text of ["44719", "10000", "30000"]) await untilStored(text);
+
+/** The stores are about 10 s behind. @param {string} text */
+async function untilStored(text) {
   while (!(await api.call("Review/SearchClaims", { text })).claims) await new Promise((resolve) => setTimeout(resolve, 200));
 }
 
@@ -32,14 +35,14 @@ async function download(page, name) {
 test("a booking is found by its confirmation number and by a name", async (t) => {
   const page = await open(t, "");
   await search(page, "hx-44719");
-  await sees(page, "1 claim with hx-44719 in the subject or the receipt");
+  await sees(page, "1 claim with hx-44719 in the subject, key or receipt");
   assert.equal(await page.getByText("Nothing was found").count(), 0);
   await page.getByRole("link", { name: "trip-1" }).click();
   await page.getByRole("heading", { name: "Task trip-1" }).waitFor();
   await search(page, "zoe");
   await sees(page, "2 claims with zoe");
   await shoot(page, "found");
-  assert.match(await download(page, "Download as CSV"), /,trip-1,\w+,hotels,lodging,zoë o'neil,COMMITTED,44719,eur\n/i);
+  assert.match(await download(page, "Download as CSV"), /,trip-1,\w+,hotels,lodging,zoë o'neil,COMMITTED,book,44719,eur,\n/i);
   await search(page, "PO-44719");
   await sees(page, "Nothing was found");
 });
@@ -64,4 +67,14 @@ test("no total is shown while a partition is silent", async (t) => {
   await page.route("**/*Review/ListSpending", (route) => route.fulfill({ json: { totals: [{ provider: "hotels", paid: "1" }], nextCursor: "more", unreached: [7] } }));
   await page.getByRole("link", { name: "Spending" }).click();
   await sees(page, "No total is shown. These partitions do not answer: 7.");
+});
+
+test("a webhook's refund is found by its id, and shown with its own amount", async (t) => {
+  const token = await book("trip-4", "bank", "Cy Young", 300);
+  await api.call("Ledger/Report", { token, outcome: "REPORT_CONFIRMED", amount: 80, terms: { purpose: "PURPOSE_REFUND", key: "re_17" } });
+  await untilStored("re_17");
+  const page = await open(t, "");
+  await search(page, "re_17");
+  await sees(page, "refund of 80 eur (re_17)");
+  assert.match(await download(page, "Download as CSV"), /,COMMITTED,refund,80,eur,re_17\n/i);
 });

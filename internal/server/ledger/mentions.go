@@ -8,36 +8,45 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// What package search needs of a task: the subjects and the receipts in its history.
+// What package search needs of a task: the subjects, keys and receipts in its history.
+
+// A Mention is what one fact says of a claim, for a search to find it by.
+type Mention struct {
+	Subject string
+	Key     string // A follow-up's. For one that a webhook has recorded, it is the provider's id.
+	Receipt []byte
+}
 
 // An Indexer hears of those as a leader records them.
 type Indexer interface {
-	Mentioned(task Key, subject string, receipt []byte)
+	Mentioned(task Key, m Mention)
 	Erased(task Key)
 }
 
-// mention names a claim by the offset of its grant, which is 0 if the fact has neither a subject nor a receipt.
-func (f *fact) mention() (claim offset, subject string, receipt []byte) {
+// mention names a claim by the offset of its grant, which is 0 if the fact has nothing to find it by.
+func (f *fact) mention() (claim offset, m Mention) {
 	switch {
+	case f.kind == factGranted && f.terms.stated != nil && f.terms.stated.key != "":
+		return f.at, Mention{Subject: f.terms.subject, Key: f.terms.stated.key}
 	case f.kind == factGranted && f.terms.subject != "":
-		return f.at, f.terms.subject, nil
+		return f.at, Mention{Subject: f.terms.subject}
 	case f.kind == factMoved && len(f.payload) > 0:
-		return f.claim, "", f.payload
+		return f.claim, Mention{Receipt: f.payload}
 	}
-	return 0, "", nil
+	return 0, Mention{}
 }
 
 func (x *call) tellIndexer(f *fact) {
-	if claim, subject, receipt := f.mention(); claim != 0 && x.env.Indexer != nil {
-		x.env.Indexer.Mentioned(x.key, subject, receipt)
+	if claim, m := f.mention(); claim != 0 && x.env.Indexer != nil {
+		x.env.Indexer.Mentioned(x.key, m)
 	}
 }
 
 // Mentions visits those in about so many bytes of the history, as ReplayFeed does.
-func (t *Task) Mentions(from uint64, size int, visit func(claim uint64, subject string, receipt []byte)) (next uint64) {
+func (t *Task) Mentions(from uint64, size int, visit func(claim uint64, m Mention)) (next uint64) {
 	return t.eachFact(from, size, func(f *fact) {
-		if claim, subject, receipt := f.mention(); claim != 0 {
-			visit(uint64(claim), subject, receipt)
+		if claim, m := f.mention(); claim != 0 {
+			visit(uint64(claim), m)
 		}
 	})
 }

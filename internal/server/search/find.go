@@ -30,12 +30,12 @@ func (s Search) Run(store ledger.KeyedStore, tuning *ledger.Tuning, page *wire.S
 	}
 	page.Place.Replay = feed.Walk(store, tuning, at, tasks, next, func(task *ledger.Task, from uint64, size int) uint64 {
 		found := map[uint64]bool{}
-		return task.Mentions(from, size, func(claim uint64, subject string, receipt []byte) {
-			bySubject := s.isInSubject(subject)
-			if found[claim] || !bySubject && !s.isInReceipt(receipt) {
+		return task.Mentions(from, size, func(claim uint64, m ledger.Mention) {
+			byWords := s.isInSubject(m.Subject) || s.isInKey(m.Key)
+			if found[claim] || !byWords && !s.isInReceipt(m.Receipt) {
 				return
 			}
-			if shown := task.Mentioned(claim); bySubject || s.Sees(shown.Provider) {
+			if shown := task.Mentioned(claim); byWords || s.Sees(shown.Provider) {
 				page.Claims, found[claim] = append(page.Claims, shown), true
 			}
 		})
@@ -49,12 +49,12 @@ func (s Search) lookUp(store ledger.Store, from []byte) (tasks []ledger.Key, nex
 		return nil, nil, false
 	}
 	name := wire.IndexName(s.Namespace)
-	bySubject, narrowedWords := candidates(store, name, termsOf(s.words))
+	byWords, narrowedWords := candidates(store, name, termsOf(s.words))
 	byReceipt, narrowedReferences := s.candidatesByReceipt(store, name)
 	if !narrowedWords || !narrowedReferences {
 		return nil, nil, false
 	}
-	for _, hash := range slices.Compact(slices.Sorted(slices.Values(append(bySubject, byReceipt...)))) {
+	for _, hash := range slices.Compact(slices.Sorted(slices.Values(append(byWords, byReceipt...)))) {
 		first := ledger.FirstKeyOf(hash)
 		if bytes.Compare(first, from) < 0 && !bytes.HasPrefix(from, first) {
 			continue

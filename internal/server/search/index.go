@@ -67,11 +67,11 @@ func termOf[Text string | []byte](text Text) uint32 {
 // An Indexer adds what a leader records to the indexes that are on. It implements ledger.Indexer.
 type Indexer struct{ Feeds *feed.Feeds }
 
-// Mentioned takes a claim's subject or a receipt.
-func (x Indexer) Mentioned(task ledger.Key, subject string, receipt []byte) {
+// Mentioned takes a claim's subject and key, or a receipt.
+func (x Indexer) Mentioned(task ledger.Key, m ledger.Mention) {
 	if f := x.Feeds.Index(task.Namespace); f != nil {
 		batch := x.Feeds.Gather(f)
-		*batch = appendPostings(*batch, task, subject, receipt)
+		*batch = appendPostings(*batch, task, m)
 	}
 }
 
@@ -84,12 +84,15 @@ func (x Indexer) Erased(task ledger.Key) {
 	}
 }
 
-func appendPostings(batch []byte, task ledger.Key, subject string, receipt []byte) []byte {
+func appendPostings(batch []byte, task ledger.Key, m ledger.Mention) []byte {
 	hash := ledger.RoutingHash(task.Name)
-	for word := range words(subject) {
+	for word := range words(m.Subject) {
 		batch = posting{termOf(word), hash}.appendTo(batch)
 	}
-	for reference := range references(receipt) {
+	for word := range words(m.Key) {
+		batch = posting{termOf(word), hash}.appendTo(batch)
+	}
+	for reference := range references(m.Receipt) {
 		batch = posting{termOf(reference), hash}.appendTo(batch)
 	}
 	return batch

@@ -104,7 +104,7 @@ func (l *leader) book(i int) {
 	l.bookWith(i, subject, receipt)
 }
 
-func (l *leader) bookWith(i int, subject string, receipt []byte) {
+func (l *leader) bookWith(i int, subject string, receipt []byte, refunds ...string) {
 	task := ledger.New(&ledger.Env{Store: l, Level: wire.MoneyLevel, Indexer: Indexer{&l.feeds}}, trip(i))
 	apply := func(request any) *v1.Result {
 		op := wire.OpOf(request)
@@ -114,8 +114,12 @@ func (l *leader) bookWith(i int, subject string, receipt []byte) {
 		return task.Apply(wire.ForOp(namespace, op), 1e12, true).Result
 	}
 	attempt := apply(&v1.BeginRequest{Task: trip(i).Name, Step: "hotel", AttemptId: "a"}).GetBegin().Attempt
-	claim := apply(&v1.ClaimRequest{Attempt: attempt, ClaimId: "c", Provider: "hotels", Intent: &v1.Intent{Kind: "lodging", Subject: subject}})
+	claim := apply(&v1.ClaimRequest{Attempt: attempt, ClaimId: "c", Provider: "hotels", Intent: &v1.Intent{Kind: "lodging", Subject: subject}, Amount: 300})
 	apply(&v1.CommitRequest{Attempt: attempt, Token: claim.GetClaim().Claim.Token, Receipt: receipt, Finish: true})
+	for _, id := range refunds {
+		terms := &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: id}
+		apply(&v1.ReportRequest{Task: trip(i).Name, Token: claim.GetClaim().Claim.Token, Outcome: v1.Report_REPORT_CONFIRMED, Amount: new(int64(80)), Terms: terms})
+	}
 	task.Save(l)
 	l.save()
 }
@@ -207,6 +211,21 @@ func TestAReferenceIsFoundAsAPersonWouldQuoteIt(t *testing.T) {
 		for _, indexed := range []bool{false, true} {
 			if found, _ := l.search(text, indexed); len(found) != 1 {
 				t.Errorf("%q does not find %s (with the index: %v)", text, receipt, indexed)
+			}
+		}
+	}
+}
+
+func TestARefundIsFoundByItsKey(t *testing.T) {
+	l := &leader{}
+	l.bookWith(0, "", nil, "re_17")
+	l.setIndex(1)
+	l.tend(nil)
+	l.bookWith(1, "Ann", nil, "re_18")
+	for i, key := range []string{"re_17", "re_18"} {
+		for _, indexed := range []bool{false, true} {
+			if found, _ := l.search(key, indexed); !slices.Equal(found, []string{trip(i).Name}) {
+				t.Errorf("%s finds %v (with the index: %v)", key, found, indexed)
 			}
 		}
 	}

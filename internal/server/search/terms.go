@@ -1,4 +1,4 @@
-// Package search finds a namespace's claims by their subjects and receipts, and adds up its entries.
+// Package search finds a namespace's claims by their subjects, keys and receipts, and adds up its entries.
 //
 // Both work by reading every stored task, a page at a time. Both have a short way. A search asks an index which tasks
 // to read (index.go), and sums come from the feed's batches if those cover the period (spending.go).
@@ -33,7 +33,7 @@ var strokes = strings.NewReplacer("ø", "o", "ł", "l", "ı", "i", "đ", "d", "�
 
 // Indexes hold hashes of words and references. So if these rules change, indexes must be built again.
 
-// words are those of a subject: "Ann O'Neil" has ann, o and neil.
+// words are those of a subject or a key: "Ann O'Neil" has ann, o and neil.
 func words(subject string) iter.Seq[string] {
 	return strings.FieldsFuncSeq(Fold(subject), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r) })
 }
@@ -107,9 +107,10 @@ func runs(text []byte) iter.Seq[[]byte] {
 	}
 }
 
-// A Query is what somebody has typed. It may be words of a subject, or a reference.
+// A Query is what somebody has typed. It may be words of a subject, a key, or a reference.
 type Query struct {
-	words []string
+	folded string
+	words  []string
 	// A receipt that has the text has all the numbered references. A word such as ORDER is one only if the receipt has it in capitals.
 	numbered, lettered [][]byte
 	whole              []byte // In capitals.
@@ -117,7 +118,8 @@ type Query struct {
 
 // NewQuery takes any text.
 func NewQuery(text string) Query {
-	q := Query{words: slices.Collect(words(text)), whole: bytes.ToUpper([]byte(strings.TrimSpace(text)))}
+	text = strings.TrimSpace(text)
+	q := Query{folded: Fold(text), words: slices.Collect(words(text)), whole: bytes.ToUpper([]byte(text))}
 	for reference := range plainReferences(q.whole) {
 		if hasDigit(reference) {
 			q.numbered = append(q.numbered, reference)
@@ -131,6 +133,11 @@ func NewQuery(text string) Query {
 func (q Query) isInSubject(subject string) bool {
 	has := slices.Collect(words(subject))
 	return len(q.words) > 0 && !slices.ContainsFunc(q.words, func(word string) bool { return !slices.Contains(has, word) })
+}
+
+// isInKey also wants the words in their order, so order-3-line-12 does not find order-12-line-3.
+func (q Query) isInKey(key string) bool {
+	return strings.Contains(Fold(key), q.folded) && q.isInSubject(key)
 }
 
 // isInReceipt also compares the parts that are too short to be references, so HX-4471 does not find PO-4471.

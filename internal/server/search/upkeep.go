@@ -53,8 +53,8 @@ func readTasks(store ledger.KeyedStore, tuning *ledger.Tuning, stored *wire.Feed
 	at := step.Head.Index.Unread
 	tasks, next := ledger.TasksFrom(store, wire.IndexedNamespace(stored.Namespace), at.Key)
 	step.Head.Index.Unread = feed.Walk(store, tuning, at, tasks, next, func(task *ledger.Task, from uint64, size int) uint64 {
-		return task.Mentions(from, size, func(_ uint64, subject string, receipt []byte) {
-			step.Batch = appendPostings(step.Batch, task.Key(), subject, receipt)
+		return task.Mentions(from, size, func(_ uint64, m ledger.Mention) {
+			step.Batch = appendPostings(step.Batch, task.Key(), m)
 		})
 	})
 	return step

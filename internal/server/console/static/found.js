@@ -1,11 +1,11 @@
-// The claims that a search finds by their subjects and receipts.
+// The claims that a search finds by their subjects, keys and receipts.
 
 import { ApiError } from "./api.js";
 import { keyOf } from "./claims.js";
 import { h, line, link, muted, name, nodes, notice, table } from "./dom.js";
 import { downloadButton } from "./download.js";
 import { surveyPages } from "./pages.js";
-import { counted, effect, moment, stateBadge, stateWords, timelineOf, token } from "./words.js";
+import { counted, effect, intent, moment, partWords, stateBadge, stateWords, timelineOf, token } from "./words.js";
 
 const shownClaims = 100;
 const mostClaims = 10_000;
@@ -18,7 +18,7 @@ export function foundClaims({ call, who }, text) {
   const section = h("section", { className: "found" }, status, list);
   /** @type {Map<string, Claim>} */
   const claims = new Map();
-  const summary = (/** @type {Child} */ end) => h("p", {}, `${counted(claims.size, "claim")} with `, name(text), ` in the subject or the receipt${who.choosesNamespace ? `, in ${who.namespace}` : ""}. `, end);
+  const summary = (/** @type {Child} */ end) => h("p", {}, `${counted(claims.size, "claim")} with `, name(text), ` in the subject, key or receipt${who.choosesNamespace ? `, in ${who.namespace}` : ""}. `, end);
 
   async function fill() {
     const [typedAt, began] = [location.hash, performance.now()];
@@ -43,12 +43,24 @@ export function foundClaims({ call, who }, text) {
 }
 
 /** @param {Claim} claim */
-const row = (claim) => [moment(claim.claimedAtMs).full.replace(" UTC", ""), link(timelineOf(claim), name(claim.task)), [line(effect(claim)), token(claim)], stateBadge(claim)];
+const row = (claim) => [moment(claim.claimedAtMs).full.replace(" UTC", ""), link(timelineOf(claim), name(claim.task)), [line(callWords(claim)), token(claim)], stateBadge(claim)];
 
-export const claimColumns = ["claimed", "task", "token", "provider", "kind", "subject", "state", "amount", "currency"];
+/** A refund is shown with its own amount, and not with what it left of its sale. @param {Claim} claim */
+function callWords(claim) {
+  if (claim.part?.stated && !claim.amountUnknown) return [intent(claim), " at ", name(claim.provider), ", ", partWords(claim.part)];
+  return [effect(claim), givesTotal(claim) && " as the new total"];
+}
+
+/** @param {Claim} claim */
+const givesTotal = (claim) => !claim.part?.stated && claim.follows?.how === "SUCCESSION_AMEND";
+
+/** @param {Claim} claim */
+const purposeCell = (claim) => (givesTotal(claim) ? "new total" : (claim.part?.purpose ?? "").replace("PURPOSE_", "").toLowerCase());
+
+export const claimColumns = ["claimed", "task", "token", "provider", "kind", "subject", "state", "purpose", "amount", "currency", "key"];
 
 /** @param {Claim} c */
 export const claimCells = (c) => [
   new Date(Number(c.claimedAtMs ?? 0)).toISOString(), c.task, c.token, c.provider, c.intent.kind, c.intent.subject ?? "",
-  stateWords(c), c.amountUnknown ? "unknown" : BigInt(c.amount ?? 0), c.part?.currency ?? "",
+  stateWords(c), purposeCell(c), c.amountUnknown ? "unknown" : BigInt((c.part ?? c).amount ?? 0), c.part?.currency ?? "", c.part?.key ?? "",
 ];

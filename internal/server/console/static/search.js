@@ -66,7 +66,7 @@ function resultsOf(found, typed, who) {
   const part = name(typed.trim());
   const missing = line(unreached([...silent], "tasks"));
   if (tasks.length === 0 && !cursor && silent.size === 0) {
-    return found.noClaim && empty("Nothing was found", "No claim has ", part, " as its token, in its subject or as a reference, and no task has it in its name. Subjects and references of the last 10 s may be missed.");
+    return found.noClaim && empty("Nothing was found", "No claim has ", part, " as its token, in its subject or key, or as a reference, and no task has it in its name. Subjects and references of the last 10 s may be missed.");
   }
   const sofar = cursor ? `, in the ${percent}% that have been searched.${isUnderWay(found) ? " Searching…" : ""}` : ".";
   const namespaces = who.choosesNamespace ? ["Namespace"] : [];
