@@ -145,8 +145,8 @@ func readStatement(file string, format reconcile.Format) (*reconcile.Statement, 
 	if len(statement.Ignored) > 0 {
 		fmt.Fprintf(os.Stderr, "These columns are not used: %s.\n", plain(strings.Join(statement.Ignored, ", ")))
 	}
-	if statement.Skipped > 0 {
-		fmt.Fprintf(os.Stderr, "Lines left out by --skip: %d.\n", statement.Skipped)
+	if len(statement.Skipped) > 0 {
+		fmt.Fprintf(os.Stderr, "Lines left out by --skip: %d.\n", len(statement.Skipped))
 	}
 	return statement, nil
 }

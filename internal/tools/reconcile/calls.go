@@ -104,6 +104,11 @@ func (c *call) isOpen() bool { return c.State == claimed || c.State == inDoubt }
 // wasMade reports whether the call had an effect that its provider has not taken back by itself.
 func (c *call) wasMade() bool { return !c.isOpen() && c.State != void && !c.Ended }
 
+// movesNoMoney is true for the calls that many statements leave out.
+func (c *call) movesNoMoney() bool {
+	return c.Purpose == purposeHold || c.Purpose == purposeRelease || c.Sale != "" && c.GetAmount() == 0
+}
+
 func (c *call) saleIsCancelled() bool { return c.Returned != nil }
 
 func (c *call) sale() string { return cmp.Or(c.Sale, c.Token) }

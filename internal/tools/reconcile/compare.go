@@ -73,18 +73,23 @@ func newComparison(s *Statement, o Options) *Comparison {
 		statement: s, options: o, named: make(map[string]*named, len(s.Lines)), forms: map[v1.ReceiptForm]bool{},
 		followUps: map[string][]*call{}, cancellations: map[string][]*Line{},
 	}
-	for i := range s.Lines {
-		l := &s.Lines[i]
-		for _, name := range [...]string{l.Token, l.ID, s.cell(l, "of")} {
+	c.noteNames(s.Lines)
+	c.noteNames(s.Skipped)
+	for _, bad := range s.Bad {
+		c.noteBad(bad)
+	}
+	return c
+}
+
+func (c *Comparison) noteNames(lines []Line) {
+	for i := range lines {
+		l := &lines[i]
+		for _, name := range [...]string{l.Token, l.ID, c.statement.cell(l, "of")} {
 			if name != "" && c.named[name] == nil {
 				c.named[name] = &named{}
 			}
 		}
 	}
-	for _, bad := range s.Bad {
-		c.noteBad(bad)
-	}
-	return c
 }
 
 func (c *Comparison) noteBad(bad Finding) {
@@ -255,11 +260,10 @@ func (c *Comparison) missedCalls() (missed []Finding) {
 	for _, one := range c.calls {
 		// Many statements leave out what has moved no money.
 		cameToNothing := one.saleIsCancelled() && *one.Returned == one.SalePaid && !shown[one.sale()]
-		onlyHolds := one.Purpose == purposeHold || one.Purpose == purposeRelease
 		if !one.wasMade() || one.Pending || cameToNothing || c.badLineWith(one.Token, one.Id) != 0 {
 			continue
 		}
-		if len(one.lines) == 0 && !onlyHolds && c.options.covers(one.ClaimedAtMs) && (one.Sale == "" || one.GetAmount() != 0) {
+		if len(one.lines) == 0 && !one.movesNoMoney() && c.options.covers(one.ClaimedAtMs) {
 			missed = append(missed, Finding{Verdict: LedgerOnly, Call: one.ProviderCall, Why: "the statement has no line for it"})
 		}
 		if one.LastPart == "" && one.GetReturned() != 0 && c.cancellations[one.sale()] == nil && c.options.covers(one.CancelledAtMs) {

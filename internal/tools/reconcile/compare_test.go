@@ -25,7 +25,11 @@ func TestVerdicts(t *testing.T) {
 		if err != nil {
 			return err.Error()
 		}
-		c := newComparison(s, Options{Until: time.UnixMilli(1000)})
+		o := Options{Until: time.UnixMilli(1000)}
+		if d.HasArg("bar") { // Calls from before the millisecond 100 are then before the statement's start.
+			o = Options{Since: time.UnixMilli(100), BarBefore: time.UnixMilli(1000)}
+		}
+		c := newComparison(s, o)
 		for text := range strings.Lines(calls) {
 			one := &v1.ProviderCall{}
 			if err := prototext.Unmarshal([]byte(enums.Replace(text)), one); err != nil {

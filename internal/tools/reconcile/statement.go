@@ -78,7 +78,7 @@ type Statement struct {
 	Bad     []Finding   // The rows that could not be read.
 	Titles  []sheet.Row // Above the header.
 	Ignored []string    // The columns that are no field.
-	Skipped int
+	Skipped []Line
 
 	refundSigns map[int]bool // As written.
 	format      Format
@@ -100,7 +100,7 @@ func Read(data []byte, format Format) (*Statement, error) {
 	return s, s.table.Read(func(row sheet.Row) error {
 		switch line, err := s.parse(row); {
 		case slices.ContainsFunc(format.Skip, func(word string) bool { return strings.EqualFold(word, s.cell(&line, "purpose")) }):
-			s.Skipped++
+			s.Skipped = append(s.Skipped, line)
 		case err == nil:
 			s.Lines = append(s.Lines, line)
 		case format.isHeader(sheet.Names(row.Cells)):

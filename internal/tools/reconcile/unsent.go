@@ -16,7 +16,25 @@ func (c *Comparison) unsentCalls() (unsent []Finding) {
 	if c.options.BarBefore.IsZero() {
 		return nil
 	}
-	unplaced := map[string]int{} // By sale, or "" for none: a line that may be a call in doubt, though it lacks that one's token.
+	unplaced, unsure, shown := c.unplacedLines(), c.unsureLines(), c.shownWithoutMoney()
+	for _, one := range c.calls {
+		if one.State != inDoubt || one.Pending || len(one.lines) > 0 || !c.options.covers(one.ClaimedAtMs) || !time.UnixMilli(one.ClaimedAtMs).Before(c.options.BarBefore) {
+			continue
+		}
+		f := one.finding(LedgerOnly, Bar, "it is in doubt, and the statement has no line for it")
+		if line := max(unplaced[""], unplaced[one.sale()], unsure.thatMayBe(one)); line != 0 {
+			f = one.finding(LedgerOnly, NoFix, "it is in doubt, and line %d may be its own", line)
+		} else if one.movesNoMoney() && !shown[one.Purpose] {
+			f = one.finding(LedgerOnly, NoFix, "it is in doubt, and the statement shows no such call that moves no money")
+		}
+		unsent = append(unsent, f)
+	}
+	return unsent
+}
+
+// unplacedLines gives, by sale or under "" for any, a line that matches no call, and so may be one in doubt.
+func (c *Comparison) unplacedLines() map[string]int {
+	unplaced := map[string]int{}
 	for _, f := range c.Findings {
 		switch {
 		case f.Call != nil && f.Fix != Confirm:
@@ -25,17 +43,52 @@ func (c *Comparison) unsentCalls() (unsent []Finding) {
 			unplaced[""] = f.Line.Number
 		}
 	}
-	for _, one := range c.calls {
-		if one.State != inDoubt || one.Pending || len(one.lines) > 0 || !c.options.covers(one.ClaimedAtMs) || !time.UnixMilli(one.ClaimedAtMs).Before(c.options.BarBefore) {
-			continue
+	for _, l := range c.statement.Skipped {
+		if sale := c.saleOf(&l); sale != nil {
+			unplaced[sale.sale()] = l.Number
 		}
-		f := one.finding(LedgerOnly, Bar, "it is in doubt, and the statement has no line for it")
-		if line := max(unplaced[""], unplaced[one.sale()]); line != 0 {
-			f = one.finding(LedgerOnly, NoFix, "it is in doubt, and line %d may be its own", line)
-		}
-		unsent = append(unsent, f)
 	}
-	return unsent
+	return unplaced
+}
+
+// An unsureLine fits a call only by an id, which calls may share. And that call has another line, or need have none.
+type unsureLine struct {
+	*Line
+	task string
+}
+
+type unsureLines []unsureLine
+
+func (c *Comparison) unsureLines() (unsure unsureLines) {
+	for _, one := range c.calls {
+		for _, l := range one.lines {
+			if l.Token != one.Token && l.status != failed && (len(one.lines) > 1 || !c.options.covers(one.ClaimedAtMs)) {
+				unsure = append(unsure, unsureLine{l, one.Task})
+			}
+		}
+	}
+	return unsure
+}
+
+// thatMayBe returns a line's number, or 0.
+func (lines unsureLines) thatMayBe(one *call) int {
+	for _, l := range lines {
+		if one.isOfSort(l.Line) && (l.task == one.Task || one.hasAmount(l.Line)) {
+			return l.Number
+		}
+	}
+	return 0
+}
+
+// shownWithoutMoney has the purposes for which the statement has a line even if no money moves.
+func (c *Comparison) shownWithoutMoney() map[v1.Purpose]bool {
+	shown := map[v1.Purpose]bool{}
+	for _, l := range c.statement.Lines {
+		if l.purpose == purposeHold || l.purpose == purposeRelease || l.Amount != nil && *l.Amount == 0 {
+			shown[l.purpose] = true
+		}
+	}
+	return shown
 }
 
 func (x fixer) bar(ctx context.Context, f *Finding) (*v1.Claim, error) {

@@ -46,6 +46,8 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 	switch {
 	case !l.mayBeIn(one.Currency):
 		return one.inOtherCurrency(l)
+	case l.Token != "" && len(c.by(l.Token).calls) == 0 && one.ClaimedAtMs < c.options.Since.UnixMilli():
+		return one.finding(Ambiguous, NoFix, "the call with its id has another token, and is from before --since")
 	case reversal != nil && !one.Ended:
 		return one.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
 	case l.status == failed && !otherID && (other == nil || reversal != nil) && givenBack != nil && (one.Sale == "" || one.wasMade()):
