@@ -28,6 +28,11 @@ func keyOf(c facts.Change) ledger.Key { return ledger.Key{Namespace: c.Namespace
 
 func endOf(c facts.Change) uint64 { return c.Offset + uint64(len(c.Facts)) }
 
+// continues reports whether next has the facts that come right after last's.
+func continues(last, next facts.Change) bool {
+	return keyOf(last) == keyOf(next) && endOf(last) == next.Offset && !ledger.IsTombstone(last.Facts) && !ledger.IsTombstone(next.Facts)
+}
+
 // compareChanges orders tasks as a node stores them. A task's tombstone comes first, so that a
 // reader knows at once that the rest is void. Its facts follow by offset.
 func compareChanges(a, b change) int {

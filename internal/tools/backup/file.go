@@ -83,8 +83,7 @@ func (w *fileWriter) joinable(c facts.Change) *facts.Change {
 		return nil
 	}
 	last := &w.block.Changes[len(w.block.Changes)-1]
-	continues := keyOf(*last) == keyOf(c) && endOf(*last) == c.Offset && !ledger.IsTombstone(last.Facts)
-	if !continues || len(last.Facts)+len(c.Facts) > pieceBytes {
+	if !continues(*last, c) || len(last.Facts)+len(c.Facts) > pieceBytes {
 		return nil
 	}
 	return last

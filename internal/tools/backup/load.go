@@ -5,15 +5,18 @@ import (
 	"sync"
 
 	"intentledger/internal/server/facts"
+	"intentledger/internal/server/ledger"
 )
 
 // What a restore and a standby share of loading histories into a cluster.
 
 const (
-	// loadBytes of histories make one entry of a partition's log. One task's changes stay together up to
-	// mostLoadBytes, so that a standby which is promoted meanwhile has no half of a command.
-	loadBytes, mostLoadBytes = 256 << 10, 3 << 20
-	maxUnsavedAtNode         = 64 << 20
+	// loadBytes of histories make one entry of a partition's log.
+	loadBytes = 256 << 10
+	// An entry grows up to mostLoadBytes so as to end with a whole request. That is just under what a node takes in one
+	// message, and over what a task can gain at one moment: the largest request, and the 2 MiB that may be uncommitted before it.
+	mostLoadBytes    = ledger.MaxRequestBytes + 3<<20
+	maxUnsavedAtNode = 64 << 20
 )
 
 // A batcher gathers changes for one partition into entries.
@@ -26,13 +29,38 @@ type batcher struct {
 
 // add may send an entry. The caller must take and send the last.
 func (b *batcher) add(c change) error {
-	if b.size > 0 && b.size+len(c.Facts) > mostLoadBytes || b.size >= loadBytes && keyOf(c.Change) != keyOf(b.changes[len(b.changes)-1]) {
-		if err := b.send(b.take()); err != nil {
-			return err
+	if b.size == 0 || b.size+len(c.Facts) <= loadBytes {
+		b.hold(c.Change)
+		return nil
+	}
+	size, err := b.restOfRequest(c.Change)
+	if err != nil {
+		return err
+	}
+	if size > 0 && b.size+size <= mostLoadBytes {
+		rest := c.Change
+		rest.Facts, c.Facts, c.Offset = c.Facts[:size], c.Facts[size:], c.Offset+uint64(size)
+		if b.hold(rest); len(c.Facts) == 0 {
+			return nil
 		}
 	}
-	b.changes, b.size = append(b.changes, c.Change), b.size+changeBytes+len(c.Facts)
-	return nil
+	err = b.send(b.take())
+	b.hold(c.Change)
+	return err
+}
+
+// restOfRequest returns how many of next's leading bytes may be of the same request as the last change. A store cuts histories
+// between any two facts, and a standby that is promoted between two entries must have no half of a request.
+func (b *batcher) restOfRequest(next facts.Change) (int, error) {
+	last := b.changes[len(b.changes)-1]
+	if !continues(last, next) {
+		return 0, nil
+	}
+	return ledger.RestOfMoment(last.Offset, last.Facts, next.Facts)
+}
+
+func (b *batcher) hold(c facts.Change) {
+	b.changes, b.size = append(b.changes, c), b.size+changeBytes+len(c.Namespace)+len(c.Task)+len(c.Facts)
 }
 
 func (b *batcher) take() []byte {
