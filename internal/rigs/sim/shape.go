@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -97,6 +98,9 @@ func drawShape(d dice) shape {
 	return s
 }
 
+// isDozy holds for half of the seeds. It goes by their bits, since other features go by their remainders.
+func isDozy(seed uint64) bool { return bits.OnesCount64(seed)%2 == 1 }
+
 // drawShards differs from start to start. Most have few, because every loop's ticks cost time to simulate.
 func (w *world) drawShards() int { return pick(w.dice, 1, 1, 2, 3) }
 
@@ -114,9 +118,8 @@ func (w *world) drawTuning() node.Tuning {
 	if !w.tiny {
 		return node.Tuning{SuspectEagerly: w.suspicious}
 	}
-	return node.Tuning{
+	tuning := node.Tuning{
 		SuspectEagerly: w.suspicious,
-		DozeAbove:      1,
 		IdleBytes:      pick(w.dice, 1, 4<<10, 0),
 		Replica:        replica.Tuning{MessageBytes: pick(w.dice, 1, 400, 0), PageBytes: pick(w.dice, 200, 2000, 0)},
 		Ledger: &ledger.Tuning{
@@ -124,6 +127,10 @@ func (w *world) drawTuning() node.Tuning {
 			RecentBytes: w.IntN(500), ChunkBytes: 64 + w.IntN(500), IndexBatches: 3,
 		},
 	}
+	if isDozy(w.result.Seed) {
+		tuning.DozeAbove = 1 // A real shard needs more replicas than most runs have.
+	}
+	return tuning
 }
 
 func (s *shape) String() string {
