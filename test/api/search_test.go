@@ -17,11 +17,7 @@ func (a *agency) sell(task, subject string, amount int) (token string) {
 	return token
 }
 
-// onceTheFeedCovers returns the time after a new feed's first second.
-func onceTheFeedCovers() string {
-	time.Sleep(1100 * time.Millisecond)
-	return time.Now().UTC().Format(time.RFC3339Nano)
-}
+func thisMoment() string { return time.Now().UTC().Format(time.RFC3339Nano) }
 
 func finds(k caller, text string) (claims int) {
 	for cursor := ""; ; {
@@ -40,7 +36,7 @@ func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
 	a.want(0, "The index is on.", "index on")
 	a.want(0, "", "feed --keep 1h")
 	a.want(0, "44719", "watch --once")
-	covered := onceTheFeedCovers()
+	covered := thisMoment()
 	a.sell("late", "Zoë Park", 10000)
 
 	eventually(t, "both are found", func() bool { return finds(a.root, "zoe") == 2 })
@@ -71,7 +67,7 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 	a := newAgency(t)
 	a.want(0, "", "feed --keep 1h")
 	a.want(0, "", "watch --once")
-	covered := onceTheFeedCovers()
+	covered := thisMoment()
 	attempt, token := a.charge("trip")
 	a.payer.ok("Ledger/Commit", `{"attempt":%s,"token":%q}`, attempt, token)
 	a.payer.ok("Ledger/Release", `{"attempt":%s}`, attempt)

@@ -36,7 +36,6 @@ func TestSumsAndReadersKeepErasedTasksThroughThreeSwitches(t *testing.T) {
 	beforeTheFeed := time.Now()
 	at.start("feed", "--keep", "1h").want(0)
 	cursor := read(t, at.ledger.Feed, "now").Cursor
-	time.Sleep(1100 * time.Millisecond) // A feed does not cover its first second.
 
 	var eras []time.Time
 	const perEra, keptPerEra = 407, 7

@@ -7,6 +7,7 @@ import (
 
 // Leaders' clocks differ, and can go back. So a change from before a feed began may be stamped later than the feed's start.
 // Every partition therefore logs a ceiling, which no stamp of its tasks has passed, and a feed covers only what is later than that.
+// A leader that has judged every entry since it raised the ceiling knows the latest stamp itself, and so its new feed covers more.
 
 const (
 	// ceilingName is no namespace's. The ceiling is logged and stored as the HighMs of a head with this name.
@@ -19,6 +20,7 @@ const (
 
 type ceiling struct {
 	unixMs, savingMs int64
+	latestMs         int64 // No stamp has passed this either. It is the ceiling, unless this replica knows better.
 	hasFacts         bool
 }
 
@@ -29,12 +31,17 @@ func (fs *Feeds) NoteFacts() { fs.ceiling.hasFacts = true }
 func (fs *Feeds) Stamped(items [][]byte, unixMs int64) [][]byte {
 	switch {
 	case fs.ceiling.unixMs == 0 && fs.ceiling.hasFacts:
-		unixMs += firstCeilingLeadMs
+		items = fs.logCeiling(items, unixMs+firstCeilingLeadMs)
 	case fs.ceiling.unixMs < unixMs:
-		unixMs += ceilingLeadMs
+		items = fs.logCeiling(items, unixMs+ceilingLeadMs)
+		fs.ceiling.latestMs = unixMs
 	default:
-		return items
+		fs.ceiling.latestMs = max(fs.ceiling.latestMs, unixMs)
 	}
+	return items
+}
+
+func (fs *Feeds) logCeiling(items [][]byte, unixMs int64) [][]byte {
 	return fs.log(items, &wire.FeedChange{Head: &wire.FeedHead{Namespace: ceilingName, HighMs: unixMs}})
 }
 

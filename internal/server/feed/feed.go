@@ -63,7 +63,7 @@ func (fs *Feeds) Load(record []byte) {
 		panic(fmt.Errorf("a feed's head: %w: %w", storage.ErrDamaged, err))
 	}
 	if head.Namespace == ceilingName {
-		fs.ceiling = ceiling{unixMs: head.HighMs, savingMs: head.HighMs}
+		fs.ceiling = ceiling{unixMs: head.HighMs, savingMs: head.HighMs, latestMs: head.HighMs}
 		return
 	}
 	f := fs.open(head.Namespace)
@@ -158,6 +158,7 @@ func (fs *Feeds) log(items [][]byte, change *wire.FeedChange) [][]byte {
 // Fold takes the items of another leader's entry. The store may show them already, and later ones too. The later
 // ones are then folded again as well, and so the same records result.
 func (fs *Feeds) Fold(items [][]byte) error {
+	fs.ceiling.latestMs = fs.ceiling.unixMs
 	for _, item := range items {
 		var change wire.FeedChange
 		if err := change.UnmarshalVT(item); err != nil {
@@ -170,7 +171,7 @@ func (fs *Feeds) Fold(items [][]byte) error {
 
 func (fs *Feeds) take(change *wire.FeedChange) {
 	if change.Head.GetNamespace() == ceilingName {
-		fs.ceiling.unixMs = change.Head.HighMs
+		fs.ceiling.unixMs, fs.ceiling.latestMs = change.Head.HighMs, change.Head.HighMs
 		return
 	}
 	f := fs.open(change.Head.GetNamespace())

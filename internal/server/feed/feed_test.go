@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -124,5 +125,24 @@ func TestOldBatchesLeaveEveryReplicasStore(t *testing.T) {
 	}
 	if f.Lost(place, 0) != v1.ReplayReason_REPLAY_REASON_EXPIRED {
 		t.Error("a reader would miss the batches unawares")
+	}
+}
+
+func TestANewFeedCoversWhatIsLaterThanAnyEarlierStampCanBe(t *testing.T) {
+	var leader, successor, reelected, restarted Feeds
+	for _, unixMs := range []int64{5000, 5300, 5100} { // The clock goes back.
+		reelected.Stamped(nil, unixMs)
+		if err := errors.Join(successor.Fold(leader.Stamped(nil, unixMs)), reelected.Fold(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	store := memory{}
+	leader.Save(store)
+	restarted.Load(store[HeadPrefix+ceilingName])
+	for feeds, latestMs := range map[*Feeds]int64{&leader: 5300, &successor: 6000, &reelected: 6000, &restarted: 6000} {
+		feeds.Judge(nil, &wire.FeedChange{Head: &wire.FeedHead{Namespace: "travel", KeepMs: 10, Version: 1}}, 5200)
+		if f := feeds.On("travel"); f.Covers(latestMs) || !f.Covers(latestMs+1) {
+			t.Errorf("with stamps up to %d, the feed is %v", latestMs, f.head)
+		}
 	}
 }

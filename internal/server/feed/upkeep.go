@@ -33,7 +33,7 @@ func (fs *Feeds) Judge(items [][]byte, command *wire.FeedChange, unixMs int64) [
 	head := was.CloneVT()
 	if asked.Version > was.Version {
 		items = fs.Stamped(items, unixMs)
-		takeSetting(head, asked, fs.ceiling.unixMs)
+		takeSetting(head, asked, fs.ceiling.latestMs)
 	}
 	if asked.Index != nil {
 		if was.Index == nil || asked.Run != was.Run || asked.Index.Steps != was.Index.Steps {
@@ -48,12 +48,12 @@ func (fs *Feeds) Judge(items [][]byte, command *wire.FeedChange, unixMs int64) [
 	return fs.log(items, &wire.FeedChange{Head: head, Drops: head.Dropped - was.Dropped, Batch: command.Batch, Records: command.Records})
 }
 
-func takeSetting(head, asked *wire.FeedHead, ceilingMs int64) {
+func takeSetting(head, asked *wire.FeedHead, latestMs int64) {
 	isIndex := wire.IndexedNamespace(head.Namespace) != ""
 	switch {
 	case head.KeepMs == 0 && asked.KeepMs != 0:
 		head.SinceOpening = asked.SinceOpening
-		if head.Run, head.WholeAfterMs = asked.Version, ceilingMs; isIndex {
+		if head.Run, head.WholeAfterMs = asked.Version, latestMs; isIndex {
 			head.Index = &wire.IndexState{Unread: &wire.ReplayPlace{}}
 		}
 	case asked.KeepMs == 0 && isIndex:
