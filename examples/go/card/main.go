@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"sync"
@@ -18,7 +19,11 @@ import (
 )
 
 func main() {
-	totals, err := run(context.Background(), []string{"127.0.0.1:7400"})
+	addr := flag.String("addr", "127.0.0.1:7400", "a node's address")
+	flag.Parse()
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second) // Until then, the client waits for a cluster.
+	totals, err := run(ctx, []string{*addr})
+	cancel()
 	if err != nil {
 		log.Fatal(err)
 	}
