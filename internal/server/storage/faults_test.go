@@ -174,14 +174,20 @@ func TestAFullDiskIsAnErrorAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestAnIOErrorAtOpenIsNotDamage(t *testing.T) {
-	t.Parallel()
+// filledFolder has a closed /data, with the entry "kept" and these records in group 1.
+func filledFolder(t *testing.T) (*vfs.MemFS, map[string]string) {
 	mem := vfs.NewCrashableMem()
 	d, err := storage.OpenOn(mem, "/data", tiny)
 	must(t, err)
 	write(t, d, "kept")
 	want := fill(t, d.State.Group(1))
 	must(t, d.Close())
+	return mem, want
+}
+
+func TestAnIOErrorAtOpenIsNotDamage(t *testing.T) {
+	t.Parallel()
+	mem, want := filledFolder(t)
 
 	for step := int32(0); ; step++ {
 		fs := mem.CrashClone(vfs.CrashCloneCfg{})

@@ -214,14 +214,7 @@ func TestEveryReadOfAHistoryFileNamesItIfItIsDamaged(t *testing.T) {
 		},
 	} {
 		for _, name := range []string{"history-1-0-1.blob", "history-1-1-0.blob"} {
-			dir := s.copy(t)
-			hurt(t, dir, name, func(data []byte, _ *rand.Rand) []byte { data[len(data)/4] ^= 1; return data }, nil)
-			d := openReal(t, dir)
-			wantError(t, storage.CatchDamage(func() error { return read(d, d.State.Group(0)) }), storage.ErrDamaged)
-			_ = d.Close()
-			suspects, err := filepath.Glob(filepath.Join(dir, "state", "*.suspect"))
-			must(t, err)
-			same(t, suspects, []string{filepath.Join(dir, "state", name+".suspect")})
+			wantSuspectAfterReading(t, s.copy(t), name, read)
 		}
 	}
 }

@@ -16,15 +16,10 @@ import (
 // a marker, and nothing else that was not synced.
 func TestAMarkerThatOvertakesOtherNamesIsNoDamage(t *testing.T) {
 	t.Parallel()
-	mem := vfs.NewCrashableMem()
-	d, err := storage.OpenOn(mem, "/data", tiny)
-	must(t, err)
-	write(t, d, "kept")
-	want := fill(t, d.State.Group(1))
-	must(t, d.Close())
+	mem, want := filledFolder(t)
 
 	var cuts sync.Map
-	d, err = storage.OpenOn(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d, err := storage.OpenOn(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if !strings.Contains(op.Path, "/marker.") || op.Kind != errorfs.OpCreate && op.Kind != errorfs.OpRemove {
 			return nil
 		}

@@ -481,16 +481,20 @@ func TestEveryKindOfReadNamesTheFileThatFailedIt(t *testing.T) {
 		},
 	} {
 		for _, name := range []string{s.named(".sst")[0], s.named(".blob")[0]} {
-			dir := s.copy(t)
-			hurt(t, dir, name, func(data []byte, _ *rand.Rand) []byte { data[len(data)/4] ^= 1; return data }, nil)
-			d := openReal(t, dir)
-			wantError(t, storage.CatchDamage(func() error { return read(d, d.State.Group(0)) }), storage.ErrDamaged)
-			_ = d.Close()
-			suspects, err := filepath.Glob(filepath.Join(dir, "state", "*.suspect"))
-			must(t, err)
-			same(t, suspects, []string{filepath.Join(dir, "state", name+".suspect")})
+			wantSuspectAfterReading(t, s.copy(t), name, read)
 		}
 	}
+}
+
+// wantSuspectAfterReading flips a bit of a file, and wants the read to fail and to blame only that file.
+func wantSuspectAfterReading(t *testing.T, dir, name string, read func(*storage.Disk, *storage.GroupState) error) {
+	hurt(t, dir, name, func(data []byte, _ *rand.Rand) []byte { data[len(data)/4] ^= 1; return data }, nil)
+	d := openReal(t, dir)
+	wantError(t, storage.CatchDamage(func() error { return read(d, d.State.Group(0)) }), storage.ErrDamaged)
+	_ = d.Close()
+	suspects, err := filepath.Glob(filepath.Join(dir, "state", "*.suspect"))
+	must(t, err)
+	same(t, suspects, []string{filepath.Join(dir, "state", name+".suspect")})
 }
 
 func TestParitiesOutlastAPowerCut(t *testing.T) {

@@ -195,12 +195,7 @@ func TestTheScrubFindsAnUnreadableSectorOfTheLog(t *testing.T) {
 
 func TestReadsThatFailOnceOrEverywhereAreNotDamage(t *testing.T) {
 	t.Parallel()
-	mem := vfs.NewCrashableMem()
-	d, err := storage.OpenOn(mem, "/data", tiny)
-	must(t, err)
-	write(t, d, "kept")
-	want := fill(t, d.State.Group(1))
-	must(t, d.Close())
+	mem, want := filledFolder(t)
 
 	for _, failing := range []int64{1, 2, math.MaxInt32} {
 		for first, reached := int64(1), true; reached; first++ {
