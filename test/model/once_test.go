@@ -110,7 +110,7 @@ func (m *record) asLeftBy(s *step, c *claim) *claim {
 func (m *record) wasCarriedTo(stands, part *claim, p *plea) bool {
 	comesLater := p.IfDiffers != clientDecides
 	for c := stands.original(); c != nil && c.by.step == p.by.step && !c.leftBehind; c = c.original() {
-		comesLater = comesLater && c.by != p.by && !c.ended && !p.by.repeated[c]
+		comesLater = comesLater && c.by != p.by && !c.ended && (!p.by.repeated[c] || p.by.keptUnasked[c])
 		if c = m.replacedBy(c); c == nil {
 			break
 		}
@@ -161,9 +161,13 @@ func (m *record) hand(p *plea, part *claim, differs bool) answer {
 	if !stands.in(committed) || stands.disputed {
 		return m.refuseOver(p, "CONFLICT", "the effect is disputed, or has gone", []*claim{stands})
 	}
+	early := m.meetsEarly(p, stands.original(), differs)
 	repeatable := a.mayRepeat(part) || m.handedEarlier(a, part) != 0
-	if !differs && repeatable && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend || p.Needs != nil && (m.unfounded(stands) || !m.sameCall(stands, p))) {
+	if !differs && repeatable && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend || a.keptUnasked[stands] && !early || p.Needs != nil && (m.unfounded(stands) || !m.sameCall(stands, p))) {
 		a.repeats[p.ClaimId], a.keptUnasked[part] = part, false
+	}
+	if early {
+		a.keptUnasked[stands.original()] = true
 	}
 	if p.IfDiffers == clientDecides {
 		part = stands
@@ -183,6 +187,14 @@ func (m *record) hand(p *plea, part *claim, differs bool) answer {
 	}
 	a.seq[stands] = max(a.seq[stands], p.Seq)
 	return answer{text: handedText(part, stands, differs), effect: stands, part: made}
+}
+
+// meetsEarly reports whether a claim meets its step's replacement, and cannot be the call that made it.
+func (m *record) meetsEarly(p *plea, c *claim, differs bool) bool {
+	bases, met := m.meetNeeds(p.Needs, nil)
+	isAhead := met && slices.ContainsFunc(bases, func(b *claim) bool { return slices.Contains(m.unrepeated(p.by), b) && p.by.firstOwed(b).n < c.n })
+	otherCall := differs || isAhead || p.IfDiffers == keepIfDiffers && c.base != nil
+	return otherCall && p.IfDiffers != clientDecides && p.Follows == nil && p.by.mayRepeat(c) && m.replacedBy(c) != nil
 }
 
 func (m *record) keepUnasked(a *attempt, stands *claim) {

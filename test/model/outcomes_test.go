@@ -102,7 +102,7 @@ func (m *record) makeEffect(c *claim) {
 		if c.disputed && wasFound {
 			m.noteChange(c, nil, false)
 		}
-		if live := b.by.step.live; live != nil && live.accounted[b] {
+		if live := b.by.step.live; live != nil && live.accounted[b] && !live.atOdds[b] {
 			b.keptBefore = live
 		}
 		b.goneAt = m.clock

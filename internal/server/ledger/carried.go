@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // A step may amend an effect and then replace it, as when it refunds a part of a charge and then changes the hotel. Its
@@ -34,7 +35,7 @@ func (t rulebook) carriedAmendments(effect *claim, r *v1.ClaimRequest, v *claimV
 	s, first := v.step, t.partsOf(effect)[0]
 	honoured, comesLater := t.graph.at(first.at).refunded, !decidesItself(r)
 	for s.entry(first.at) != nil {
-		comesLater = comesLater && s.awaitsRepeat(first) && !v.dry.keeps(first)
+		comesLater = comesLater && s.mayRepeat(first) && !v.dry.keeps(first)
 		old := t.replacedBy(first, s)
 		if old == nil {
 			break
@@ -46,6 +47,30 @@ func (t rulebook) carriedAmendments(effect *claim, r *v1.ClaimRequest, v *claimV
 		}), carried...)
 	}
 	return carried
+}
+
+// meetsReplacementEarly reports whether a retry is handed its step's replacement by another call than the one that made it.
+// That shows if the call differs, could replace nothing, or needs earlier work that the retry has yet to come to.
+func (t rulebook) meetsReplacementEarly(r *v1.ClaimRequest, v *claimVerdict) bool {
+	s, first := v.step, t.firstPart(v.claim)
+	if decidesItself(r) || r.Follows != nil || followsUp(r) || !s.mayRepeat(first) || t.replacedBy(first, s) == nil {
+		return false
+	}
+	onlyKeeps := r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP && t.baseOf(first) != nil
+	needs, _ := t.findNeeds(r.Needs, nil)
+	comesFirst := func(need *claim) bool { return s.awaitsRepeat(need) && t.owedSince(s, need) < first.at }
+	return v.repeated == nil || onlyKeeps || slices.ContainsFunc(needs, comesFirst)
+}
+
+func (t rulebook) repeatsWhatItMetEarly(r *v1.ClaimRequest, v *claimVerdict) bool {
+	return v.step.mayRepeat(v.claim) && !v.step.awaitsRepeat(v.claim) && !t.meetsReplacementEarly(r, v)
+}
+
+// leaveRepeatable undoes what the handing of an effect has said of its first part.
+func (x *call) leaveRepeatable(s *step, effect *claim) {
+	if first := x.firstPart(effect); !s.mayRepeat(first) {
+		x.note(s.began, first.at, &wire.Note{Repeatable: true})
+	}
 }
 
 // replacedBy returns the effect whose place a step's claim has taken, or nil. One that the step had cancelled need not be named.

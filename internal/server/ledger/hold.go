@@ -65,5 +65,13 @@ func (x *call) cancelledInLostHistory(c *claim, finding *v1.Finding) bool {
 	return x.env.Held && stands && finding.Manual && finding.Outcome == v1.Outcome_OUTCOME_CANCELLED
 }
 
+// keepRefunds leaves a charge with refunds wanted, in the fact of such a finding. A step may have cancelled it in order to pay anew,
+// so the operator's word is no choice to do without it.
+func (x *call) keepRefunds(f *fact, c *claim, finding *v1.Finding) {
+	if f.status.state == compensated && x.cancelledInLostHistory(c, finding) && x.hasNeeds(c) && x.refundedOf(c) > 0 {
+		f.status.want = wantedForNeeds
+	}
+}
+
 // codeSkippedFences stores nothing for a task that has had no claim since a hold.
 func (t *totals) codeSkippedFences(c *codec) { history.Optional(c, skippedFencesTag, &t.skippedFences) }

@@ -50,7 +50,10 @@ func (x *call) listAfterMove(c *claim, next *status) {
 	case cancelling: // Whoever cancels it has said whether it is wanted.
 	case compensated:
 		var loss ends
-		next.want, loss = x.lossOf(c, x.wantOnLeaving(c, next.flags.has(flagEnded)))
+		if from != committed || next.want == notWanted { // See keepRefunds.
+			next.want = x.wantOnLeaving(c, next.flags.has(flagEnded))
+		}
+		next.want, loss = x.lossOf(c, next.want)
 		next.ends |= loss
 	default:
 		next.want = notWanted

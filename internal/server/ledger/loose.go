@@ -119,6 +119,7 @@ func (x *call) settleLooseEnds(c *claim, finding *v1.Finding) bool {
 	case accepted:
 		f.status.blamed = 0
 	}
+	x.keepRefunds(&f, c, finding)
 	x.recordWord(&f, c)
 	return true
 }

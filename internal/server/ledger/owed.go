@@ -66,6 +66,9 @@ func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 	if handed := t.firstHandingTo(r, v); handed != 0 && (answered == 0 || handed < answered) {
 		answered = handed
 	}
+	if t.mayPayOldPrice(r, v) {
+		answered = 0
+	}
 	return slices.DeleteFunc(owed, func(c *claim) bool {
 		return answered != 0 && answered < t.owedSince(s, c) || hasClaim(v.dry.refusedOver, c)
 	})
@@ -110,19 +113,27 @@ func (t rulebook) firstAnswerTo(r *v1.ClaimRequest, v *claimVerdict) offset {
 			continue
 		}
 		left--
-		switch c := t.claimOf(e); {
-		case c.heldSlot() != v.slot:
-		case c.mayHaveGoneWithNeed() && !c.books() && c.purpose() != purposeHold && !v.pricedFromNeeds(r):
-			return 0 // Its amount was for the bookings as they were, and a new charge would pass as being for those that stand.
-		default:
+		if c := t.claimOf(e); c.heldSlot() == v.slot {
 			return t.endOfCall(c)
 		}
 	}
 	return 0
 }
 
-func (c *claim) mayHaveGoneWithNeed() bool {
-	return c.state == compensated && c.flags.has(flagCancelOnLoss) && !c.flags.has(flagEnded)
+// mayPayOldPrice reports whether a claim has a fixed amount, and the last charge that earlier attempts made in its slot may have
+// gone with a need. That amount was for the bookings as they were, and a new charge would pass as being for those that stand.
+func (t rulebook) mayPayOldPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
+	s, kind := v.step, kindHash(v.slot.kind)
+	for i := len(s.claims) - 1; i >= max(len(s.claims)-callsSearched, 0) && !v.pricedFromNeeds(r); i-- {
+		e := &s.claims[i]
+		if e.kind != kind || e.at > s.began || e.state == void {
+			continue
+		}
+		if c := t.claimOf(e); c.heldSlot() == v.slot {
+			return c.state == compensated && c.flags&(flagCancelOnLoss|flagEnded) == flagCancelOnLoss && !t.isBooking(c) && !t.onlyHeld(c)
+		}
+	}
+	return false
 }
 
 // firstHandingTo is firstAnswerTo for a call that was handed another step's effect. The history does not

@@ -381,10 +381,13 @@ func (x *call) handOver(r *v1.ClaimRequest, v *claimVerdict) {
 	if r.Seq > s.seq(effect) { // A late copy of an earlier cancel must not take it away again.
 		x.record(&fact{kind: factSequenced, attempt: s.began, claim: effect.at, number: r.Seq}, s, nil)
 	}
+	if x.meetsReplacementEarly(r, v) {
+		defer x.leaveRepeatable(s, effect)
+	}
 	part := v.repeated
 	x.countOnPart(s, part)
 	couldPassForNew := x.graph.amendedBy(effect.at) != 0 || r.Follows != nil || x.spelledOtherwise(effect, r) || followsUp(r) ||
-		len(r.Needs) > 0 && x.differs(effect, r)
+		len(r.Needs) > 0 && x.differs(effect, r) || x.repeatsWhatItMetEarly(r, v)
 	if part != nil && couldPassForNew && x.isRepeatable(s, effect, part) && x.repeatedBefore(s, &v.slot, r) == nil {
 		x.note(s.began, part.at, &wire.Note{RepeatedBy: hashClaimID(r)})
 	}

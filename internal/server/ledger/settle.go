@@ -92,6 +92,7 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		}
 		f.note = "its workers have no cancel function"
 	}
+	x.keepRefunds(&f, c, finding)
 	x.recordWord(&f, c)
 	if afterAll && want != notWanted {
 		x.setWant(c, want)

@@ -83,6 +83,9 @@ func (t rulebook) wasClaimedFor(c *claim, r *v1.ClaimRequest, granted *fact) boo
 			return true
 		}
 		amount = c.amount
+		if r.Terms.GetPurpose() == purposeCharge && !r.Terms.Net && len(r.Needs) > 0 && r.Amount == plus(amount, t.refundedOf(c)) {
+			return true // An import has only the amount that was granted.
+		}
 	}
 	return r.Amount == amount || !amends(r) && t.isPricedAgain(c, amount, r)
 }
