@@ -219,8 +219,8 @@ func TestARoundedIDIsNotRecorded(t *testing.T) {
 
 // planted books so many rooms, in tasks of perTask. It returns their statement, of which one line in a thousand
 // is wrong, one missing and one extra, and what reconcile must say of it.
-func (s *site) planted(rooms, perTask int) (statement, counts string) {
-	lines := make([]string, rooms)
+func (s *site) planted(rooms, perTask int) (statement string, says []string) {
+	lines, tokens := make([]string, rooms), make([]string, rooms)
 	var group errgroup.Group
 	group.SetLimit(512)
 	for i := range rooms {
@@ -230,7 +230,7 @@ func (s *site) planted(rooms, perTask int) (statement, counts string) {
 			line := func(token string, amount int) string {
 				return fmt.Sprintf("%s,%[1]s,%d,%s,lodging,guest-%d\n", token, amount, task, i)
 			}
-			switch lines[i] = line(b.token, 0); i % 1000 {
+			switch lines[i], tokens[i] = line(b.token, 0), b.token; i % 1000 {
 			case 1:
 				lines[i] = line(b.token, 1)
 			case 2:
@@ -242,8 +242,11 @@ func (s *site) planted(rooms, perTask int) (statement, counts string) {
 		})
 	}
 	must(s.t, group.Wait())
-	return "token,id,amount,task,kind,subject\n" + strings.Join(lines, ""),
-		fmt.Sprintf("%d match, %d differ, %[2]d are only on the statement, %[2]d are only in the ledger, 0 are ambiguous, 0 are bad", rooms-rooms/500, rooms/1000)
+	for i := 0; i < rooms; i += 1000 {
+		says = append(says, fmt.Sprintf("differs, line %d, %s", i+3, tokens[i+1]), "ledger_only, "+tokens[i+2], fmt.Sprintf("provider_only, line %d:", i+5))
+	}
+	return "token,id,amount,task,kind,subject\n" + strings.Join(lines, ""), append(says,
+		fmt.Sprintf("%d match, %d differ, %[2]d are only on the statement, %[2]d are only in the ledger, 0 are ambiguous, 0 are bad", rooms-rooms/500, rooms/1000))
 }
 
 var (
@@ -256,9 +259,9 @@ func TestEveryPlantedLineIsFound(t *testing.T) {
 	t.Parallel()
 	for _, perTask := range slices.Compact([]int{cmp.Or(*roomsPerTask, 2), cmp.Or(*roomsPerTask, *statementLines/2)}) {
 		s := newSite(t, localcluster.Options{Nodes: 3, Partitions: 6})
-		statement, counts := s.planted(*statementLines, perTask)
+		statement, says := s.planted(*statementLines, perTask)
 		r, began := s.reconcile(statement), time.Now()
-		r.want(1, counts)
+		r.want(1, says...)
 		t.Logf("%d lines, in tasks of %d, took %v and %v of CPU", *statementLines, perTask, time.Since(began), r.cmd.ProcessState.UserTime())
 	}
 }
