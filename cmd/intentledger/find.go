@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/apiclient"
@@ -117,7 +120,13 @@ func survey[Page interface {
 }](ctx context.Context, ask func(cursor string) (Page, error), take func(Page)) error {
 	for cursor, wholeAt := "", time.Now(); ; {
 		var page Page
-		if err := apiclient.Retry(ctx, func() (err error) { page, err = ask(cursor); return err }); err != nil {
+		err := apiclient.Retry(ctx, func() (err error) {
+			if page, err = ask(cursor); saysMoved(err) {
+				return errors.New(err.Error()) // With its code, it would be tried again for an hour.
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		take(page)
@@ -130,6 +139,11 @@ func survey[Page interface {
 			return incomplete(page.GetUnreached())
 		}
 	}
+}
+
+func saysMoved(err error) bool {
+	refusal, is := errors.AsType[*connect.Error](err)
+	return is && refusal.Code() == connect.CodeUnavailable && strings.HasPrefix(refusal.Message(), "MOVED:")
 }
 
 func newestFirst(a, b *v1.Claim) int {

@@ -28,6 +28,7 @@ It begins with a replay of all that is on record. An operator must have run inte
 
 With --cursor-file it goes on where it stopped. It may then repeat events, and never misses one.
 With --webhook it posts them, signed as Standard Webhooks asks, until each is accepted.
+It exits with 1 if the ledger has moved to a standby that --addr does not name.
 
 Examples:
   intentledger watch --from-now
@@ -42,11 +43,12 @@ var eventForm = protojson.MarshalOptions{UseProtoNames: true}
 type watcher struct {
 	cursor, cursorFile string
 	once               bool
+	servedAt           time.Time
 	passOn             func([]*v1.FeedEvent) error
 }
 
 func runWatch(ctx context.Context, args []string) error {
-	f, w := newFlags("watch", watchHelp), &watcher{}
+	f, w := newFlags("watch", watchHelp), &watcher{servedAt: time.Now()}
 	node := addNamespacedFlags(f, 10*time.Second)
 	f.Lookup("timeout").Usage = "try another node after this `TIME` without an answer"
 	f.StringVar(&w.cursorFile, "cursor-file", "", "`FILE` that keeps its place")
@@ -98,13 +100,15 @@ func (w *watcher) follow(ctx context.Context, client *apiclient.Client, timeout 
 		page, err := client.Review.ReadFeed(asking, &v1.ReadFeedRequest{Cursor: w.cursor, WaitMs: 1000})
 		cancel()
 		mayPass := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeResourceExhausted, connect.CodeUnknown}, connect.CodeOf(err))
-		if err != nil && mayPass && !w.once {
+		hasGone := saysMoved(err) && time.Since(w.servedAt) > timeout // Until then, --addr may name the next cluster too.
+		if err != nil && mayPass && !hasGone && !w.once {
 			fmt.Fprintf(os.Stderr, "Trying again after: %s\n", plain(err.Error()))
 			time.Sleep(time.Second / 2)
 			return true, nil
 		}
 		if err == nil {
 			err = w.take(page)
+			w.servedAt = time.Now()
 		}
 		if err != nil || w.once && page.CaughtUp {
 			return false, err

@@ -29,6 +29,19 @@ func (s *site) spendAndErase(task string, amount int64) {
 	})
 }
 
+func TestWatchAndFindEndOnceTheLedgerHasMoved(t *testing.T) {
+	t.Parallel()
+	first := newSite(t, oneNode)
+	first.start("feed", "--keep", "1h").want(0)
+	watch := first.start("watch", "--timeout", "2s")
+	standbyOf(first, oneNode, "--replicas", "1").standby("switch", first, "--max-pause", "1m").want(0)
+	for _, command := range []*run{watch, first.start("find", "ann"), first.start("spending", "--from", "1h")} {
+		impatience := time.AfterFunc(30*time.Second, func() { _ = command.cmd.Process.Kill() })
+		command.want(1, "MOVED")
+		impatience.Stop()
+	}
+}
+
 func TestSumsAndReadersKeepErasedTasksThroughThreeSwitches(t *testing.T) {
 	t.Parallel()
 	at := newSite(t, localcluster.Options{Nodes: 1, Partitions: 3})
