@@ -24,6 +24,7 @@ import (
 type season struct {
 	longestCall time.Duration
 	trips       atomic.Int64 // That have begun.
+	stalls      atomic.Int64 // So many more calls hang before they are sent.
 	stop        func()
 
 	mu      sync.Mutex
@@ -68,6 +69,9 @@ func (h *season) step(ctx context.Context, ledger *client.Client, task, step str
 	e.Intent, e.Provider, e.Request = &client.Intent{Kind: "lodging"}, "hotel", []byte(task+step)
 	e.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 		token, err := g.ReadToken()
+		if h.stalls.Add(-1) >= 0 {
+			<-ctx.Done()
+		}
 		time.Sleep(rand.N(h.longestCall / 2))
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
@@ -129,6 +133,7 @@ func TestTwoCommandsPutTheBooksRightAfterALossUnderLoad(t *testing.T) {
 	old, dir, began := newSite(t, localcluster.Options{Nodes: 3}), t.TempDir(), time.Now()
 	follow := old.start("backup", "--to", dir, "--follow")
 	hotel := old.startSeason(*seasonAgents, 2*time.Second)
+	hotel.stalls.Store(int64(*seasonAgents / 10))
 	hotel.await(t, *seasonCalls)
 	busy := time.Now()
 	until(t, "the backup has caught up", func() bool { return timeOf(t, dir).After(busy) })
