@@ -209,6 +209,19 @@ func TestOneRunRebuildsWholeSalesAndBarsWhatWasNeverSent(t *testing.T) {
 	s.wantPaid("held", 300)
 }
 
+func TestAChargeIsImportedThoughItsRoomWasInDoubt(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	statement := "token,id,amount,task,step,kind,needs\n" + old.claimRoom("trip") + ",H-1,300,,,,\n,P-1,300,trip,pay,payment,lodging\n"
+	old.backUp(dir)
+
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(statement, "--apply", "--receipts", "string").want(0, "Put right: 2.")
+	s.releaseHold()
+	s.sell("trip", "book", client.Effect{Amount: 300}, "")
+	s.wantPaid("trip", 600)
+}
+
 func TestARoundedIDIsNotRecorded(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, localcluster.Options{Nodes: 1})

@@ -56,17 +56,17 @@ func (s *site) startSeason(agents int, longestCall time.Duration) *season {
 	return h
 }
 
-// travel books a room. Every third trip then gets a refund.
+// travel pays for a room. Every third trip then gets a refund.
 func (h *season) travel(ctx context.Context, ledger *client.Client, trip int64) error {
 	task := fmt.Sprint("trip-", trip)
-	if err := h.step(ctx, ledger, task, "book", client.Effect{Purpose: client.Book, Amount: 100 + trip%900}); err != nil || trip%3 != 0 {
+	if err := h.step(ctx, ledger, task, "charge", client.Effect{Purpose: client.Charge, Amount: 100 + trip%900}); err != nil || trip%3 != 0 {
 		return err
 	}
 	return h.step(ctx, ledger, task, "refund", client.Effect{Purpose: client.Refund, Amount: 1 + trip%90, Key: "noise"})
 }
 
 func (h *season) step(ctx context.Context, ledger *client.Client, task, step string, e client.Effect) error {
-	e.Intent, e.Provider, e.Request = &client.Intent{Kind: "lodging"}, "hotel", []byte(task+step)
+	e.Intent, e.Provider, e.Request = &client.Intent{Kind: "payment"}, "hotel", []byte(task+step)
 	e.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 		token, err := g.ReadToken()
 		if h.stalls.Add(-1) >= 0 {
@@ -100,15 +100,15 @@ func (h *season) take(token, task, step, key string, amount int64) (id string) {
 	}
 	id, of := fmt.Sprint("H-", len(h.ids)), ""
 	if step == "refund" {
-		amount, of = -amount, h.byStep[task+"book"][0]
+		amount, of = -amount, h.byStep[task+"charge"][0]
 	}
 	h.ids[token], h.byStep[task+step], h.takings = id, append(h.byStep[task+step], id), h.takings+amount
-	h.lines = append(h.lines, fmt.Sprintf("%s,%s,%d,%s,%s,%s,%s,%s,lodging\n", token, id, amount, step, of, key, task, step))
+	h.lines = append(h.lines, fmt.Sprintf("%s,%s,%d,%s,%s,%s,%s,%s,payment,%s\n", token, id, amount, step, of, key, task, step, task+step))
 	return id
 }
 
 func (h *season) statement() string {
-	return "token,id,amount,purpose,of,key,task,step,kind\n" + strings.Join(h.lines, "")
+	return "token,id,amount,purpose,of,key,task,step,kind,request\n" + strings.Join(h.lines, "")
 }
 
 func (h *season) calls() int {
@@ -155,8 +155,8 @@ func TestTwoCommandsPutTheBooksRightAfterALossUnderLoad(t *testing.T) {
 	wantEqualBooks := func() {
 		t.Helper()
 		s.reconcile(hotel.statement()).want(0, fmt.Sprint(hotel.calls(), " match"))
-		if paid, waiting := s.paidSince(began), read(t, s.api.Review.ListWaiting, &v1.ListWaitingRequest{}).Claims; paid != hotel.takings || len(waiting) > 0 {
-			t.Fatalf("the hotel has taken %d, and the ledger has paid %d. These wait: %.2000v", hotel.takings, paid, waiting)
+		if paid := s.paidSince(began); paid != hotel.takings {
+			t.Fatalf("the hotel has taken %d, and the ledger has paid %d", hotel.takings, paid)
 		}
 	}
 	wantEqualBooks()
@@ -167,4 +167,7 @@ func TestTwoCommandsPutTheBooksRightAfterALossUnderLoad(t *testing.T) {
 	}
 	must(t, retries.Wait())
 	wantEqualBooks()
+	if waiting := read(t, s.api.Review.ListWaiting, &v1.ListWaitingRequest{}).Claims; len(waiting) > 0 {
+		t.Errorf("after the retries, these wait: %.2000v", waiting)
+	}
 }

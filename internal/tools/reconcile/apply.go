@@ -24,6 +24,7 @@ type Fix string
 const (
 	NoFix   Fix = ""
 	Confirm Fix = "confirm" // The call was made, and is final.
+	Keep    Fix = "keep"    // The ledger knows that, but has yet to count it.
 	End     Fix = "end"     // It has failed.
 	Bar     Fix = "bar"     // The call was never made.
 	Import  Fix = "import"
@@ -32,7 +33,7 @@ const (
 )
 
 // fixOrder is that within a task. A cancellation is of the last part, and frees a slot for an import.
-var fixOrder = []Fix{Bar, Confirm, End, Record, Cancel, Import}
+var fixOrder = []Fix{Bar, Confirm, Keep, End, Record, Cancel, Import}
 
 // tasksAtOnce are fixed side by side.
 const tasksAtOnce = 32
@@ -59,7 +60,7 @@ func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptFo
 		if f.Fix == NoFix {
 			continue
 		}
-		if form == 0 && f.Fix != End && f.Fix != Cancel && f.Fix != Bar && f.Line.ID != "" && c.statement.cell(f.Line, "receipt") == "" {
+		if form == 0 && (f.Fix == Confirm || f.Fix == Import || f.Fix == Record) && f.Line.ID != "" && c.statement.cell(f.Line, "receipt") == "" {
 			return fmt.Errorf("the provider's other receipts do not show how to store the id of line %d; give --receipts, or a column \"receipt\". Nothing was changed", f.Line.Number)
 		}
 		byTask[c.taskOf(f)] = append(byTask[c.taskOf(f)], f)
@@ -127,7 +128,9 @@ func (x fixer) fix(ctx context.Context, f *Finding) (err error) {
 	var part *v1.Claim
 	switch f.Fix {
 	case Import:
-		x.imported[f.Line], err = x.importLine(ctx, f.Line)
+		x.imported[f.Line], err = x.importKeepingNeeds(ctx, f)
+	case Keep:
+		part, err = x.keep(ctx, f, f.Call.Token)
 	case Bar:
 		part, err = x.bar(ctx, f)
 	case Record:
@@ -171,7 +174,7 @@ func (x fixer) receipt(l *Line) []byte {
 
 // settle states an outcome as an operator would. The ledger ignores one that the claim's state does not allow.
 func (x fixer) settle(ctx context.Context, f *Finding, finding *v1.Finding) (*v1.Claim, error) {
-	finding.Task, finding.Manual, finding.Note = f.Call.Task, true, x.note(f.Line)
+	finding.Task, finding.Manual, finding.Note = x.taskOf(f), true, x.note(f.Line)
 	settled, err := ask(ctx, x.options, x.options.Client.Ledger.Settle, &v1.SettleRequest{Findings: []*v1.Finding{finding}})
 	if err != nil {
 		return nil, err
@@ -194,6 +197,9 @@ func (x fixer) confirmOrEnd(ctx context.Context, f *Finding) (*v1.Claim, error) 
 	now, err := x.settle(ctx, f, finding)
 	if err == nil && (f.Fix == Confirm && (now.State == claimed || now.State == inDoubt || now.State == void || now.Pending) || f.Fix == End && !now.Ended) {
 		err = unfit{fmt.Errorf("the claim is still %s; its attempt may be live", stateOf(now))}
+	}
+	if err == nil && now.State == found && one.isStatedFollowUp() {
+		return x.keep(ctx, f, one.Token)
 	}
 	return now, err
 }

@@ -22,7 +22,7 @@ func (c *Comparison) unsentCalls() (unsent []Finding) {
 			continue
 		}
 		f := one.finding(LedgerOnly, Bar, "it is in doubt, and the statement has no line for it")
-		if line := max(unplaced[""], unplaced[one.sale()], unsure.thatMayBe(one)); line != 0 {
+		if line := max(unplaced[reach{}], unplaced[reach{task: one.Task}], unplaced[reach{sale: one.sale()}], unsure.thatMayBe(one)); line != 0 {
 			f = one.finding(LedgerOnly, NoFix, "it is in doubt, and line %d may be its own", line)
 		} else if one.movesNoMoney() && !shown[one.Purpose] {
 			f = one.finding(LedgerOnly, NoFix, "it is in doubt, and the statement shows no such call that moves no money")
@@ -32,23 +32,38 @@ func (c *Comparison) unsentCalls() (unsent []Finding) {
 	return unsent
 }
 
-// unplacedLines gives, by sale or under "" for any, a line that matches no call, and so may be one in doubt.
-func (c *Comparison) unplacedLines() map[string]int {
-	unplaced := map[string]int{}
+// A reach is the calls of one sale or of one task, or with neither, all.
+type reach struct{ sale, task string }
+
+// unplacedLines gives the numbers of lines that match no call, and so may be those of calls in doubt.
+func (c *Comparison) unplacedLines() map[reach]int {
+	unplaced := map[reach]int{}
 	for _, f := range c.Findings {
 		switch {
 		case f.Call != nil && f.Fix != Confirm:
-			unplaced[(&call{ProviderCall: f.Call}).sale()] = f.Line.Number
+			unplaced[reach{sale: (&call{ProviderCall: f.Call}).sale()}] = f.Line.Number
+		case f.Verdict == ProviderOnly && f.Fix == NoFix:
+			unplaced[reach{task: c.taskNamedBy(f.Line)}] = f.Line.Number
 		case f.Call == nil && (f.Line.Token == "" || f.Fix == NoFix):
-			unplaced[""] = f.Line.Number
+			unplaced[reach{}] = f.Line.Number
 		}
 	}
 	for _, l := range c.statement.Skipped {
 		if sale := c.saleOf(&l); sale != nil {
-			unplaced[sale.sale()] = l.Number
+			unplaced[reach{sale: sale.sale()}] = l.Number
 		}
 	}
 	return unplaced
+}
+
+// taskNamedBy is empty unless a line, or that of its sale, has both a token and a task.
+func (c *Comparison) taskNamedBy(l *Line) string {
+	for _, l := range append([]*Line{l}, c.by(c.statement.cell(l, "of")).lines...) {
+		if task := c.statement.cell(l, "task"); task != "" && l.Token != "" {
+			return task
+		}
+	}
+	return ""
 }
 
 // An unsureLine fits a call only by an id, which calls may share. And that call has another line, or need have none.

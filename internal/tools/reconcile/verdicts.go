@@ -98,6 +98,8 @@ func judgeMade(l *Line, one *call) Finding {
 		return one.finding(Differs, NoFix, "the ledger does not know its amount")
 	case !one.hasAmount(l) && one.Purpose != purposeRelease:
 		return one.withOtherAmount(l)
+	case one.isUncounted():
+		return one.finding(Differs, Keep, "the ledger has found it, but counts it only once it is adopted")
 	}
 	return match
 }
