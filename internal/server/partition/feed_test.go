@@ -29,6 +29,7 @@ func TestTheEntryThatOpensAStandbyTurnsItsFeedOn(t *testing.T) {
 	p := g.leader().partition
 	p.hold = &wire.Hold{State: v1.HoldState_HOLD_STATE_STANDBY, Copies: []*v1.SourceCopy{{LastHash: math.MaxUint64, WholeBeforeMs: 1, SealedFor: 1}}}
 	p.committedHold, p.host = p.hold, arrivedHost{partitionHost{member: g.leader()}}
+	p.lead.feedWork.tendAt = time.Hour // A tick would turn it on too, but only after the first writes.
 	g.until("the leader has judged the opening", func() bool { return !follows(p.hold) })
 	if p.feeds.On(namespace) == nil {
 		t.Fatal("a write that came now would have no event")
