@@ -21,6 +21,8 @@ const currencyMark = `(?:[A-Z]{0,2}\p{Sc}|[A-Z]{3})`
 // writtenAmount matches a number, with a currency and the sign of a negative one before or after it.
 var writtenAmount = regexp.MustCompile(`^([-+(]?) ?` + currencyMark + `? ?([-+(]?)([\d.,' ]*\d) ?([-)]?) ?` + currencyMark + `?([-)]?)$`)
 
+var withExponent = regexp.MustCompile(`\d[Ee][-+]?\d+$`)
+
 var writtenCode, writtenSymbol = regexp.MustCompile(`[A-Z]{3}`), regexp.MustCompile(`\p{Sc}`)
 
 // isSymbolOf is false only for a symbol that a known currency cannot have, as € is for usd.
@@ -45,7 +47,9 @@ func (n Notation) parse(text, code string) (int64, error) {
 		decimals, given = n.Decimals[""]
 	}
 	parts := writtenAmount.FindStringSubmatch(plainSigns.Replace(text))
-	if parts == nil {
+	if parts == nil && withExponent.MatchString(text) {
+		return 0, fmt.Errorf("amount: %q is not a number in full, and may have been rounded; format the column as plain numbers", text)
+	} else if parts == nil {
 		return 0, fmt.Errorf("amount: %q is not a number", text)
 	}
 	sign, known := signs[parts[1]+parts[2]+parts[4]+parts[5]]
@@ -60,6 +64,8 @@ func (n Notation) parse(text, code string) (int64, error) {
 		return 0, fmt.Errorf("amount: the sign of %q is unclear", text)
 	case digitsOf(fraction) != fraction, grouped && !thousands.MatchString(whole), grouped && !hasMark && decimals >= 3:
 		return 0, fmt.Errorf("amount: %q is unclear; %s", text, otherMark)
+	case fraction == "0" && !given: // As pandas writes whole numbers.
+		return 0, fmt.Errorf("amount: %q is unclear; give --decimals 0 if it is in minor units, and else how many decimals the currency has", text)
 	case hasMark && !given:
 		return 0, fmt.Errorf("amount: %q is not in minor units; say how many decimals the currency has, as with --decimals 2", text)
 	case len(strings.TrimRight(fraction, "0")) > decimals, len(fraction) == 3 && decimals < 3: // 1.200 may be a thousand and two hundred.

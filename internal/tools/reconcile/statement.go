@@ -188,10 +188,11 @@ func (s *Statement) parse(row sheet.Row) (Line, error) {
 		return l, nil
 	}
 	code := strings.ToLower(writtenCode.FindString(text))
-	if l.currency, l.symbol = cmp.Or(l.currency, code), writtenSymbol.FindString(text); !l.mayBeIn(cmp.Or(code, l.currency)) {
-		return l, fmt.Errorf("amount: %q is not in %s", text, l.currency)
-	}
+	l.currency, l.symbol = cmp.Or(l.currency, code), writtenSymbol.FindString(text)
 	err := s.readAmount(&l, l.currency)
+	if err == nil && !l.mayBeIn(cmp.Or(code, l.currency)) {
+		err = fmt.Errorf("amount: %q is not in %s", text, l.currency)
+	}
 	return l, err
 }
 
