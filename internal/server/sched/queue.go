@@ -89,7 +89,9 @@ func (q *Queue) Push(r *call.Request) (queued bool) {
 		if q.shedsOnArrival(n, r, l) {
 			return false
 		}
-		s.noteArrival(q, n, l)
+		if r.Class != call.Exempt { // Accounts' mail has no namespace, and is no tenant to make way for.
+			s.noteArrival(q, n, l)
+		}
 	}
 	r.Move(call.Queued)
 	r.Place = call.Place{Since: s.now, ShedAt: s.shedAt(r), Flow: flowKey(r.Hash, l), Read: q.forReads}

@@ -25,3 +25,18 @@ func TestPassesGrowWithABacklogUnlessAnotherNamespaceWaits(t *testing.T) {
 		}
 	}
 }
+
+// Accounts' mail has no namespace. If it passed for a light tenant, each failover's backlog would shrink every window.
+func TestTheClustersOwnCallsAreNoLightNamespace(t *testing.T) {
+	s := New(Tuning{})
+	q := s.NewQueue(func(*call.Request) bool { return true })
+	for i := range leastWindow {
+		r := &call.Request{}
+		r.SetTask(ledger.Key{Namespace: "busy", Name: fmt.Sprint(i)})
+		q.Push(r)
+	}
+	q.Push(&call.Request{Class: call.Exempt})
+	if q.Proposed(leastWindow - 1); !q.HasRoom() || s.Slices() == 1 {
+		t.Errorf("the window has room: %v; a pass has %d slices", q.HasRoom(), s.Slices())
+	}
+}
