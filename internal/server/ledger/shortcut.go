@@ -11,7 +11,7 @@ import (
 // keepShortcut follows packFinished. end is the offset up to which the history has been folded.
 func (t *Task) keepShortcut(end offset) {
 	allPacked := t.steps.len() == 0 && t.claims.len() == 0 && t.slots.big == nil
-	plain := t.graph == nil && t.changeLog == nil && t.closure == nil && t.due == nil && t.positions == nil && t.archive == nil
+	plain := t.graph == nil && t.changeLog == nil && t.closure == nil && t.due == nil && t.archive == nil
 	if t.resting.hasRested && allPacked && plain {
 		c := t.env.encoder()
 		t.codeShortcut(&c, &end)
@@ -51,4 +51,5 @@ func (f *folded) codeShortcut(c *codec, end *offset) {
 		e.to = e.from + int64(codeLength(c, uint64(e.to-e.from)))
 		history.Number(c, &e.at)
 	}
+	f.codePositions(c)
 }
