@@ -67,9 +67,10 @@ type petitions struct {
 func (d *Desk) Ask(task ledger.Key, asks []ledger.Ask, held func(ledger.Place) int64, askedAtMs int64, waitUntil time.Duration) *Petition {
 	p := &Petition{teller: &d.teller, task: task, asks: make([]ask, len(asks)), since: d.host.Now(), waitUntil: waitUntil, pause: firstPause}
 	p.Asks, p.AskedAtMs, p.deadline = asks, askedAtMs, max(waitUntil, d.host.Now()+patience)
-	for i, asked := range asks {
-		a := &p.asks[i]
-		a.Amount, a.Currency, a.petition = asked.Amount, strings.Clone(asked.Currency), p
+	for i := range asks {
+		a, asked := &p.asks[i], &asks[i]
+		asked.Account, asked.Currency = strings.Clone(asked.Account), strings.Clone(asked.Currency) // The request's memory is reused.
+		a.Amount, a.Currency, a.petition = asked.Amount, asked.Currency, p
 		a.line = d.teller.line(lineName{task, asked.Place}, held(asked.Place))
 		a.line.asks = append(a.line.asks, a)
 	}

@@ -166,7 +166,7 @@ func (e *Entry) Decode(data []byte) error {
 		return errors.New("the entry holds no facts")
 	}
 	r := reader{rest: data[1:]}
-	*e = Entry{Level: uint32(r.uint()), Changes: e.Changes[:0]}
+	*e = Entry{Level: uint32(r.uint()), Changes: e.Changes[:0], Accounts: e.Accounts[:0]}
 	for len(r.rest) > 0 {
 		switch item := r.uint(); item {
 		case itemChange:

@@ -87,7 +87,7 @@ func (d *accountDesk) proposeOrBounce(q *call.Request) func(stillLeads bool) {
 // beforeApply gives the rules what a request's accounts have answered, if it has asked.
 func (d *accountDesk) beforeApply(q *call.Request) {
 	d.p.tasks.Env.Accounts.Answer = nil
-	if !q.Encoded() && d.asking[q] != nil {
+	if d.asking[q] != nil {
 		d.p.tasks.Env.Accounts.Answer = &d.asking[q].AccountAnswer
 	}
 }

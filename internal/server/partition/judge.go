@@ -202,7 +202,8 @@ func (p *Partition) judge(j *judgement, v *verdict) {
 		}
 		v.reply = &wire.Reply{Result: result, Unchanged: !v.outcome.Changed}
 	}
-	if v.request.Encoded() { // Its reply may point into its command, and it may be parked.
+	// Its reply may point into its command, and it may be parked. One that only asks its accounts is judged again as it is.
+	if v.request.Encoded() && v.outcome.Asks == nil {
 		v.request.Keep(command)
 		j.scratch = wire.NewScratch()
 	}
