@@ -15,7 +15,17 @@ func (h partitionHost) Routes() []*v1.Route { return h.s.dir.Routes }
 func (h partitionHost) AccountCounts() *tally.AccountCounts { return &h.s.counts.Accounts }
 
 func (h partitionHost) SendTo(partition uint32, command *wire.Command, done func(*wire.Reply)) {
-	h.s.askLater(partition, command, done)
+	c := h.s.newCall(command, done)
+	c.group = &h.s.groups[partition]
+	h.s.mail = append(h.s.mail, c)
+}
+
+// postMail follows the judging, so that a claim's asks share a packet with its entry, and wait for no further pass.
+func (s *Shard) postMail() {
+	for i := 0; i < len(s.mail); i++ { // The list may grow meanwhile.
+		s.dispatch(s.mail[i])
+	}
+	s.mail = slices.Delete(s.mail, 0, len(s.mail))
 }
 
 // listAccounts ends its page where the first of the partitions' own ended early.

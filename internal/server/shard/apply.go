@@ -31,15 +31,20 @@ func (s *Shard) runSlices() (more bool) {
 	if !s.roundIsFull() {
 		s.judgeSlice(slice) // So few gain more from sharing this pass's sync and packets.
 	}
-	s.disk.WriteLog()
-	s.sendEnvelopes()
+	s.sendOut()
 	unapplied := s.applySlice(true, appliedPerJudged*slice)
 	unjudged := s.judgeSlice(slice)
-	s.disk.WriteLog()
-	s.sendEnvelopes()
+	s.sendOut()
 	leadersBusy := unapplied || unjudged
 	followersBehind := s.follow(slice, leadersBusy)
 	return leadersBusy || followersBehind || s.working.any((*replica.Replica).Due) // Following can start a job.
+}
+
+// sendOut starts all that is ready for the disk, an account or a peer.
+func (s *Shard) sendOut() {
+	s.disk.WriteLog()
+	s.postMail()
+	s.sendEnvelopes()
 }
 
 func (s *Shard) judgeSlice(budget int) (more bool) {

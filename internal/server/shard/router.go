@@ -17,6 +17,7 @@ import (
 // Every command is safe to repeat, so whenever a leader may be lost, the call moves on.
 type router struct {
 	deferred []*Call  // to dispatch at the end of this pass
+	mail     []*Call  // see postMail
 	stranded []*group // groups whose waiting list may hold calls
 	outages  []*group // see standin.go
 

@@ -116,8 +116,7 @@ func (s *Shard) Flush() (more bool) {
 		}
 	}
 	behind := s.runSlices()
-	s.disk.WriteLog()
-	s.sendEnvelopes()
+	s.sendOut()
 	s.endPass()
 	return behind || len(s.awake)+len(s.deferred) > 0
 }
