@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/wire"
 )
@@ -241,5 +242,22 @@ func TestAnOldClusterServesNoTaskUntilItsLevelHasRisen(t *testing.T) {
 		}
 		run(thisRelease, s.machines[2])
 		s.recovers(30*time.Second, 1, s.machines...)
+	})
+}
+
+// Each pair of nodes that talk costs four TLS connections, which among 300 nodes is more than a small one can hold.
+func TestAFounderTalksOnlyToTheNodesThatItNeeds(t *testing.T) {
+	playFounding(t, set(24, 3, 8), func(s scene) {
+		s.sleep(3 * time.Second)
+		for _, l := range s.links {
+			l.carried = traffic{}
+		}
+		s.expect(s.initFor(10*time.Second, s.machines[0]), "no cluster was created")
+		s.allServeOneCluster()
+		for _, m := range s.machines[1 : len(s.machines)-1] { // The two others are in everyone's --join.
+			unaddressed := func(other *machine) bool { return s.link(m, other).carried.envelopes == 0 }
+			addressed := len(slices.DeleteFunc(slices.Clone(s.machines), unaddressed))
+			s.expect(addressed <= s.nodes/2 || slices.Contains(s.holders(directory.Group), m), "%v has talked to %d nodes", m, addressed)
+		}
 	})
 }

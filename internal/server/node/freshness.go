@@ -25,7 +25,7 @@ const (
 
 const (
 	readAgainAfter = 100 * time.Millisecond
-	// A node that has found no majority among its own groups by this time looks among all.
+	// A node that has found no majority among its own groups in this time looks among all.
 	askEveryoneAfter = 2 * time.Second
 )
 
@@ -34,6 +34,7 @@ type freshening struct {
 	freshness atomic.Int32
 	reading   bool
 	readAt    time.Duration
+	enteredAt time.Duration // The cluster. A founder may have run for long before that.
 }
 
 // Freshness is that of the node's copy of the directory. Any goroutine may call it.
@@ -74,15 +75,23 @@ func (n *control) readFromMajority() {
 // and with each neighbour and keeper of the directory that answers. The directory itself needs no majority.
 func (n *control) hasPeersNewest() bool {
 	majority, allNear := false, true
-	for group := range n.dir.Groups() {
-		holders := n.dir.Replicas(group)
-		near := group == directory.Group || slices.Contains(holders, n.id)
-		if !near && n.now < askEveryoneAfter {
-			continue
+	for _, group := range append([]uint32{directory.Group}, n.heldGroups()...) {
+		unheard, enough := n.catchUpWithGroup(group)
+		majority = majority || enough
+		allNear = allNear && !slices.ContainsFunc(unheard, func(id uint64) bool { return !n.Silent(id) })
+	}
+	if !majority && n.now-n.enteredAt >= askEveryoneAfter {
+		for group := range n.dir.Groups() {
+			_, enough := n.catchUpWithGroup(group)
+			majority = majority || enough
 		}
-		unheard := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return n.caughtUpWith(id, 0) })
-		majority = majority || len(holders)-len(unheard) > len(n.dir.Placements[group].Target)/2
-		allNear = allNear && (!near || !slices.ContainsFunc(unheard, func(id uint64) bool { return !n.Silent(id) }))
 	}
 	return majority && allNear
+}
+
+// catchUpWithGroup has the holders pinged that this node has yet to catch up with.
+func (n *control) catchUpWithGroup(group uint32) (unheard []uint64, heardMajority bool) {
+	holders := n.dir.Replicas(group)
+	unheard = slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return n.caughtUpWith(id, 0) })
+	return unheard, len(holders)-len(unheard) > len(n.dir.Placements[group].Target)/2
 }

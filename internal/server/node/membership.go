@@ -43,7 +43,7 @@ type membership struct {
 // enter makes the node a member of the cluster that the stored directory d describes. Each shard
 // must then Enter.
 func (n *control) enter(d *wire.Directory, id uint64) *directory.Map {
-	n.dir, n.id = directory.NewMap(d), id
+	n.dir, n.id, n.enteredAt = directory.NewMap(d), id, n.now
 	n.awaitsCopies = n.config.Restored
 	n.caughtUpAt = map[uint64]time.Duration{}
 	n.set.Join(id, n.dir.Groups())
