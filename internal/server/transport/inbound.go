@@ -91,9 +91,9 @@ func (t *Transport) accept() {
 // serve returns when a connection has ended. It returns no error for the ways in which healthy peers
 // and port probes go away.
 func (t *Transport) serve(conn *socket.Conn) error {
-	ended := make(chan struct{})
-	defer close(ended)
-	from, early, err := t.greet(conn, ended)
+	open, end := context.WithCancel(t.closed)
+	defer end()
+	from, early, err := t.greet(open, conn)
 	if !t.places.identify(conn, err == nil) {
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -125,17 +125,17 @@ func (t *Transport) serve(conn *socket.Conn) error {
 }
 
 // greet returns the sender's address, and what has been read beyond its first line.
-func (t *Transport) greet(conn *socket.Conn, ended <-chan struct{}) (from string, early []byte, err error) {
+func (t *Transport) greet(open context.Context, conn *socket.Conn) (from string, early []byte, err error) {
 	_ = conn.SetDeadline(time.Now().Add(t.limits.handshake))
 	var stream io.Reader = conn
 	if t.config.TLS != nil {
 		config := t.config.mutualTLS()
 		secure := tls.Server(conn, config)
 		defer conn.Start(secure)
-		if err := secure.HandshakeContext(t.closed); err != nil {
+		if err := shakeHands(open, secure); err != nil {
 			return "", nil, err
 		}
-		go t.keepChecking(recheckOf(config, secure), conn.RemoteAddr().String(), ended, func() { _ = conn.Close() })
+		context.AfterFunc(open, t.keepChecking(config, secure, conn.RemoteAddr().String(), func() { _ = conn.Close() }))
 		stream = secure
 	}
 	r := bufio.NewReaderSize(stream, len(greeting)+maxAddressSize+1)

@@ -28,7 +28,7 @@ func (p *peer) dial() (*link, error) {
 	ctx, cancel := context.WithCancel(t.closed)
 	l := &link{Conn: socket.New(tcp), ended: ctx.Done(), close: cancel}
 	context.AfterFunc(ctx, func() { _ = l.Close() })
-	stream, err := t.handshake(l, p.addr)
+	stream, err := t.handshake(ctx, l, p.addr)
 	if err != nil {
 		if t.closed.Err() == nil {
 			t.warn("cannot connect to a peer", p.addr, err)
@@ -76,8 +76,8 @@ func unroutable(err error) bool {
 	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
-// handshake returns the link as its reader sees it.
-func (t *Transport) handshake(l *link, addr string) (stream io.Reader, err error) {
+// handshake returns the link as its reader sees it. open ends with the link.
+func (t *Transport) handshake(open context.Context, l *link, addr string) (stream io.Reader, err error) {
 	stream = l.Conn
 	if t.config.TLS != nil {
 		config := t.config.mutualTLS()
@@ -87,14 +87,21 @@ func (t *Transport) handshake(l *link, addr string) (stream io.Reader, err error
 		secure := tls.Client(l.Conn, config)
 		ctx, cancel := context.WithTimeout(t.closed, t.limits.handshake)
 		defer cancel()
-		if err := secure.HandshakeContext(ctx); err != nil {
+		if err := shakeHands(ctx, secure); err != nil {
 			return nil, err
 		}
-		go t.keepChecking(recheckOf(config, secure), addr, l.ended, l.close)
+		context.AfterFunc(open, t.keepChecking(config, secure, addr, l.close))
 		l.Start(secure)
 		stream = secure
 	}
 	return stream, l.Send([]byte(greeting + t.config.Advertise + "\n"))
+}
+
+// shakeHands uses a goroutine that then ends. TLS needs a large stack, and the connection's own goroutine would keep it.
+func shakeHands(ctx context.Context, conn *tls.Conn) error {
+	done := make(chan error)
+	go func() { done <- conn.HandshakeContext(ctx) }()
+	return <-done
 }
 
 func (l *link) hasEnded() bool {

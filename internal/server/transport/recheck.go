@@ -8,29 +8,29 @@ import (
 // recheckEvery is how long a connection can outlast the revocation of its peer's certificate.
 const recheckEvery = time.Second
 
-// A recheck says whether a peer whose handshake has passed would still pass. It is nil if that cannot change.
-type recheck func() error
-
-func recheckOf(config *tls.Config, conn *tls.Conn) recheck {
-	if config.VerifyConnection == nil {
-		return nil
+// keepChecking cuts a connection once its peer would no longer pass the handshake. Call end when the connection is over.
+func (t *Transport) keepChecking(config *tls.Config, conn *tls.Conn, addr string, cut func()) (end func()) {
+	if verify, state := config.VerifyConnection, conn.ConnectionState(); verify != nil {
+		t.rechecks.Store(conn, func() {
+			if err := verify(state); err != nil {
+				t.warn("cut a peer's connection", addr, err)
+				cut()
+			}
+		})
 	}
-	state := conn.ConnectionState()
-	return func() error { return config.VerifyConnection(state) }
+	return func() { t.rechecks.Delete(conn) }
 }
 
-// keepChecking cuts a connection once its peer would not pass. It returns when the connection has ended.
-func (t *Transport) keepChecking(check recheck, addr string, ended <-chan struct{}, cut func()) {
-	for check != nil {
+// recheck has one goroutine for all connections, of which a node among 300 may have 1,200.
+func (t *Transport) recheck() {
+	for {
 		select {
-		case <-ended:
+		case <-t.closed.Done():
 			return
 		case <-time.After(recheckEvery):
 		}
-		if err := check(); err != nil {
-			t.warn("cut a peer's connection", addr, err)
-			cut()
-			return
+		for _, check := range t.rechecks.Range {
+			check.(func())()
 		}
 	}
 }

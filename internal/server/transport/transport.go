@@ -97,6 +97,7 @@ type Transport struct {
 	places   places
 	sockets  *socket.Set
 	warnings rate.Sometimes
+	rechecks sync.Map // A func() for each *tls.Conn.
 
 	closing chan struct{}   // Senders are to finish.
 	closed  context.Context // Connections are to be cut.
@@ -139,6 +140,7 @@ func listen(c Config, l limits) (*Transport, error) {
 	t.closed, t.cut = context.WithCancel(context.Background())
 	context.AfterFunc(t.closed, sockets.Close)
 	go t.accept()
+	go t.recheck()
 	return t, nil
 }
 
