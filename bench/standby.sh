@@ -102,8 +102,9 @@ move() {
   bin/intentledger standby switch --from "$first" --addr "$second" --spool "$work"
   figures+=("the switch began at $at s, and took $(($(now_ms) - began_ms)) ms")
   wait $load || tail -5 "$work/load.log"
-  figures+=("$(jq -r --argjson at "$at" '"passed: \(.passed); \(.effects_booked) effects; healthy attempts fenced: \(.healthy_attempts_fenced); audit: \(.audit | add)",
-    (.series[] | select(.at_s >= $at - 2 and .at_s <= $at + 5) | "  \(.at_s) s: \(.commits) commits, \(.live_attempts) live; waits that began: p99 \(.ledger_wait_begun.p99), max \(.ledger_wait_begun.max) ms")' "$work/report.json")")
+  figures+=("$(jq -r --argjson warm "$WARMUP_S" '"passed: \(.passed); \(.effects_booked) effects; healthy attempts fenced: \(.healthy_attempts_fenced); audit: \(.audit | add)",
+    "the seconds with the highest p99; the maxima include claims that wait for a rival to end its call:",
+    (.series | map(select(.at_s >= $warm)) | sort_by(.ledger_wait_begun.p99) | .[-4:][] | "  \(.at_s) s: \(.commits) commits, \(.live_attempts) live; waits that began: p99 \(.ledger_wait_begun.p99), max \(.ledger_wait_begun.max) ms")' "$work/report.json")")
 }
 
 far() {
