@@ -24,6 +24,8 @@ type Relay struct {
 	standby *Standby
 	links   []*link
 	stores  storeGate
+	// A scan has one page in flight, so a long link needs many. More catch-ups than first copies fit in the spool.
+	catchUps *semaphore.Weighted
 
 	catalog atomic.Pointer[catalogCopy] // The newest that the standby has.
 	// sealing is closed once this relay has begun a switch. Clients then wait, so it rests no more.
@@ -58,6 +60,7 @@ func (s *Standby) NewRelay(ctx context.Context, from Options) (*Relay, error) {
 		return nil, err
 	}
 	r, targets := &Relay{first: first, standby: s, sealing: make(chan struct{})}, partitionsOf(s.Routes)
+	r.catchUps = semaphore.NewWeighted(maxScans)
 	for _, p := range partitionsOf(found.Routes) {
 		r.links = append(r.links, newLink(r, p, targets))
 	}

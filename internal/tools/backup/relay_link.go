@@ -135,10 +135,14 @@ func (s *link) loadPage(ctx context.Context, changes []change) error {
 // catchUp copies what the log no longer holds. A scan brings the parts of a history in any order, and
 // a partition takes them only in order. So they are sorted on this machine's disk.
 func (s *link) catchUp(ctx context.Context) error {
-	if err := s.first.scans.Acquire(ctx, 1); err != nil {
+	turns := s.catchUps
+	if s.read.Index == 0 {
+		turns = s.first.scans
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.first.scans.Release(1)
+	defer turns.Release(1)
 	reached, files, err := s.first.scan(ctx, s.read)
 	if err != nil {
 		return err
