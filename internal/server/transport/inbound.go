@@ -74,7 +74,7 @@ func (t *Transport) accept() {
 		}
 		conn := socket.New(tcp)
 		if !t.places.take(conn, t.limits.inbound) {
-			t.warn("refused a peer's connection", conn.RemoteAddr().String(), fmt.Errorf("%d are open", t.limits.inbound))
+			t.warn("refused a peer's connection", tcp.RemoteAddr().String(), fmt.Errorf("%d are open", t.limits.inbound))
 			_ = conn.Close()
 			continue
 		}
