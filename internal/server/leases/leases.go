@@ -51,9 +51,8 @@ type Attempt struct {
 }
 
 type lease struct {
-	Attempt    // zero once it has ended
-	leadership uint64
-	length     time.Duration
+	Attempt // zero once it has ended
+	length  time.Duration
 	// At its last renewal: when it was to end, and for how long the node had been paused in all.
 	until, pausedBefore time.Duration
 	expired             bool // and its expiry is on its way through the log
@@ -61,23 +60,23 @@ type lease struct {
 
 // Table holds the leases of the live attempts.
 type Table struct {
-	clock      Clock
-	owner      Owner
-	leadership uint64
+	clock Clock
+	owner Owner
 
+	leases    pages
 	live      int
-	more      map[Attempt]*lease // those that are not the one in their task's entry
-	wheel     [wheelSlots][]*lease
+	more      map[Attempt]leaseID // those that are not the one in their task's entry
+	wheel     [wheelSlots][]leaseID
 	turnedTo  time.Duration // in ticks
-	unchecked []*lease      // the rest of that slot
+	unchecked []leaseID     // the rest of that slot
 	resumedAt time.Duration // when the node's last pause ended, or 0
 
 	restartedAt time.Duration // see RestartAll
 }
 
-// New returns an empty table. leadership must differ from that of every earlier table for the same tasks.
-func New(leadership uint64, clock Clock, owner Owner) *Table {
-	return &Table{clock: clock, owner: owner, leadership: leadership, more: map[Attempt]*lease{}, turnedTo: clock.Now() / tick}
+// New returns an empty table.
+func New(clock Clock, owner Owner) *Table {
+	return &Table{clock: clock, owner: owner, more: map[Attempt]leaseID{}, turnedTo: clock.Now() / tick}
 }
 
 // Live counts the leases that have started and not ended.
@@ -85,16 +84,16 @@ func (t *Table) Live() int { return t.live }
 
 // inEntry ignores a lease that an earlier leadership has left there.
 func (t *Table) inEntry(e *tasks.Entry) *lease {
-	held, _ := e.Lease.(*lease)
-	if held == nil || held.leadership != t.leadership {
+	held := t.leases.at(e.Lease)
+	if held == nil || held.Task != e {
 		return nil
 	}
 	return held
 }
 
-func (t *Table) find(a Attempt) *lease {
+func (t *Table) find(a Attempt) leaseID {
 	if held := t.inEntry(a.Task); held != nil && held.Attempt == a {
-		return held
+		return a.Task.Lease
 	}
 	return t.more[a]
 }
@@ -104,27 +103,33 @@ func (t *Table) Warm(e *tasks.Entry) byte { return ledger.Touch(t.inEntry(e)) }
 
 // Start gives an attempt its lease.
 func (t *Table) Start(a Attempt, length time.Duration) {
-	granted := &lease{Attempt: a, leadership: t.leadership, length: length}
-	t.extend(granted)
+	granted := lease{Attempt: a, length: length}
+	t.extend(&granted)
+	isFirst := t.inEntry(a.Task) == nil
+	id := t.leases.add(granted)
 	t.live++
-	if t.inEntry(a.Task) == nil {
-		a.Task.Lease = granted
+	if isFirst {
+		a.Task.Lease = id
 	} else {
-		t.more[a] = granted
+		t.more[a] = id
 	}
-	t.watch(granted, granted.until)
+	t.watch(id, granted.until)
 }
 
 // End takes the lease of an attempt that has one.
 func (t *Table) End(a Attempt) {
-	held := t.find(a)
+	id := t.find(a)
 	t.live--
-	if held == t.inEntry(a.Task) {
-		a.Task.Lease = nil
+	if id == a.Task.Lease {
+		a.Task.Lease = 0
 	} else {
 		delete(t.more, a)
 	}
+	held := t.leases.at(id)
 	held.Attempt = Attempt{}
+	if held.expired { // Any other is freed when its slot comes up.
+		t.leases.free(id)
+	}
 }
 
 // Renewal is the outcome of Renew.
@@ -142,7 +147,7 @@ func (t *Table) Renew(a Attempt) Renewal {
 	if a.Task == nil {
 		return Unknown
 	}
-	held := t.find(a)
+	held := t.leases.at(t.find(a))
 	switch {
 	case held == nil:
 		return Unknown
@@ -155,7 +160,7 @@ func (t *Table) Renew(a Attempt) Renewal {
 
 // Prolong adds to the present term of a lease, if the attempt has one. The next renewal takes that back.
 func (t *Table) Prolong(a Attempt, by time.Duration) {
-	if held := t.find(a); held != nil {
+	if held := t.leases.at(t.find(a)); held != nil {
 		held.until += by
 	}
 }
@@ -181,10 +186,10 @@ func (t *Table) endOf(held *lease) time.Duration {
 	return max(held.until, t.restartedAt+held.length, min(held.until+grace, t.resumedAt+held.length))
 }
 
-func (t *Table) watch(held *lease, until time.Duration) {
+func (t *Table) watch(id leaseID, until time.Duration) {
 	at := min((until+tick-1)/tick, t.turnedTo+wheelSlots-1)
 	slot := &t.wheel[max(at, t.turnedTo+1)%wheelSlots]
-	*slot = append(*slot, held)
+	*slot = append(*slot, id)
 }
 
 // Check looks at one lease whose slot has come up by now. It is done once there is none.
@@ -198,18 +203,20 @@ func (t *Table) Check(now time.Duration) (done bool) {
 		slot := &t.wheel[t.turnedTo%wheelSlots]
 		t.unchecked, *slot = *slot, nil
 	}
-	held := t.unchecked[0]
+	id := t.unchecked[0]
 	t.unchecked = t.unchecked[1:]
+	held := t.leases.at(id)
 	if held.Task == nil {
+		t.leases.free(id)
 		return false
 	}
 	end := t.endOf(held)
 	switch {
 	case end > now:
 		t.owner.StillRunning(held.Attempt)
-		t.watch(held, min(end, now+held.length)) // A renewal may bring a prolonged end forward.
+		t.watch(id, min(end, now+held.length)) // A renewal may bring a prolonged end forward.
 	case now-end < LongestOverrun && t.owner.MayOverrun(held.Attempt, now-end):
-		t.watch(held, now+CheckOverrunEvery)
+		t.watch(id, now+CheckOverrunEvery)
 	default:
 		held.expired = true
 		t.owner.Expired(held.Attempt)

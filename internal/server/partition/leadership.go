@@ -58,7 +58,7 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		workers:   map[chores.Provider]*workersSeen{},
 	}
 	p.tasks.Env.Level = p.level() // A hold fences tasks before any request has set it.
-	l.leases = leases.New(l.id, p.host, l)
+	l.leases = leases.New(p.host, l)
 	l.tracker = chores.NewTracker(p.replica.Group(), l.id, l)
 	return l
 }

@@ -54,7 +54,7 @@ type Owner interface {
 type Entry struct {
 	Task ledger.Task
 	// Lease is for a leader, to find the lease of one of the task's attempts.
-	Lease any
+	Lease uint32
 	// On a leader: how many of its changes are not committed, and where the history ends without them.
 	Uncommitted  int
 	CommittedEnd uint64
