@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -24,7 +23,7 @@ type exchange struct {
 	who      *identity
 	room     *budget.Budget
 	arriving *arrival
-	end      context.CancelCauseFunc
+	end      func(why error)
 	position int // Under supervisor.mu.
 
 	outbox outbox
@@ -69,6 +68,11 @@ func newPending() *pending {
 	if spare, ok := pendings.Get().(*pending); ok {
 		return spare
 	}
+	return freshPending()
+}
+
+// freshPending is for an operation whose call will not be reused. A spare one would lose its buffer to that.
+func freshPending() *pending {
 	p := &pending{}
 	p.call.Done, p.call.Reuser = p.done, p
 	return p
@@ -94,18 +98,17 @@ const neverPrompt = -1
 
 var errDrained = errors.New("the client has finished, and has all its results")
 
-// newExchange returns a stream, and a context that is done once it must end. The caller adds
-// it to the supervisor when it can send, and must close it.
-func (s *Server) newExchange(ctx context.Context, req *request, arriving *arrival) (*exchange, context.Context) {
-	x := &exchange{
+// newExchange returns a stream. end may be called often, on any goroutine, and must not block. The caller adds
+// the stream to the supervisor when it can send, and must close it.
+func (s *Server) newExchange(req *request, arriving *arrival, end func(why error)) *exchange {
+	return &exchange{
 		Server:      s,
 		who:         req.who,
 		room:        s.streamRoom.Within(req.share.room),
 		arriving:    arriving,
+		end:         end,
 		outstanding: make(map[uint64]*pending),
 	}
-	ctx, x.end = context.WithCancelCause(ctx)
-	return x, ctx
 }
 
 // close is for when the reader has ended. It returns once the sender has too.

@@ -19,6 +19,7 @@ import (
 type intake struct {
 	*exchange
 	scratch wire.Scratch
+	rest    v1.ExchangeRequest // The fields of the message besides its operations.
 	calls   []*node.Call
 	ops     int // In the message, and not yet added.
 	// spare has pendings for the next operations, which are on their way into the processor's cache.
@@ -30,7 +31,8 @@ var intakes = sync.Pool{New: func() any { return new(intake) }}
 // submit hands the host every operation of a message that is admitted, and refuses the
 // others one by one. It fails if there is no room even for the refusals.
 func (x *exchange) submit(message *v1.ExchangeRequest) error {
-	return x.takeIn(len(message.Ops), message, func(in *intake) (err error) {
+	return x.takeIn(len(message.Ops), message.Generation, func(in *intake) (err error) {
+		in.rest.Abandon, in.rest.AllowsQuiet = message.Abandon, message.AllowsQuiet
 		for i := 0; i < len(message.Ops) && err == nil; i++ {
 			err = in.add(message.Ops[i])
 		}
@@ -43,8 +45,8 @@ func (x *exchange) submit(message *v1.ExchangeRequest) error {
 func (x *exchange) submitEncoded(data []byte) error {
 	var found census
 	err := found.check(data, exchangeShape)
-	var message v1.ExchangeRequest
 	if err == nil && found.unknownFields {
+		var message v1.ExchangeRequest
 		if err = decodeBinary(data, &message); err == nil {
 			return x.submit(&message)
 		}
@@ -52,9 +54,8 @@ func (x *exchange) submitEncoded(data []byte) error {
 	if err != nil {
 		return malformed(err)
 	}
-	message.Generation = wire.GenerationOf(data)
-	return x.takeIn(found.outerMessages, &message, func(in *intake) error {
-		return wire.SplitExchange(data, &message, in.addEncoded)
+	return x.takeIn(found.outerMessages, wire.GenerationOf(data), func(in *intake) error {
+		return wire.SplitExchange(data, &in.rest, in.addEncoded)
 	})
 }
 
@@ -65,8 +66,8 @@ func malformed(err error) error {
 }
 
 // takeIn has addAll add a message's operations. It then reads the message's other fields.
-func (x *exchange) takeIn(ops int, message *v1.ExchangeRequest, addAll func(*intake) error) error {
-	if err := cmp.Or(x.keys.check(x.who), x.checkGeneration(message.Generation)); err != nil {
+func (x *exchange) takeIn(ops int, generation uint64, addAll func(*intake) error) error {
+	if err := cmp.Or(x.keys.check(x.who), x.checkGeneration(generation)); err != nil {
 		return err
 	}
 	if ops > maxBatchOps {
@@ -76,7 +77,7 @@ func (x *exchange) takeIn(ops int, message *v1.ExchangeRequest, addAll func(*int
 	in.exchange, in.ops = x, ops
 	x.submitting.Lock()
 	defer x.submitting.Unlock()
-	abandoned, err := in.accept(message, addAll)
+	abandoned, err := in.accept(addAll)
 	if len(in.calls) > 0 {
 		x.host.Submit(in.calls...)
 	}
@@ -84,25 +85,25 @@ func (x *exchange) takeIn(ops int, message *v1.ExchangeRequest, addAll func(*int
 		x.host.Abandon(c)
 	}
 	clear(in.calls)
-	in.exchange, in.calls = nil, in.calls[:0]
+	in.exchange, in.calls, in.rest = nil, in.calls[:0], v1.ExchangeRequest{}
 	intakes.Put(in)
 	return err
 }
 
-func (in *intake) accept(message *v1.ExchangeRequest, addAll func(*intake) error) (abandoned []*node.Call, err error) {
+func (in *intake) accept(addAll func(*intake) error) (abandoned []*node.Call, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.ops > 0 {
 		in.endQuiet()
 	}
 	err = addAll(in)
-	for _, id := range message.Abandon {
+	for _, id := range in.rest.Abandon {
 		if p := in.outstanding[id]; p != nil && !p.abandoned {
 			p.abandoned = true
 			abandoned = append(abandoned, &p.call)
 		}
 	}
-	in.allowsQuiet = in.allowsQuiet || message.AllowsQuiet
+	in.allowsQuiet = in.allowsQuiet || in.rest.AllowsQuiet
 	return abandoned, err
 }
 
@@ -153,14 +154,15 @@ func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
 	if refused != nil {
 		return refused
 	}
-	p := in.nextPending()
+	encodes := shard.MayEncode(op, size)
+	p := in.nextPending(encodes || op.GetRenew() != nil)
 	p.exchange, p.asked, p.cost = in.exchange, asked{id, neverPrompt}, c
 	if op.GetPollChores() == nil {
 		p.spell = in.spell
 		in.prompt++
 	}
 	switch {
-	case shard.MayEncode(op, size):
+	case encodes:
 		p.call.Encode(in.who.sign(in.scratch.Wrap(in.who.ledgerNamespace(), op)), size)
 	case in.scratch.Holds(op):
 		p.call.Command = in.who.command(wire.CopyOp(op))
@@ -175,7 +177,10 @@ func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
 // prefetchAtOnce pendings are taken from the pool together, so that their waits for memory overlap.
 const prefetchAtOnce = 16
 
-func (in *intake) nextPending() *pending {
+func (in *intake) nextPending(mayBeReused bool) *pending {
+	if !mayBeReused {
+		return freshPending()
+	}
 	if len(in.spare) == 0 {
 		for range min(1+in.ops, prefetchAtOnce) {
 			p := newPending()

@@ -40,7 +40,8 @@ func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.St
 	if err := errors.Join(req.control.SetReadDeadline(time.Time{}), stream.SendHeaders(), req.control.SetWriteDeadline(time.Time{})); err != nil {
 		return err
 	}
-	x, ctx := svc.s.newExchange(ctx, req, &req.body.arrival)
+	ctx, end := context.WithCancelCause(ctx)
+	x := svc.s.newExchange(req, &req.body.arrival, end)
 	x.send = func(frame []byte) error { return stream.Send(responseOf(frame[duplex.HeaderBytes:], req.json)) }
 	svc.s.supervisor.add(x)
 	unblocked := make(chan struct{})

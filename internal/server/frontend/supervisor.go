@@ -88,6 +88,11 @@ func (s *supervisor) dueBy(now time.Duration, due []*exchange) []*exchange {
 }
 
 func (s *supervisor) run(ctx context.Context) {
+	context.AfterFunc(ctx, func() {
+		for _, x := range s.shuffled() {
+			x.end(context.Cause(ctx))
+		}
+	})
 	for ; ctx.Err() == nil; time.Sleep(superviseEvery) {
 		s.mu.Lock()
 		served, since := 0, uptime()-time.Second

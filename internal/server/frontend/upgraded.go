@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -25,6 +27,12 @@ type upgraded struct {
 	arrival
 	partial []byte    // The start of a frame whose end has yet to come.
 	secure  *tls.Conn // Nil without TLS.
+
+	outer          net.Conn       // The TLS, or else the connection.
+	streams, place *budget.Budget // Each is owed one.
+	// A context would do the work of these two, with seven objects for the collector to mark.
+	starting sync.WaitGroup
+	ending   atomic.Bool
 }
 
 // takeUpgraded serves the streams that have come by an upgrade, in binary. It leaves all else to next.
@@ -48,12 +56,14 @@ func (s *Server) takeUpgraded(next http.Handler) http.Handler {
 
 // serveUpgraded returns at once. early is what net/http has read beyond the request.
 func (s *Server) serveUpgraded(req *request, conn net.Conn, early []byte) {
-	u := &upgraded{arrival: arrival{quota: req.share.arriving}}
+	u := &upgraded{arrival: arrival{quota: req.share.arriving}, outer: conn, streams: req.share.streams, place: req.place}
+	u.starting.Add(1)
+	defer u.starting.Done()
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn, u.secure = secure.NetConn(), secure
 		conn.(*connection).Start(secure)
 	}
-	x, ctx := s.newExchange(s.life, req, &u.arrival)
+	x := s.newExchange(req, &u.arrival, u.Ended)
 	sets := s.host.Sockets()
 	x.conn, x.set = conn.(*connection).Conn, sets[s.upgrades.Add(1)%uint64(len(sets))]
 	x.send, u.exchange = x.conn.Send, x
@@ -69,14 +79,24 @@ func (s *Server) serveUpgraded(req *request, conn net.Conn, early []byte) {
 	}
 	s.supervisor.add(x)
 	x.SendQueued()
+	if s.life.Err() != nil { // The supervisor may have ended the others already.
+		x.end(context.Cause(s.life))
+	}
+}
 
-	share, place := req.share, req.place
-	context.AfterFunc(ctx, func() {
-		u.finish(context.Cause(ctx))
-		_ = conn.Close()
-		share.streams.Return(budget.Plain, 1)
-		place.Return(budget.Plain, 1)
-	})
+// Ended implements socket.Receiver. There is no half-close: a client that hangs up wants no results.
+// The first reason counts.
+func (u *upgraded) Ended(why error) {
+	if u.ending.Swap(true) {
+		return
+	}
+	go func() {
+		u.starting.Wait()
+		u.finish(why)
+		_ = u.outer.Close()
+		u.streams.Return(budget.Plain, 1)
+		u.place.Return(budget.Plain, 1)
+	}()
 }
 
 // finish tells the client why its stream ends, if it reads.
@@ -108,9 +128,6 @@ func (*lastMessage) WriteHeader(int)     {}
 
 // Held implements socket.Receiver.
 func (u *upgraded) Held() int { return len(u.partial) }
-
-// Ended implements socket.Receiver. There is no half-close: a client that hangs up wants no results.
-func (u *upgraded) Ended(err error) { u.end(err) }
 
 // Receive implements socket.Receiver. It copies only the frames that come in several reads.
 func (u *upgraded) Receive(data []byte) error {

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"errors"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -67,7 +68,7 @@ func NewSet(pace Pace) (*Set, error) {
 var errSetClosed = errors.New("the node is stopping")
 
 // Watch has r receive all that arrives on c from now on, and first what TLS has read ahead. Nothing
-// else may be reading or sending on c. Deadlines no longer apply to it.
+// else may be reading or sending on c. Deadlines no longer apply to it, and it forgets its addresses.
 func (s *Set) Watch(c *Conn, r Receiver) error {
 	c.receiver = r
 	if err := s.adopt(c); err != nil {
@@ -94,8 +95,16 @@ func (s *Set) adopt(c *Conn) (err error) {
 	}
 	c.set, c.writable = s, make(chan struct{}, 1)
 	_ = c.Conn.Close()
+	c.Conn = closedConn
 	return nil
 }
+
+// closedConn stands in for every connection that has been adopted. Each would keep six objects for the collector to mark.
+var closedConn = func() net.Conn {
+	end, _ := net.Pipe()
+	_ = end.Close()
+	return end
+}()
 
 func (s *Set) remember(c *Conn) (open bool) {
 	s.mu.Lock()

@@ -82,7 +82,7 @@ func (t *Transport) accept() {
 			defer conn.Close()
 			defer context.AfterFunc(t.closed, func() { _ = conn.Close() })()
 			if err := t.serve(conn); err != nil && t.closed.Err() == nil {
-				t.warn("dropped a peer's connection", conn.RemoteAddr().String(), err)
+				t.warn("dropped a peer's connection", tcp.RemoteAddr().String(), err)
 			}
 		}()
 	}
