@@ -57,13 +57,19 @@ func (q *Request) Peek(scratch *wire.Scratch) *wire.Command {
 	if !q.Encoded() {
 		return q.Command
 	}
-	op, err := scratch.Decode(q.encoded)
+	return q.signed(scratch.Wrap(q.Task.Namespace, mustDecode(scratch.Decode(q.encoded))))
+}
+
+func (q *Request) signed(command *wire.Command) *wire.Command {
+	command.KeyId, command.Scope = q.keyID, q.scope
+	return command
+}
+
+func mustDecode(op *v1.Op, err error) *v1.Op {
 	if err != nil {
 		panic(fmt.Errorf("a request was changed after it had been encoded: %w", err))
 	}
-	command := scratch.Wrap(q.Task.Namespace, op)
-	command.KeyId, command.Scope = q.keyID, q.scope
-	return command
+	return op
 }
 
 // Keep makes what Peek returned the request's Command. Its scratch must not be used again.
@@ -72,7 +78,7 @@ func (q *Request) Keep(peeked *wire.Command) { q.Command = peeked }
 // Decode makes sure that the request has a Command, and returns it.
 func (q *Request) Decode() *wire.Command {
 	if q.Encoded() {
-		q.Keep(q.Peek(wire.NewScratch()))
+		q.Command = q.signed(wire.ForOp(q.Task.Namespace, mustDecode(wire.DecodeInPlace(q.encoded))))
 	}
 	return q.Command
 }

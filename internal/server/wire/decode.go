@@ -28,9 +28,12 @@ func SplitExchange(data []byte, rest *v1.ExchangeRequest, each func(op []byte) e
 
 // DecodeOp gives an operation its own copy of its bytes. With one copy of its message, a single
 // parked operation would hold all the others in memory, uncounted.
-func DecodeOp(data []byte) (*v1.Op, error) {
+func DecodeOp(data []byte) (*v1.Op, error) { return DecodeInPlace(bytes.Clone(data)) }
+
+// DecodeInPlace returns an operation that points into data.
+func DecodeInPlace(data []byte) (*v1.Op, error) {
 	op := &v1.Op{}
-	return op, op.UnmarshalVTUnsafe(bytes.Clone(data))
+	return op, op.UnmarshalVTUnsafe(data)
 }
 
 // CopyOp returns an operation that shares no memory with op. CloneVT would share its strings.

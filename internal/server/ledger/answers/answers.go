@@ -87,6 +87,9 @@ func Recycle(result *v1.Result) {
 		recycleClaims(result.GetResolve().Claim)
 		*result.GetResolve(), home = v1.ResolveResponse{}, Resolves
 	default:
+		for _, effect := range result.GetListEffects().GetEffects() {
+			recycleClaims(effect.GetClaim())
+		}
 		return
 	}
 	if poisons {
