@@ -95,14 +95,16 @@ func (t *Task) Rest() {
 	}
 	t.env.awake.keepSpare(t.folded)
 	t.folded = nil
+	t.history.JoinAsItGrows()
 }
 
-// maxSpare covers the tasks that come to rest together, as those of one entry do.
-const maxSpare = 1024
+// maxSpare covers the tasks that come to rest together, as those of one entry do. Beyond leastSpare, there is at
+// most one for every two that are awake, or the collector would go on reading those of a burst that is over.
+const leastSpare, maxSpare = 64, 1024
 
 func (a *awakeTasks) keepSpare(f *folded) {
 	*f = folded{}
-	if len(a.spare) < maxSpare {
+	if len(a.spare) < min(max(a.count/2, leastSpare), maxSpare) {
 		a.spare = append(a.spare, f)
 	}
 }
