@@ -42,11 +42,12 @@ func (h heap) nearlyFull(allocated uint64) bool {
 func collect(seen heap) {
 	collector.Lock()
 	defer collector.Unlock()
-	if readHeap().cycles != seen.cycles {
+	now := readHeap()
+	if now.cycles != seen.cycles {
 		return
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(collector.cores))
-	startMarking(seen)
+	startMarking(now)
 	for readHeap().cycles == seen.cycles && time.Since(seen.at) < longestMark {
 		time.Sleep(lookAtMarkEach)
 	}

@@ -149,8 +149,10 @@ func readHeap() heap {
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/gc/heap/goal:bytes"},
 	}
+	filled.Lock()
+	defer filled.Unlock()
 	metrics.Read(samples)
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
 	held := value(3) + value(4) + value(5) + value(6)
-	return heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3), held: held, objects: value(4), goal: value(7)}
+	return heap{at: time.Now(), cycles: value(0), allocated: value(1) - filled.bytes, live: value(2), stacks: value(3), held: held, objects: value(4), goal: value(7)}
 }

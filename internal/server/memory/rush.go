@@ -1,6 +1,9 @@
 package memory
 
 import (
+	"runtime"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -19,9 +22,30 @@ func ExpectRush() {
 	time.AfterFunc(lullBeginsAfter, func() {
 		defer rushExpected.Store(false)
 		if h := readHeap(); h.mayFillInRush() {
+			fillRoom(h)
 			collect(h)
 		}
 	})
+}
+
+// filled counts the bytes of fillRoom, which are no sign of how fast garbage comes.
+var filled struct {
+	sync.Mutex
+	bytes uint64
+}
+
+// fillRoom makes the heap look as full as it is at any other collection. The runtime gives back what was not in use
+// at its last one. That memory would have to be touched again in the rush, and would have lost its huge pages.
+func fillRoom(h heap) {
+	const fillerBytes = 64 << 10 // These fit the gaps between live objects.
+	filled.Lock()
+	defer filled.Unlock()
+	for size := h.objects; 100*size < (100-collectAt)*h.live+collectAt*h.goal; size += fillerBytes {
+		var filler strings.Builder
+		filler.Grow(fillerBytes) // Unlike make, this does not clear them.
+		runtime.KeepAlive(&filler)
+		filled.bytes += fillerBytes
+	}
 }
 
 // mayFillInRush is true once garbage has taken a third of its room.

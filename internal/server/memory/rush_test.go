@@ -1,0 +1,18 @@
+package memory
+
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+func TestAFilledRoomCountsAsInUseAndNotAsGarbage(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	runtime.GC()
+	before := readHeap()
+	before.goal = before.live + 50*mib
+	fillRoom(before)
+	if after := readHeap(); after.objects < before.live+45*mib || after.objects > before.goal || after.allocated-before.allocated > mib {
+		t.Errorf("the heap went from %+v to %+v", before, after)
+	}
+}
