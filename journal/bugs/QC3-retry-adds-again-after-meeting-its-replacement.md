@@ -10,6 +10,4 @@ Its retry's first call was handed the new charge. The addition was then granted 
 **Fix.** It does not count if the call cannot be the one that made the replacement: it differs, may only keep, or needs earlier work that the retry has yet to repeat.
 Treating the key alone as the repeat was rejected. A retry that repeats only the new hold and then captures would be told "done" of a capture that had gone.
 
-**What is left.** A retry's early call with `replace` or `swap` still changes its step's later choice back, as it asks to. If the later call only keeps, it is told that the effect differs.
-
 Tests: QC3 in `replay.txt`, among the ledger's scenarios, and the model.

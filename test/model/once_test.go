@@ -241,7 +241,7 @@ func (m *record) meet(p *plea, c *claim) answer {
 	m.saw(choice.String())
 	if choice == keepOrSwap {
 		choice = swapIfDiffers
-		if c.by.step == p.by.step && !otherNeeds {
+		if c.by.step == p.by.step && !otherNeeds && !m.wentBack(p, c.original()) {
 			choice = keepIfDiffers
 		}
 	}
@@ -260,6 +260,15 @@ func (m *record) meet(p *plea, c *claim) answer {
 	}
 	p.mends = otherNeeds
 	return m.judgeNew(p)
+}
+
+// wentBack reports whether the attempt made c in place of what an earlier attempt had made for the same call.
+func (m *record) wentBack(p *plea, c *claim) bool {
+	if c.by != p.by || c.base == nil {
+		return false
+	}
+	old := c.base.original()
+	return old.by.step == p.by.step && old.by != p.by && !old.leftBehind && old.intent().EqualVT(p.Intent) && m.sameCall(old, p)
 }
 
 // followVacated makes a claim the replacement of what its step has cancelled to make room in its slot.

@@ -73,6 +73,17 @@ func (x *call) leaveRepeatable(s *step, effect *claim) {
 	}
 }
 
+// undidSameCall reports whether a retry has put an effect in place of the one that an earlier attempt made for this very call.
+// To keep that effect would leave the step at an earlier choice than the one that it had come to.
+func (t rulebook) undidSameCall(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	s, first := v.step, t.firstPart(effect)
+	if first.at < s.began || t.baseOf(first) == nil {
+		return false
+	}
+	undone := t.firstPart(t.baseOf(first))
+	return undone.at < s.began && s.entry(undone.at) != nil && undone.heldSlot() == v.slot && t.sameCall(undone, r)
+}
+
 // replacedBy returns the effect whose place a step's claim has taken, or nil. One that the step had cancelled need not be named.
 func (t rulebook) replacedBy(c *claim, s *step) *claim {
 	if base := t.baseOf(c); base != nil {

@@ -313,7 +313,7 @@ func (t rulebook) ruleOnEffect(r *v1.ClaimRequest, v *claimVerdict) claimRuling 
 	case v1.IfDiffers_IF_DIFFERS_KEEP:
 		return t.ruleOnHanding(v)
 	case v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP:
-		if held.stepName == v.step.name && !t.outOfDate(held, r, v) {
+		if held.stepName == v.step.name && !t.outOfDate(held, r, v) && !t.undidSameCall(held, r, v) {
 			return t.ruleOnHanding(v)
 		}
 	case v1.IfDiffers_IF_DIFFERS_REPLACE:
