@@ -69,15 +69,19 @@ export interface Reply {
 
 export type Notice = Reply | { kind: "fenced"; lease: number } | { kind: "started" };
 
-/** Returns a function that posts all it is given in one turn of the event loop as one message. */
+/** With whole batches, each thread would idle until the other had dealt with every caller. See journal/client-speed.md. */
+const MOST_IN_BATCH = 16;
+
+/** Returns a function that posts what it is given in one turn of the event loop in few messages. */
 export function batching(port: MessagePort): (item: Request | Notice) => void {
   let batch: unknown[] = [];
   const flush = () => {
-    port.postMessage(batch);
+    if (batch.length > 0) port.postMessage(batch);
     batch = [];
   };
   return (item) => {
     if (batch.push(item) === 1) queueMicrotask(flush);
+    else if (batch.length === MOST_IN_BATCH) flush();
   };
 }
 
