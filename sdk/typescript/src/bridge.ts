@@ -2,7 +2,6 @@ import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "
 import { create, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import type { Codec } from "./codec.js";
 import { isCode, LedgerError, messageOf } from "./errors.js";
-import { ClaimSchema } from "./gen/intentledger/v1/ledger_pb.js";
 import { type ImportRequest, Review } from "./gen/intentledger/v1/review_pb.js";
 import { ErrorSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
 import type { Probe } from "./probe.js";
@@ -10,8 +9,6 @@ import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
 import { Table } from "./table.js";
 import { batching, type LeaseOrder, type Notice, type OpInit, type Question, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
-
-const BLANK_CLAIM = { intent: undefined, part: undefined, ...create(ClaimSchema) };
 
 export type Method = OpInit["case"];
 export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
@@ -73,8 +70,6 @@ export class Bridge {
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
     const request = { case: method, value } as OpInit;
     const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, request, lease: options.lease, elsewhere: options.elsewhere }, options);
-    const holder = (result?.response.case === "begin" ? result.response.value.claim : result?.response.value) as { claim?: object } | undefined;
-    if (holder?.claim) holder.claim = Object.assign({ ...BLANK_CLAIM }, holder.claim);
     if (result?.response.case !== "error") return result?.response.value as never;
     const named = value as { task?: string; attempt?: object };
     return errorOf(this.codec, result.response.value, named.attempt ?? named);

@@ -66,14 +66,7 @@ async function send({ request, lease, elsewhere }: Extract<Request, { kind: "sen
 function dropEchoes({ response }: Result): void {
   const echoes = response.case === "commit" || (response.case === "claim" && response.value.granted);
   const claim = echoes ? response.value.claim : response.case === "begin" && response.value.claim?.claim;
-  if (!claim) return;
-  claim.request = claim.receipt = NO_BYTES;
-  const set: Record<string, unknown> = {};
-  for (const name in claim) {
-    const value = Reflect.get(claim, name) as { length?: number } | undefined;
-    if (value && value.length !== 0) set[name] = value;
-  }
-  Reflect.set((response.case === "begin" ? response.value.claim : response.value) as object, "claim", set);
+  if (claim) claim.request = claim.receipt = NO_BYTES;
 }
 
 async function confirm({ lease, leastMs }: Extract<Request, { kind: "confirm" }>, signal: Signal): Promise<Outcome> {
