@@ -37,7 +37,7 @@ var filled struct {
 // fillRoom makes the heap look as full as it is at any other collection. The runtime gives back what was not in use
 // at its last one. That memory would have to be touched again in the rush, and would have lost its huge pages.
 func fillRoom(h heap) {
-	const fillerBytes = 64 << 10 // These fit the gaps between live objects.
+	const fillerBytes = 8 << 10 // One of the runtime's pages. Larger ones would leave the gaps between live objects empty.
 	filled.Lock()
 	defer filled.Unlock()
 	for size := h.objects; 100*size < (100-collectAt)*h.live+collectAt*h.goal; size += fillerBytes {
