@@ -22,3 +22,24 @@ are in `.ci/released-skips`, with their reasons.
 
 Its model gained the order of steps, the one successor, and the two loose ends that its agents can cause. It was written from the protocol and from a reading of the rules' code, so
 it shares no code with the ledger but is not an independent reading. Its agents had taken UNDONE for the end of a step too, and left FOUND claims that nobody would adopt.
+
+## The outside checks at 0.7.0
+
+These programs were written for earlier releases, by testers who were models. Those below hold only as copies. The others hold as written.
+
+| Program | What its copy changes |
+| --- | --- |
+| Three of the 129 Python cases | They state the purposes of a hold and its captures, a step's `input`, and an account. Their verdicts are the same. |
+| Generated trips | A model's step gives `requires=[]`, and a refund states its purpose and key. |
+| The roll from 0.6.0 | It restores with `--unsigned`, confirms the keys, and takes a partial page's totals from `totals_by_budget`. |
+| The release of a hold beside lost partitions | It names the silent nodes with `--stopped`. |
+| Python and TypeScript workers under node faults | Steps give `allow_undone`. The rig's stand-in for a person also settles claims that may only be searched for. |
+
+The workers' checker knew an older protocol, and had 242 complaints about a run of 2,026 tasks. Nine were claims that waited for that person. The rest came from four rules, which its copy now looks up in the workers' own record:
+
+- A payment with no needs is UNFOUNDED once a booking that was granted before it is cancelled.
+- A released step is listed if it was rightly refused as UNDONE, or had lost an effect that it was handed.
+- A close that keeps leaves a room LOST if a worker already had its cancellation.
+- A finished step counts on what any of its attempts was handed.
+
+Each rule has doctored records that must fail. A second model reviewed the changes, and found the third rule too wide, since it allowed any cancellation within a second of the close. Workers now record when they get the chore.
