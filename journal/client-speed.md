@@ -52,6 +52,20 @@ Two later tries went at the copying. Each ran side by side with the code before 
 | Answers cross as encoded bytes, and requests with only the fields that are set | 294 → 318 | 140 → 157 | Not kept: decoding costs more than V8's copy. Its code was lost. |
 | Only the second of those, with no release after a finish, and cheaper sizes, routes and clock | 259 → 234 | 132 → 121 | Kept. The parts were not timed apart, and runs in turn showed no gain. |
 
+### The two threads took turns
+
+With 64 callers, a process used no more CPU than one core has, though it has two threads. The callers moved as one convoy: each thread handed over all that it had in one message, and then idled.
+A message now has at most 16 items. These runs were in turn, on two cores that a node shared, in a busy machine.
+
+| Steps a second, 64 callers | Before | After | |
+| --- | --- | --- | --- |
+| At most 8 in a message | 3,369, 2,941 | 3,884, 3,909 | |
+| At most 24 | The same | 4,142, 3,665 | |
+| At most 16 | 3,440, 2,839, 2,921 | 3,712, 3,020, 4,624 | Kept |
+| And claims cross with only their set fields (224ae46e) | The row above's | 2,919, 3,484, 2,673 | Not kept. The caller's thread must fill the others in. |
+
+With 256 callers those two cores are full, and two pairs of runs gave 3,078 → 3,147 and 2,813 → 2,410.
+
 ## Python
 
 The profile is flat, with about 1,000 function calls a step.
@@ -71,6 +85,16 @@ The profile is flat, with about 1,000 function calls a step.
 | Change 5 | 462, 454 → 442, 422 | | In turn |
 
 About 810 function calls are left. I guessed that each wake-up of the other loop hands it the interpreter's lock too early. Putting wake-ups off to the end of the loop's pass gave 414 to 460 µs against 422 and 442, and was not kept.
+
+### One core is faster than two
+
+Only one Python thread runs at a time, and the kernel wakes the next on another core, whose caches are probably cold. On two cores that a node shared, threads made 1,744 and 1,713 steps a second.
+Pinned to one of those with `taskset`, they made 2,719 and 2,416. With asyncio it was 2,302 and 2,221, against 2,590 and 2,246. A library must not pin its host's threads, so this is only advice.
+
+A step that is in its call keeps about 185 objects alive, and the collector looks at them whenever 700 more have been made than freed. It finds almost nothing: 35 objects in 5,400 steps.
+I found about 25 that could be made lazily, which should gain far less than a tenth, and did not build that.
+
+Nor did I stop the node from echoing payloads. With 256 bytes, reading and decoding whole answers is 6% of Python's profile, and TypeScript drops echoes before it copies them. It would need a new field in the API.
 
 ## Large payloads
 
