@@ -44,7 +44,7 @@ type Feeds struct {
 
 // A Feed is one namespace's, in one partition. On a leader it runs ahead of the commit.
 type Feed struct {
-	head *wire.FeedHead // Never changed in place.
+	head *wire.FeedHead // Only seal changes it in place, and not while a save has it.
 	// The heads of the save that began last, and of the store. Either is nil at first.
 	saving, saved *wire.FeedHead
 	recent        [][]byte           // The last batches, which the store may lack.
@@ -137,7 +137,10 @@ func (fs *Feeds) Seal(items [][]byte, unixMs int64) [][]byte {
 }
 
 func (f *Feed) seal(unixMs int64) *wire.FeedHead {
-	head := f.head.CloneVT()
+	head := f.head
+	if head == f.saving {
+		head = head.CloneVT()
+	}
 	head.Last, head.HighMs = head.Last+1, max(head.HighMs, unixMs)
 	if head.Index == nil {
 		end := wire.FeedBatch{HighMs: head.HighMs}

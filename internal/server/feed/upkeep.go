@@ -91,6 +91,17 @@ func (f *Feed) Stored() *wire.FeedHead {
 	return head
 }
 
+// Progress gives three fields of Stored without a copy, for use in every tick. The state must not be kept or changed.
+func (f *Feed) Progress() (index *wire.IndexState, dropped, last uint64) {
+	return f.head.Index, f.head.Dropped, f.beforeRecent()
+}
+
+// Name is that of the feed's namespace, index or archive.
+func (f *Feed) Name() string { return f.head.Namespace }
+
+// Run is the version of the setting that turned the feed on.
+func (f *Feed) Run() uint64 { return f.head.Run }
+
 // Expired returns a command that drops the oldest of those batches, or nil if none is due. It reads the store.
 func Expired(store ledger.Store, stored *wire.FeedHead, unixMs int64) *wire.FeedChange {
 	keptFrom := unixMs - int64(stored.KeepMs) + 1

@@ -54,13 +54,13 @@ func (l *leadership) tendIndexes(now time.Duration) {
 		w.readFrom, w.purgeAt = map[indexRun]uint64{}, map[indexRun]time.Duration{}
 	}
 	f := all[w.turn%len(all)]
-	stored, tuning := f.Stored(), l.tasks.Env.Tuning
-	id := indexRun{stored.Namespace, stored.Run}
+	id, tuning := indexRun{f.Name(), f.Run()}, l.tasks.Env.Tuning
 	step := search.NextStep(f, tuning, now >= w.purgeAt[id])
 	if step == nil {
 		return
 	}
 	w.readFrom[id] = cmp.Or(w.readFrom[id], l.replica.Applied().Index)
+	stored := f.Stored()
 	var command *wire.FeedChange
 	l.walkStore(w.readFrom[id], func(store *storage.GroupState) { command = step(store, tuning, stored) }, func() {
 		if command == nil || l.lead != l {

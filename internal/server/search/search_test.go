@@ -244,3 +244,20 @@ func TestFoldDropsStrokesToo(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// BenchmarkAnEntryOfOneEffect is the work of a leader and two followers, with a tick. At the fleet's rate most entries are that small.
+func BenchmarkAnEntryOfOneEffect(b *testing.B) {
+	l, followers := &leader{}, make([]feed.Feeds, 2)
+	l.setIndex(1)
+	l.tend(nil)
+	task, mention := trip(1), ledger.Mention{Subject: "ann o'neil", Receipt: []byte(`{"id": "ch_3Nk9", "pnr": "QXJZLM"}`)}
+	b.ReportAllocs()
+	for items := [][]byte(nil); b.Loop(); {
+		Indexer{&l.feeds}.Mentioned(task, mention)
+		items = l.feeds.Seal(items[:0], 0)
+		for i := range followers {
+			_ = followers[i].Fold(items)
+		}
+		NextStep(l.feeds.Index(namespace), nil, true)
+	}
+}

@@ -35,8 +35,12 @@ var strokes = strings.NewReplacer("ø", "o", "ł", "l", "ı", "i", "đ", "d", "�
 
 // words are those of a subject or a key: "Ann O'Neil" has ann, o and neil.
 func words(subject string) iter.Seq[string] {
-	return strings.FieldsFuncSeq(Fold(subject), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r) })
+	return func(yield func(string) bool) { // With one literal, the caller's loop allocates nothing.
+		strings.FieldsFuncSeq(Fold(subject), endsWord)(yield)
+	}
 }
+
+func endsWord(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r) }
 
 // Only the start of a receipt is searched.
 const mostReferences, mostReceiptBytes = 32, 8 << 10
@@ -45,16 +49,23 @@ const mostReferences, mostReceiptBytes = 32, 8 << 10
 // has a digit and four characters, or is five or more capitals. So {"id": "ch_3Nk9", "pnr": "QXJZLM", "nights": 2} has 3Nk9 and QXJZLM.
 // A backslash may or may not begin an escape, so \n4471 has both n4471 and 4471.
 func references(receipt []byte) iter.Seq[[]byte] {
-	receipt = receipt[:min(len(receipt), mostReceiptBytes)]
-	if end := slices.IndexFunc(receipt, isControl); end >= 0 {
-		receipt = receipt[:end]
+	return func(yield func([]byte) bool) {
+		text := receipt[:min(len(receipt), mostReceiptBytes)]
+		if end := slices.IndexFunc(text, isControl); end >= 0 {
+			text = text[:end]
+		}
+		if bytes.IndexByte(text, '\\') < 0 {
+			plainReferences(text)(yield)
+			return
+		}
+		slices.Values(referencesWithEscapes(text))(yield)
 	}
-	if bytes.IndexByte(receipt, '\\') < 0 {
-		return plainReferences(receipt)
-	}
-	both := slices.AppendSeq(slices.Collect(plainReferences(receipt)), plainReferences(unescaped(receipt)))
+}
+
+func referencesWithEscapes(text []byte) [][]byte {
+	both := slices.AppendSeq(slices.Collect(plainReferences(text)), plainReferences(unescaped(text)))
 	slices.SortFunc(both, bytes.Compare)
-	return slices.Values(slices.CompactFunc(both, bytes.Equal))
+	return slices.CompactFunc(both, bytes.Equal)
 }
 
 // unescaped reads backslashes as JSON does.

@@ -24,20 +24,21 @@ type Step func(store ledger.KeyedStore, tuning *ledger.Tuning, stored *wire.Feed
 
 // NextStep is nil if an index needs none. mayPurge lets erasures gather, since a purge reads all the runs.
 func NextStep(f *feed.Feed, tuning *ledger.Tuning, mayPurge bool) Step {
-	stored, batches := f.Stored(), uint64(batchesPerRun)
+	state, dropped, last := f.Progress()
+	batches := uint64(batchesPerRun)
 	if tuning != nil {
 		batches = cmp.Or(tuning.IndexBatches, batches)
 	}
-	state, sortIsDue := stored.Index, stored.Index.GetUnsortedBytes() >= runBytes || stored.Last >= stored.Dropped+batches
+	sortIsDue := state.GetUnsortedBytes() >= runBytes || last >= dropped+batches
 	owesPurge := mayPurge && state.GetErasedIn() > state.GetPurged() && state.GetUnread() == nil
 	switch {
 	case state == nil || !f.RunIsSaved():
 	case !f.StepsAreSaved() && (sortIsDue || state.Unread == nil):
-	case (sortIsDue || owesPurge && state.ErasedIn > stored.Dropped && state.PurgeAt == nil) && stored.Last > stored.Dropped:
+	case (sortIsDue || owesPurge && state.ErasedIn > dropped && state.PurgeAt == nil) && last > dropped:
 		return sortBatches
 	case state.Unread != nil:
 		return readTasks
-	case state.PurgeAt != nil || owesPurge && state.ErasedIn <= stored.Dropped:
+	case state.PurgeAt != nil || owesPurge && state.ErasedIn <= dropped:
 		return purge
 	}
 	return nil
