@@ -31,6 +31,32 @@ An offset in a history can be used again after a restore. So an event's name inc
 
 Nodes could post them, but would then need a cursor in the log, a secret, a retry queue and a way out to the network. `intentledger watch` needs a file.
 
+## What a reader is tested through
+
+| Trouble | Test |
+| --- | --- |
+| `watch` is killed, and nodes lose their disks | `TestWebhooksMissNothingThroughKillsAndLostDisks` |
+| It is killed under load through failovers and a drain. After a restore, its stale rows are just the lost entries. | `test/backup/feed_test.go` |
+| A day away, with a failover and a drain, and then longer than the feed keeps. The simulated clocks are set forward. | `internal/rigs/sim/bookkeeper_test.go` |
+| Three switches to a standby | `TestSumsAndReadersKeepErasedTasksThroughThreeSwitches` |
+| Random faults, lost pages and old disks | The simulator's seeds from 13,000,000,000 |
+
+## Garbage
+
+At the fleet's rate most log entries have one effect, so each event pays for a batch and a head. `BenchmarkAnEntryOfOneEffect` counts that for the index, on a leader and two followers.
+
+| Change | Bytes | Allocations | |
+| --- | --: | --: | --- |
+| Before | 2,030 | 28 | |
+| The loop over a receipt's references stays on the stack | −176 | −7 | |
+| So does that over words | −168 | −7 | |
+| A tick does not copy the index's head | −256 | −2 | |
+| A leader changes the head in place between saves | −256 | −2 | |
+| Followers decode into their last head | −288 | −2 | Not kept: a standby's archive still reads that head. |
+
+At a quarter of the fleet's rate, in one run each, a node allocated 605 MB with no feed, 742 MB with a followed feed and the index, and 676 MB after these changes.
+In a profile of the batched peak, the functions of the feed and the index had about 5% of the CPU.
+
 ## Cost
 
 Three nodes of two cores, on a quiet 32-core EPYC, served a client that batches, at their peak. There were three runs of 6 s each way, in turn.

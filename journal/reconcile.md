@@ -25,7 +25,33 @@ The first page notes the log's position, and no page is read until the store has
 - **A step's refund.** After a restore, a refund with an unknown token was made by a step, under that step's key. Keyed by the bank's id, the retry would send it again. So it is recorded only with its key.
 - **A refund under another id.** If the sale has an equal refund with no line, the two are ambiguous.
 - **A missing line.** After a trial restore, 402 claims that were never sent had to be barred one by one. `--bar-before` has the operator state that their workers had gone before the export.
+  That was not enough: a statement may [leave holds out](bugs/QC1-reconcile-bars-a-hold-that-needs-no-line.md), and a line may [fit an earlier call](bugs/QC2-reconcile-gives-a-line-to-an-earlier-call.md).
 - **A refund's sign.** With both signs in one file, one of them is a reversal, so no refund is recorded.
 - **A failure.** One token may have a failed try and a good one, so a failed line ends an effect only by its id.
 
 A bank shows a cancellation as a refund with an id of its own, which the ledger never stores. It is matched by its sale and its amount.
+
+## What was run
+
+In each run, three nodes, the load and the command shared two cores of a busy machine. Each figure is of one run.
+
+**A million lines** against 500,000 tasks took 22.9 s, with 13.9 s of the command's own CPU. It named each of the 1,000 wrong, 1,000 missing and 1,000 extra lines, and no other.
+
+    go test ./test/backup -v -timeout 20m -run EveryPlanted -lines 1000000 -per-task 2
+
+**A loss under load** repeats the trial restore, with calls of up to 2 s and a refund in every third trip. The provider has no check, so every claim in doubt would have needed a person.
+The backup's follower is killed, and about a second later so are the nodes. Of 15,440 lines, one `reconcile` confirmed 986 claims in doubt, imported 571 charges and recorded 189 refunds. It also barred 110 claims.
+After `release-hold`, the ledger's sum equalled the provider's. Every step was then retried, none acted twice, and nothing was left waiting.
+
+    go test ./test/backup -v -run TwoCommands -agents 1100 -calls 13300
+
+An earlier test, of 351 staged bookings, had passed all along. This one found that [refunds in doubt were left out of the sums](bugs/KY11-reconcile-leaves-found-refunds-uncounted.md).
+With only tokens, tasks and intents the books were right too, but the retries of imported calls were refused as DIFFERS. So its statement has the requests.
+
+**Two statements, each saved in about 70 other ways,** gave no silent misreading. Three refusals named the wrong cause: an exponent, `#DIV/0!`, and `250000.0`, whose advice would have made it a hundred times as much.
+A total's row with `Total` in the token's column is listed as only on the statement.
+
+## What is left to a person
+
+A sale that was both made and cancelled after the backup is only listed. Its fee is not in the books, and its refunds' keys are not known. Importing it would mean replaying a task's calls in their order, across providers.
+Each provider takes a command of its own.

@@ -21,6 +21,7 @@ It is off by default, since a leader must scan each receipt. Without it the same
 Counters for each provider and hour would be quick, but would be a second set of books that a restore or a correction could set at odds with the entries.
 So sums are always made from entries: from the feed's batches if they cover the period, and else from the tasks.
 Whether they cover it is a question of clocks, which was [got wrong](bugs/KY1-sum-misses-entries-after-the-clock-goes-back.md) at first.
+That fix left a new feed's first second uncovered. A leader that has judged every entry since it raised the ceiling now goes by its own latest stamp.
 
 ## Speed
 
