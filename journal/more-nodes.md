@@ -28,6 +28,25 @@ Two causes show:
 - **The disk, probably.** Twelve logs sync to one device. Without it the median fell from 43 ms to 15. The host also withheld less during that run.
 - **Workers take long to dial their leaders.** At 19,300 effects/s the median wait fell from about 130 ms to 40 over the first 15 s. That fits the dials, though we did not count them.
 
+### Again, once workers dial their leaders sooner
+
+At 29a84d9e, for 10 s after a warm-up of 10 s on 3 nodes and 22 s on 12. One run each, with clean audits. Another cluster wrote 6,000 effects/s to the same disk throughout, from other cores.
+
+| Nodes | Effects/s | p50, ms | p99 | CPU for an effect, µs |
+| --- | --- | --- | --- | --- |
+| 3 | 2,885 | 12 | 26 | 860 |
+| 3 | 4,536 | 15 | 40 | 573 |
+| 3 | **5,567** | 18 | 46 | 484 |
+| 3 | 6,715 | 30 | 71 | 418 |
+| 12 | 11,146 | 17 | 54 | 854 |
+| 12 | 18,539 | 28 | 67 | 583 |
+
+**The goal is missed:** twelve nodes were over 50 ms at twice the rate of three, and had 67 ms at 3.3 times. At an equal rate for each node, an effect costs the same CPU on both, and the p99 is 28 ms higher on twelve.
+So the work scales, and a fixed wait is added. The shared disk is still the likeliest cause, but these runs did not separate it.
+
+    jq '.workers = 800 | .effects_per_s = 18562 | .warmup_s = 22 | .duration_s = 32' workloads/throughput.json > w.json
+    wayfarer run w.json --tls --nodes 12 --node-cpus 1 --processes 4
+
 ## The question for several machines
 
 With a disk and cores for each node, is the rate of 30 nodes at least 7 times that of 3, and half that of the model? The limit is a p99 of 50 ms, or twice the model's calm one. One machine cannot say, since 12 nodes may fill its disk already.
@@ -109,7 +128,34 @@ Those nodes were unpinned, so each started 16 shards. `wayfarer` now pins such n
 
 **With that, a second run never began.** Each node had one shared core and 256 MiB, since without a limit even a nearly idle one grew to 257 MiB. About 30 s after `init`, 1,100 of the 1,201 groups had had a leader, and `wayfarer` gave up.
 The logs show about 2,000 failed connections between nodes, mostly timeouts, and 1,605 lost leaderships. There were 162 warnings of short memory, the first two that we read at 73 MiB live, before any load.
-We did not find what holds that memory, or whether it or the shared cores came first. Profile one node's heap just after `init` before trying again.
 
-    jq '.duration_s = 70 | .warmup_s = 25 | .trips[].steps = 2 | .events[].at_s = 40 | .events[0].for_s = 12' workloads/fleet-secure.json > w.json
-    wayfarer run w.json --tls --nodes 300 --racks 8 --node-cpus 1 --scale 0.05 --node-arg --memory=256MiB
+### Why it never began
+
+**Every founder dialled every member** ([SB11](bugs/SB11-every-founder-dials-every-member.md)). That is 1,200 connections at each node, and 180,000 TLS handshakes in all. Without TLS the same 300 nodes served 12 s after `init`.
+Each connection also kept about 31 KiB of stacks, since its goroutine had run the handshake, and had another that looked for a revocation.
+Handshakes now have goroutines that end, and one goroutine rechecks all connections.
+
+| 64 nodes with TLS on 4 cores, once each | Before | After | Which change |
+| --- | --- | --- | --- |
+| Sockets of an ordinary node | 255 | 79 | The dials |
+| Stacks of the node that took `init`, which has 255 sockets in both | 7.7 MiB | 2.7 MiB | The goroutines |
+| From `init` until all serve | 8.1 s | 5.0 s | Both |
+| Leaderships lost meanwhile | 105 | 12 | Both |
+
+The handshakes' garbage also has each node [touch memory ahead](fresh-memory.md). Two of 24 idle nodes had 250 and 300 MiB resident, and 70 with `GOGC=100`. That was left alone, since it matters only where many nodes share a core.
+It may be why 24 nodes twice did not start in 90 s on two busy cores. On two free ones they took 5 s before these changes, and 3 and 5 s after.
+
+### Through a rack's loss
+
+At 29a84d9e the nodes shared 21 cores, and the generator had 3. The cluster started in both runs.
+
+| Workers | Effects/s | |
+| --- | --- | --- |
+| 2,000 | 150 | **Too much.** The median wait was 1.7 s and rising after 15 s, before any fault, and 4,601 of the clients' handshakes failed. The run was ended, with no audit. |
+| 300 | 57 | **Passed.** No healthy attempt was fenced, and the audit of 4,027 effects was clean. No node had over 203 MiB. |
+
+In the second, 38 nodes were frozen for 12 s, and 108 workers died. Every partition served within 1.1 s. But the p99 rose from 122 ms to 4.3 s, the longest wait was 13 s, and the 50 orphaned claims took 26 s.
+The nodes used 19 of their 21 cores on average, and all of them after the loss. An idle node takes 3 to 5% of a core, a third of that in switches between threads. So these waits say little about 300 machines.
+
+    jq '.duration_s = 70 | .warmup_s = 25 | .trips[].steps = 2 | .events[].at_s = 40 | .events[0].for_s = 12 | .workers = 300 | .chore_workers = 300' workloads/fleet-secure.json > w.json
+    wayfarer run w.json --tls --nodes 300 --racks 8 --node-cpus 1 --scale 0.01 --node-arg --memory=256MiB

@@ -59,7 +59,7 @@ The simulator's relay is an actor that sends the same requests. The command's ow
 It first missed 4 of 12 planted bugs in 400 seeds. Two were about seals, and are caught now that it judges those directly. A unit test has the third, an old copy of the directory that lifts a seal.
 The fourth turns a feed on a tick after the opening, and no test catches it. The 11 in `test/planted/standby.go` are caught within 40 seeds.
 
-An independent tester (a model) then found QB31 and QB32.
+An independent tester (a model) then found QB31 and QB32. [SB10](bugs/SB10-a-promotion-leaves-part-of-a-request.md) was found by reading.
 
 ## Measured
 
@@ -82,6 +82,36 @@ The floor of the lag is 80 ms, since a page shows the time at which it was asked
 
 A scan first read the log after every page, so a page cost two round trips: 3 MB/s with two scans. Now it reads the log twice a second, and made about 6.4 MB/s with smaller tasks.
 That is the floor for one page of 512 KiB at a time. A first copy of a terabyte over such a link would take about 15 hours from three nodes, and needs several pages in flight.
+
+## From 0.6.0, and ten minutes away, both at the peak
+
+These runs had about 5,900 commits a second and 40,000 live attempts. The move had 22 or 24 cores, and the far link the machine's other 10 or 8. They shared one disk.
+
+0.6.0 made the first cluster, which was upgraded and then moved to 30 nodes and 300 partitions. Each of four runs had 392,000 effects, a clean audit, and no healthy attempt fenced.
+
+| Run | The command took, s | Waits that began in the worst second: p99, ms | Longest in that second, ms |
+| --- | --: | --: | --: |
+| 1 | 2.5 | Not known | Not known |
+| 2 | 2.0 | 578 | 676 |
+| 3 | 2.4 | 680 | 1,294 |
+| 4 | 1.8 | 406 | 618 |
+
+The script first printed eight seconds by its own clock, and those of run 1 show no pause. It now prints the worst seconds.
+Single waits of up to 1.9 s fell in seconds with an ordinary p99. A run with no switch has them too, up to 3 s, which fits a claim that waits for a rival's call to its provider.
+
+| Ten minutes away, over 80 ms; once each | Behind: median, most | Catching up | A promotion and a read |
+| --- | --- | --- | --- |
+| 6 scans at once | 278, 328 ms | Not done after about 190 s, when the run was ended | Not reached |
+| **All 12 at once** | 236, 287 ms before; 287, 334 after | 105 s | 0.26 s, with 4.4 GB a node |
+
+In a smaller run, one scan made 2.3 MB/s beside a load, and loading took a sixth of its time. The peak writes about 5 MB/s, so six scans would have needed five minutes or more.
+The limit of two scans for each node dates from before nodes paced their own reads. Now it only bounds the spool, so it stays for a first copy, and 16 catch-ups may run at once.
+
+| Of the 105 s | s | How we know |
+| --- | --: | --- |
+| 2.9 GB in pages of 512 KiB, 12 in flight | 37 | Arithmetic |
+| Loading | About 16 | The smaller run's share |
+| The pacer's rests, reads of the log between pages, and short pages | About 52 | The rest; not separated |
 
 ## Left
 
