@@ -4,7 +4,6 @@ A generator shares its reader's context, so its block would pass for the reader'
 entered, unless `isolated` has given the generator a context of its own.
 """
 
-import copy
 import sys
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -38,7 +37,7 @@ _open: set[Block] = set()
 
 def enter(attempt: "BaseAttempt") -> Block:
     refuse_shared_generator(sys._getframe(1))
-    block = Block(copy.copy(attempt))
+    block = Block(type(attempt)(attempt._engine, attempt._state))
     _open.add(block)
     _entered.set((*_entered.get(), block))
     return block
