@@ -4,6 +4,7 @@ A generator shares its reader's context, so its block would pass for the reader'
 entered, unless `isolated` has given the generator a context of its own.
 """
 
+import copy
 import sys
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -37,7 +38,7 @@ _open: set[Block] = set()
 
 def enter(attempt: "BaseAttempt") -> Block:
     refuse_shared_generator(sys._getframe(1))
-    block = Block(type(attempt)(attempt._engine, attempt._state))
+    block = Block(copy.copy(attempt))
     _open.add(block)
     _entered.set((*_entered.get(), block))
     return block

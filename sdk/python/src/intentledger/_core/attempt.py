@@ -113,7 +113,8 @@ class AttemptState:
         self.flights: set[Scope] = set()
         self.calling: set[Scope] = set()
         """The flights that hold a grant, which Release must wait for."""
-        self._went_idle: asyncio.Event | None = None
+        self.idle = asyncio.Event()
+        self.idle.set()
 
         # No token is in both. That makes it safe to decline a grant that seems to have no owner,
         # while its owner's answer may still be on the way.
@@ -130,12 +131,6 @@ class AttemptState:
     def wait(self, scope: Scope) -> Wait:
         return Wait(scope, self.step.lease, self.step.patience, self._parked)
 
-    async def idle(self) -> None:
-        """Waits until there are no flights."""
-        if self.flights:
-            self._went_idle = self._went_idle or asyncio.Event()
-            await self._went_idle.wait()
-
     @contextmanager
     def flight(self, scope: Scope) -> Iterator[None]:
         """Admits a call. Its scope is cancelled when the attempt ends."""
@@ -144,6 +139,7 @@ class AttemptState:
         if self.closing:
             raise Ended("the attempt was released")
         self.flights.add(scope)
+        self.idle.clear()
         try:
             yield
         except Stale as refusal:  # It is leaving for the caller, who may then go on.
@@ -152,9 +148,8 @@ class AttemptState:
         finally:
             self.flights.remove(scope)
             self.calling.discard(scope)
-            if not self.flights and self._went_idle is not None:
-                self._went_idle.set()
-                self._went_idle = None
+            if not self.flights:
+                self.idle.set()
 
     async def do(self, scope: Scope, request: Message[Any], response: type[R], linger: float = 0) -> R:
         if not linger:

@@ -25,21 +25,16 @@ _STILL_CANCELLING = "The new one was made, and the old one, below, is still bein
 
 
 async def perform(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, guard: Place | None) -> Performed:
-    with a.flight(scope):
+    with a.flight(scope), ExitStack() as call_ends:
         effect.request.seen = a.seen
         answer = take_early_grant(a, scope, effect.request) if _is_plain(a.early_grant) else None
-        if answer is not None:
-            return await _obtain(a, scope, offer, effect, answer)
-        with ExitStack() as call_ends:
-            return await _obtain(a, scope, offer, effect, await _claim_in_order(a, scope, effect, guard, call_ends))
-
-
-async def _obtain(a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answer: pb.ClaimResponse) -> Performed:
-    performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
-    if not performed.differs:
-        makers.obtained(performed.token, effect.maker)
-    await _await_swapped(a, scope, performed.claim)
-    return performed
+        if answer is None:
+            answer = await _claim_in_order(a, scope, effect, guard, call_ends)
+        performed = await _make(a, scope, offer, effect, answer) if answer.granted else _handed(a, answer)
+        if not performed.differs:
+            makers.obtained(performed.token, effect.maker)
+        await _await_swapped(a, scope, performed.claim)
+        return performed
 
 
 def _is_plain(answer: pb.ClaimResponse | None) -> bool:

@@ -181,7 +181,7 @@ async def pause(a: AttemptState, scope: Scope, question: pb.PauseTurnRequest) ->
 
 
 async def ask(a: AttemptState, scope: Scope, key: str) -> NoReturn:
-    await scope.wait(a.idle())
+    await scope.wait(a.idle.wait())
     approval = await pause(a, scope, pb.PauseTurnRequest(attempt=a.ref, key=key, seen=a.seen))
     await release(a)
     raise Paused(f"{a.step.task}/{a.step.name} waits for an approval", approval)
@@ -189,7 +189,7 @@ async def ask(a: AttemptState, scope: Scope, key: str) -> NoReturn:
 
 async def finish(a: AttemptState, scope: Scope, result: bytes) -> bytes:
     """Returns the result that stands, which is an effect's if that finished the step."""
-    await scope.wait(a.idle())
+    await scope.wait(a.idle.wait())
     if a.result is not None:
         return a.result
     with a.flight(scope):
@@ -249,7 +249,7 @@ async def release(a: AttemptState) -> None:
     patience = Scope()
     a.broken.listen(patience.cancel)
     with suppress(LedgerError, TimeoutError):
-        await patience.wait(a.idle(), GRACE)
+        await patience.wait(a.idle.wait(), GRACE)
         a.end(released, orderly=True)
         if a.result is None:
             async with asyncio.timeout(a.step.lease):  # After a whole lease the step is free anyway.
