@@ -92,7 +92,17 @@ Only one Python thread runs at a time, and the kernel wakes the next on another 
 Pinned to one of those with `taskset`, they made 2,719 and 2,416. With asyncio it was 2,302 and 2,221, against 2,590 and 2,246. A library must not pin its host's threads, so this is only advice.
 
 A step that is in its call keeps about 185 objects alive, and the collector looks at them whenever 700 more have been made than freed. It finds almost nothing: 35 objects in 5,400 steps.
-I found about 25 that could be made lazily, which should gain far less than a tenth, and did not build that.
+Doing without an event, an exit stack and a `copy.copy` (8268ffe3) ran three times beside the old code. With threads a step went from 1,100, 1,051 and 910 µs to 1,067, 1,021 and 833.
+With asyncio it went from 960, 969 and 1,012 to 890, 914 and 1,039. That was too little for a change to how an attempt waits, and was not kept.
+
+The host can remove that cost itself. These are three runs in turn, while the machine's speed changed a lot:
+
+| Steps a second | Threads | asyncio |
+| --- | --- | --- |
+| As it comes | 1,044, 854, 1,278 | 1,255, 1,126, 1,565 |
+| `gc.set_threshold(20_000)` | 1,024, 981, 1,424 | 1,636, 1,817, 2,072 |
+| Pinned to one core | 940, 1,060, 1,522 | 982, 1,149, 1,924 |
+| Both | 1,051, 1,924, 2,001 | 1,286, 2,303, 1,829 |
 
 Nor did I stop the node from echoing payloads. With 256 bytes, reading and decoding whole answers is 6% of Python's profile, and TypeScript drops echoes before it copies them. It would need a new field in the API.
 
