@@ -219,7 +219,8 @@ It leaves out UNDO_FAILED. A DUPLICATE room is listed itself, and its charge onl
 
 The model and the ledger can share a mistake about a retry, since neither knows what a step meant. So a tester ran random steps of two to four calls, with no crash and then with one at each point, and compared the books.
 That found [QC3](bugs/QC3-retry-adds-again-after-meeting-its-replacement.md) and [QC5](bugs/QC5-retry-keeps-its-earlier-choice.md), which no sweep had shown.
-After those fixes 2,492 of 2,546 retries ended with the same books, and 18 were refused and listed. Of the rest, 28 paid the price of what stands, which is QC5's limit, and 8 were refused and not listed.
+After those fixes 2,492 of 2,546 retries ended with the same books, and 18 were refused and listed. Of the rest, 28 paid the price of what stands, and 8 were refused and not listed. Those are the open bugs RU32 and RU33.
 
 The model's usual mix seldom reaches these rules. With two steps, and thrice the payments and repeats, 8,000 trips agreed.
 Of 40,000 usual trips from seed 20,000,000, one disagreed. At 20032595 a late copy of a `Begin` showed another step's amendment of an effect that the attempt had kept. Both answers are true, and the model now follows the ledger.
+The next 60,000 had two. At 20053652 the ledger still had RU28 for a charge that had ended. At 20065848 the model undid a finished step over a late amendment of a seat whose end that step had been told of.

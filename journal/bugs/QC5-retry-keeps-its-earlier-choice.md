@@ -8,6 +8,4 @@ Its retry replaced the charge with a hold, as the first call asks. The second ca
 **Fix.** `keep_or_swap` swaps an effect that the live attempt has put in place of the one that an earlier attempt made for this same call. The retry pays for a needless round at its provider, and ends as a crash-free run does.
 Refusing the first call was rejected, since a retry may mean to change back.
 
-**Limit.** A step may pay with `cancel_on_loss`, change its room, and pay again with a call that keeps. Its retry's first payment is then made at the new price of its needs, and the second is told that this differs.
-
 Tests: QC5 in `replay.txt`, among the ledger's scenarios, and the model.

@@ -107,7 +107,9 @@ func (m *record) reopen(s *step) {
 func (m *record) lostSinceFinish(s *step) []*claim {
 	var lost []*claim
 	for _, ch := range m.changes {
-		if s.countsOn(ch.effect) && ch.at > s.finishedAt {
+		c := ch.effect
+		amendsWhatHadGone := !s.counts[c] && c.how == amend && c.base.in(compensated)
+		if s.countsOn(c) && ch.at > s.finishedAt && !amendsWhatHadGone {
 			lost = append(lost, ch.effect)
 		}
 	}

@@ -146,7 +146,7 @@ func (t rulebook) firstHandingTo(r *v1.ClaimRequest, v *claimVerdict) offset {
 	for _, at := range handed[:min(len(handed), callsSearched)] {
 		first := t.claimAt(t.graph.original(at))
 		if first.stepName != v.step.name && first.heldSlot() == v.slot && t.sameButForPrice(first, r) {
-			return t.handedEarlier(v.step, first)
+			return t.whereHanded(v.step, first)
 		}
 	}
 	return 0

@@ -74,7 +74,15 @@ const factsReplayed = 512
 // handedEarlier returns where an earlier attempt of a step was handed a part of another step's, or 0. It is
 // also 0 once the retry owes nothing, since it has then caught up.
 func (t rulebook) handedEarlier(s *step, part *claim) offset {
-	if s.order() == s.began || part.stepName == s.name || part.failed() || t.owesNothing(s) {
+	if part.failed() {
+		return 0
+	}
+	return t.whereHanded(s, part)
+}
+
+// whereHanded is handedEarlier for a part that may have failed since.
+func (t rulebook) whereHanded(s *step, part *claim) offset {
+	if s.order() == s.began || part.stepName == s.name || t.owesNothing(s) {
 		return 0
 	}
 	for _, at := range take(t.factsBeyond(s.order(), false), factsReplayed) {
