@@ -224,3 +224,4 @@ After those fixes 2,492 of 2,546 retries ended with the same books, and 18 were 
 The model's usual mix seldom reaches these rules. With two steps, and thrice the payments and repeats, 8,000 trips agreed.
 Of 40,000 usual trips from seed 20,000,000, one disagreed. At 20032595 a late copy of a `Begin` showed another step's amendment of an effect that the attempt had kept. Both answers are true, and the model now follows the ledger.
 The next 60,000 had two. At 20053652 the ledger still had RU28 for a charge that had ended. At 20065848 the model undid a finished step over a late amendment of a seat whose end that step had been told of.
+The 100,000 from 30,000,000 had one, the model's. At 30081333 a refund failed while its charge was being swapped. The new charge may leave out money that never came back, so it must be listed.

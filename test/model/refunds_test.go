@@ -122,6 +122,11 @@ func (m *record) takeOut(failed *claim) {
 		part.repricings[m.clock] = -min(change, part.amount)
 		part.amount, part.refunded = max(part.amount-change, 0), part.refunded-refund
 	}
+	for _, next := range m.followers(m.latest(failed)) {
+		if refund > 0 && next.how != amend { // It may have been priced on that refund.
+			next.loose[refundUnclear] = true
+		}
+	}
 }
 
 // equalRefund returns another step's amendment of a payment that gave back what a claim would, for the same request.
