@@ -28,23 +28,23 @@ const (
 	// A job keeps a tenth of the time however much it delays writes, so that it ends.
 	leastRests, firstRests, mostRests = 0.1, 2, 9
 	// One window says little: it has a checkpoint in it, or not. With no late write it shrinks the rests by a seventh.
-	restsGain, calmGain = 0.15, 0.15
+	restsGain = 0.15
 	// No piece earns a longer rest, so one that sat through a stall does not put off the others for long.
 	longestRest = time.Second
 )
 
 // A Pacer may be used by any goroutine. The zero value is ready, and asks for no rests until it has seen writes.
 type Pacer struct {
-	mu                sync.Mutex
-	rests             float64       // For each unit of work.
-	calm, trustedCalm time.Duration // The p99 of writes without jobs.
-	now               time.Duration // Of the last Tick.
-	endsAt            time.Duration // The present window.
-	busyFor           int           // Windows in a row with background work.
-	workedAt          time.Duration
-	pausing           bool
-	shards            int
-	jobs              [jobCount]job
+	mu       sync.Mutex
+	rests    float64 // For each unit of work.
+	calm     calm
+	now      time.Duration // Of the last Tick.
+	endsAt   time.Duration // The present window.
+	busyFor  int           // Windows in a row with background work.
+	workedAt time.Duration
+	pausing  bool
+	shards   int
+	jobs     [jobCount]job
 
 	// Of the present window.
 	waits              histogram
@@ -78,15 +78,14 @@ func (p *Pacer) Tick(now time.Duration) {
 	case p.overloaded:
 		p.rests = mostRests
 	case p.waits.total == 0:
-		p.rests, p.calm = 0, 0
+		p.rests, p.calm = 0, calm{}
 	case !busy:
 		p.rests = cmp.Or(p.rests, firstRests)
 		p.learnCalm()
-	case p.calm == 0:
+	case p.calm.p99 == 0:
 		p.rests, p.busyFor = firstRests, pauseEvery
 	default:
-		limit := time.Duration(allowedFactor*float64(p.calm)) + allowedExtra
-		p.rests = min(max(p.rests*p.correction(limit, restsGain), leastRests), mostRests)
+		p.rests = min(max(p.rests*p.correction(), leastRests), mostRests)
 	}
 	if p.busyFor++; !busy || p.waits.total == 0 {
 		p.busyFor = 0
@@ -101,25 +100,24 @@ func (p *Pacer) Tick(now time.Duration) {
 	}
 }
 
-// correction is above 1 if too many of the window's writes took longer than a limit, and below if few did. A value
-// that is multiplied by it in each window settles where, over time, just the allowed share is late.
-func (p *Pacer) correction(limit time.Duration, gain float64) float64 {
-	return min(math.Exp(gain*(p.waits.shareOver(limit)/allowedLate-1)), 2)
+// correction is above 1 if too many of the window's writes were late, and below if few were. Rests
+// that are multiplied by it in each window settle where, over time, just the allowed share is late.
+func (p *Pacer) correction() float64 {
+	limit := time.Duration(allowedFactor*float64(p.calm.p99)) + allowedExtra
+	return min(math.Exp(restsGain*(p.waits.shareOver(limit)/allowedLate-1)), 2)
 }
 
 func (p *Pacer) atSlowest() bool { return p.rests >= mostRests/2 }
 
 // learnCalm takes a window without jobs. A job's effects outlast a pause, as when followers apply its entries later. So the
-// calm wait rises past its last trusted value only if the jobs are already at their slowest, or have stopped.
+// calm wait rises only if the jobs are already at their slowest, or have stopped.
 func (p *Pacer) learnCalm() {
 	const afterEffects = 2 * time.Second
-	first, p99 := p.calm == 0, p.waits.p99()
-	corrected := cmp.Or(time.Duration(float64(p.calm)*p.correction(p.calm, calmGain)), p99)
-	p.calm = min(max(corrected, min(p.calm, p99)), max(p.calm, p99), 8*p99) // The first may have been a start's.
-	if first || p.atSlowest() || p.now-p.workedAt >= afterEffects {
-		p.trustedCalm = p.calm
+	latest := calmWindow{p.waits.exceededBy(0.5), p.waits.exceededBy(0.01)}
+	if mayRise := p.calm.p99 == 0 || p.atSlowest() || p.now-p.workedAt >= afterEffects; !mayRise {
+		latest.p99 = min(latest.p99, p.calm.p99)
 	}
-	p.calm = min(p.calm, p.trustedCalm)
+	p.calm.learn(latest)
 }
 
 // RestAfter says how long a job must rest after a piece that took this long.
@@ -169,10 +167,10 @@ func (h *histogram) shareOver(d time.Duration) (share float64) {
 	return share
 }
 
-// p99 is the middle of a bucket.
-func (h *histogram) p99() time.Duration {
+// exceededBy is the time that a share of the writes took at least, as the middle of its bucket.
+func (h *histogram) exceededBy(share float64) time.Duration {
 	bucket := len(h.counts) - 1
-	for over := h.counts[bucket]; over < h.total/100 && bucket > 0; over += h.counts[bucket] {
+	for over := h.counts[bucket]; over < h.total*share && bucket > 0; over += h.counts[bucket] {
 		bucket--
 	}
 	return time.Duration(float64(shortest) * math.Exp2((float64(bucket)+0.5)/perDoubling))

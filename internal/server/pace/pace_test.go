@@ -49,7 +49,7 @@ func TestAJobTakesTheTimeThatDelaysNoWrites(t *testing.T) {
 	}{
 		"no writes":                       {func(*Pacer, float64) time.Duration { return 0 }, 0.97, 3.01},
 		"writes that are slow anyway":     {func(*Pacer, float64) time.Duration { return 20 * usual }, 0.8, 0.9},
-		"writes that stall by themselves": {stallsNowAndThen, 0.7, 0.9},
+		"writes that stall by themselves": {stallsNowAndThen, 0.75, 0.9},
 		"writes that it delays":           {func(_ *Pacer, busy float64) time.Duration { return usual + time.Duration(2*busy*float64(usual)) }, 0.15, 0.4},
 		"writes that any work delays":     {func(_ *Pacer, busy float64) time.Duration { return usual * time.Duration(1+min(1000*busy, 9)) }, 0.08, 0.11},
 		"writes that are shed":            {func(p *Pacer, _ float64) time.Duration { p.Observe(1, usual, true); return usual }, 0.08, 0.11},
