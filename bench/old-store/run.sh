@@ -8,7 +8,7 @@
 # curl, twelve cores, and 35 GB in WORK for 20 million tasks. The other steps are settle, interrupted, together, soak, peak, kill and search.
 set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
-: "${WORK:?set WORK to a scratch folder}" "${TASKS:=20000000}" "${NODES:=3}" "${MEMORY:=1GiB}" "${PORT:=18300}"
+: "${WORK:?set WORK to a scratch folder}" "${TASKS:=20000000}" "${FILLERS:=1}" "${NODES:=3}" "${MEMORY:=1GiB}" "${PORT:=18300}"
 : "${NODE_CPUS:=0,1 2,3 4,5}" "${CLIENT_CPUS:=6,7}" "${JOB_CPUS:=8-11}" "${LEDGER:=$WORK/intentledger}"
 : "${DUE:=1000000}" "${LIMIT_S:=600}" "${SOAK_S:=1800}" "${RATE:=6000}" "${CALM_S:=15}" # A step is given up after LIMIT_S.
 read -ra cpus <<<"$NODE_CPUS"
@@ -78,10 +78,13 @@ rounds() { grep -c 'erasing deleted payloads' "$WORK/n$last.log"; }
 round_began() { (($(rounds) > $1)); }
 wipe_last() { stop $last KILL; rm -r "$WORK/n$last"; start $last "$@"; }
 
-do_fill() {
-	load -c "${IN_FLIGHT:-4000}" -from 0 -n "$TASKS" "$@"
-	timed fill wait "$steady"
-	steady=""
+do_fill() { # One driver cannot keep a large node busy, so FILLERS of them share the tasks.
+	local each=$((TASKS / FILLERS)) fillers=() i
+	for ((i = 0; i < FILLERS; i++)); do
+		load -c "${IN_FLIGHT:-4000}" -from $((i * each)) -n "$each" -d "${FILL_S:-86400}s" "$@"
+		fillers+=("$steady") steady=""
+	done
+	timed fill wait "${fillers[@]}"
 	echo "a node's state has $(megabytes "$WORK/n0/state") MB, and it took $(memory_mb 0 VmHWM) MiB"
 }
 do_settle() { sleep "${SETTLE_S:-20}"; } # After a start, the nodes read their tasks' names.
@@ -158,9 +161,10 @@ do_reads() {
 	driver read -from "$closed" -n $((TASKS - closed)) -c 32 -d 3s
 }
 
-trap 'kill $steady ${pids[*]} 2>/dev/null; wait' EXIT
+trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
+founded=$(ls "$WORK/n0" 2>/dev/null)
 for n in $nodes; do start "$n"; done
-[[ $1 != fill && $1 != search ]] || "$LEDGER" init --partitions 12 --replicas "$NODES" >/dev/null
+[ -n "$founded" ] || "$LEDGER" init --partitions 12 --replicas "$NODES" >/dev/null
 for n in $nodes; do await whole "$n"; done
 : >"$WORK/load.jsonl"
 for step in "$@"; do
