@@ -10,7 +10,7 @@ set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
 : "${WORK:?set WORK to a scratch folder}" "${TASKS:=20000000}" "${FILLERS:=1}" "${NODES:=3}" "${MEMORY:=1GiB}" "${PORT:=18300}"
 : "${NODE_CPUS:=0,1 2,3 4,5}" "${CLIENT_CPUS:=6,7}" "${JOB_CPUS:=8-11}" "${LEDGER:=$WORK/intentledger}"
-: "${DUE:=1000000}" "${LIMIT_S:=600}" "${SOAK_S:=1800}" "${RATE:=6000}" "${CALM_S:=15}" # A step is given up after LIMIT_S.
+: "${DUE:=1000000}" "${CLOSE_RATE:=15000}" "${LIMIT_S:=600}" "${SOAK_S:=1800}" "${RATE:=6000}" "${CALM_S:=15}" # A step is given up after LIMIT_S.
 read -ra cpus <<<"$NODE_CPUS"
 export INTENTLEDGER_ADDR=127.0.0.1:$PORT
 mkdir -p "$WORK"
@@ -65,10 +65,10 @@ back_up() {
 	timeout "$LIMIT_S" "$LEDGER" backup --to "$WORK/backup" 2>&1 | grep Copied | tail -1 | cut -c1-70
 }
 close_oldest() { # They all fall due at the same moment, which is when it returns.
-	local wait_s=$((DUE / 15000 + 3)) began=$SECONDS
+	local wait_s=$((DUE / CLOSE_RATE + 3)) began=$SECONDS
 	first_due=$(cat "$WORK/closed" 2>/dev/null || echo 0)
 	echo $((first_due + DUE)) >"$WORK/closed"
-	driver close -from "$first_due" -n "$DUE" -c 256 -rate 15000 -retention "${wait_s}s" -together -d 1h >/dev/null
+	driver close -from "$first_due" -n "$DUE" -c 256 -rate "$CLOSE_RATE" -retention "${wait_s}s" -together -d 1h >/dev/null
 	sleep $((began + wait_s > SECONDS ? began + wait_s - SECONDS : 0))
 }
 none_has() { for n in $nodes; do [ "$(metric "$n" "$1")" = 0 ] || return; done; }
