@@ -29,6 +29,10 @@ and the rests grew by half or shrank by a fifth, so noise alone drove them up.
 
 **The third forgot a busy spell too slowly.** The benchmark closes its tasks in a rush just before they fall due, and the pacer took those waits for calm. Its calm figure now falls by up to 14% in a window, not 5%.
 
+**That made it forget stalls which no job causes.** After a few pauses without one, it blamed the jobs for the next. Its test of such stalls fell to a share of 0.74, and the bound was lowered from 0.75 to 0.70.
+The calm figure is now the second worst p99 of the last sixteen calm windows. A busy spell is told from a stall by the median, and is forgotten at once. The bound is 0.75 again.
+Of 60 other seeds, ten had been below it, down to 0.47. Now the least is 0.82.
+
 **A snapshot's sender booked its waits as work.** It timed a page on the loop, with the waits for the lane and for the next pass. It now times the read.
 
 ## Measured

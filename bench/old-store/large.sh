@@ -9,7 +9,7 @@ export NODES=1 TASKS=${TASKS:-100000000} PEAK_S=${PEAK_S:-45} SETTLE_S=${SETTLE_
 for step in "$@"; do
 	case $step in
 	fill)
-		WORK=$root/old NODE_CPUS=${FILL_CPUS:-0-19} CLIENT_CPUS=${FILLER_CPUS:-20-27} FILLERS=${FILLERS:-4} MEMORY=${FILL_MEMORY:-16GiB} "$run" fill
+		WORK=$root/old NODE_CPUS=${FILL_CPUS:-0-19} CLIENT_CPUS=${FILLER_CPUS:-20-27} FILLERS=${FILLERS:-4} MEMORY=${FILL_MEMORY:-16GiB} "$run" fill compactions
 		;;
 	new)
 		rm -rf "$root/new/n0"

@@ -5,7 +5,7 @@
 #   WORK=/scratch bench/old-store/run.sh calm backup retention erasure incremental rebuild reads
 #
 # Each call starts the nodes on the folders that the last one left, and stops them at its end. It needs Linux, Go, Python 3,
-# curl, twelve cores, and 35 GB in WORK for 20 million tasks. The other steps are settle, interrupted, together, soak, peak, kill and search.
+# curl, twelve cores, and 35 GB in WORK for 20 million tasks. The other steps are settle, compactions, interrupted, together, soak, peak, kill and search.
 set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
 : "${WORK:?set WORK to a scratch folder}" "${TASKS:=20000000}" "${FILLERS:=1}" "${NODES:=3}" "${MEMORY:=1GiB}" "${PORT:=18300}"
@@ -88,6 +88,12 @@ do_fill() { # One driver cannot keep a large node busy, so FILLERS of them share
 	echo "a node's state has $(megabytes "$WORK/n0/state") MB, and it took $(memory_mb 0 VmHWM) MiB"
 }
 do_settle() { sleep "${SETTLE_S:-20}"; } # After a start, the nodes read their tasks' names.
+writes_little() {
+	local before
+	before=$(written_mb 0)
+	sleep 4 && (($(written_mb 0) - before < 80))
+}
+do_compactions() { timed compactions await writes_little; } # Those that a fast filling has left.
 do_calm() {
 	local before
 	before=$(written_mb $last)
