@@ -5,7 +5,7 @@
 #   WORK=/scratch bench/old-store/run.sh calm backup retention erasure incremental rebuild reads
 #
 # Each call starts the nodes on the folders that the last one left, and stops them at its end. It needs Linux, Go, Python 3,
-# curl, twelve cores, and 35 GB in WORK for 20 million tasks. The other steps are settle, compactions, interrupted, together, soak, peak, kill and search.
+# curl, twelve cores, and 35 GB in WORK for 20 million tasks. The other steps are settle, compactions, names, new_peak, interrupted, together, soak, peak, kill and search.
 set -uo pipefail
 cd "$(dirname "$0")/../.." || exit
 : "${WORK:?set WORK to a scratch folder}" "${TASKS:=20000000}" "${FILLERS:=1}" "${NODES:=3}" "${MEMORY:=1GiB}" "${PORT:=18300}"
@@ -52,8 +52,12 @@ timed() {
 	kill $sampler
 	python3 bench/old-store/waits.py "$1" "$began" "$(now)" "$(cat "$WORK/shares")" <"$WORK/load.jsonl"
 }
-load() { # load FLAG...: in place of the last one.
+no_load() {
 	[ -z "$steady" ] || { kill "$steady" && wait "$steady"; }
+	steady=""
+}
+load() { # load FLAG...: in place of the last one.
+	no_load
 	load_from=$(date +%s%3N)000000
 	GOGC=400 taskset -c "$CLIENT_CPUS" "$WORK/driver" load -port "$PORT" -nodes "$NODES" -from "$load_from" -d 24h "$@" >>"$WORK/load.jsonl" &
 	steady=$!
@@ -94,6 +98,19 @@ writes_little() {
 	sleep 4 && (($(written_mb 0) - before < 80))
 }
 do_compactions() { timed compactions await writes_little; } # Those that a fast filling has left.
+read_mb() { awk '$1 == "rchar:" { print int($2 / 1e6) }' "/proc/${pids[$1]}/io"; }
+reads_little() { # Only writes make a node go on with its names.
+	local before
+	before=$(read_mb 0)
+	for _ in 1 2 3; do driver load -from "$(date +%s%N)" -n 60 -c 60; done
+	(($(read_mb 0) - before < 5))
+}
+do_names() { no_load && timed names await reads_little && echo "it has read $(read_mb 0) MB"; }
+do_new_peak() { # That of a new store, on the same cores.
+	no_load
+	rm -rf "$WORK/new/n"?
+	WORK=$WORK/new PORT=$((PORT + 100)) bench/old-store/run.sh peak | sed 's/^/new store: /'
+}
 do_calm() {
 	local before
 	before=$(written_mb $last)
@@ -167,7 +184,7 @@ do_reads() {
 	driver read -from "$closed" -n $((TASKS - closed)) -c 32 -d 3s
 }
 
-trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
+trap '{ kill -KILL $steady; kill $(jobs -p); wait; } 2>/dev/null' EXIT
 founded=$(ls "$WORK/n0" 2>/dev/null)
 for n in $nodes; do start "$n"; done
 [ -n "$founded" ] || "$LEDGER" init --partitions 12 --replicas "$NODES" >/dev/null
