@@ -49,7 +49,7 @@ timed() {
 	while sleep 0.5; do metric 0 job_time_ratio; done >"$WORK/shares" &
 	sampler=$!
 	"${@:2}"
-	kill $sampler
+	{ kill -KILL $sampler && wait $sampler; } 2>/dev/null # Just after the fork, a TERM would run the trap below.
 	python3 bench/old-store/waits.py "$1" "$began" "$(now)" "$(cat "$WORK/shares")" <"$WORK/load.jsonl"
 }
 no_load() {
