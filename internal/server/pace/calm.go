@@ -16,8 +16,8 @@ const (
 
 // calm is what the last windows without jobs say of how long writes take. The zero value knows nothing.
 type calm struct {
-	windows []calmWindow // The oldest first.
-	p99     time.Duration
+	windows     []calmWindow // The oldest first.
+	median, p99 time.Duration
 }
 
 type calmWindow struct{ median, p99 time.Duration }
@@ -28,10 +28,12 @@ func (c *calm) learn(latest calmWindow) {
 		c.windows = slices.Delete(c.windows, 0, 1)
 	}
 	c.windows = append(c.windows, latest)
-	var worst, second time.Duration
+	var medians, worst, second time.Duration
 	for _, w := range c.windows {
 		worst, second = max(worst, w.p99), max(second, min(worst, w.p99))
+		medians += w.median
 	}
+	c.median = medians / time.Duration(len(c.windows))
 	if c.p99 = worst; len(c.windows) >= enoughForAnOutlier {
 		c.p99 = second
 	}

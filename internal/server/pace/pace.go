@@ -2,7 +2,7 @@
 //
 // A job works in short pieces, and rests after each for some multiple of the time that the piece took. One Pacer for each
 // node sets that multiple by the delay that the jobs cause. It learns how long writes take while no job
-// runs, and has them all pause for a quarter of a second now and then. If that p99 is 4 ms, one write in 100 may take over 6.1 ms.
+// runs, and has them all pause for a quarter of a second now and then. If that p99 is 4 ms, one write in 100 may take over 5.7 ms.
 // The rests grow while more do, and shrink while fewer do. journal/pacing.md has the measurements.
 //
 // The package reads no clock, so the simulator runs it.
@@ -17,12 +17,14 @@ import (
 
 const (
 	window = 250 * time.Millisecond
-	// In windows. Jobs that are at their slowest lose little by a pause, and the load may have changed.
-	pauseEvery, pauseEveryAtSlowest = 16, 4
+	// In windows of the wall clock, so that all nodes pause together. One that paused alone would still follow
+	// its peers' jobs, and wait for peers that are busy with them. It would take that delay for calm.
+	pauseEvery = 16
 
-	// This share of the writes may take this much longer than the calm p99.
-	allowedLate   = 0.01
-	allowedFactor = 1.4
+	// These shares of the writes may take this much longer than the calm p99, and than the calm median. A few windows
+	// tell the median well, so it holds the jobs back while a stall or a start has left the calm p99 too high.
+	tail, half    = 0.01, 0.5
+	allowedFactor = 1.3
 	allowedExtra  = 500 * time.Microsecond
 
 	// A job keeps a tenth of the time however much it delays writes, so that it ends.
@@ -40,7 +42,6 @@ type Pacer struct {
 	calm     calm
 	now      time.Duration // Of the last Tick.
 	endsAt   time.Duration // The present window.
-	busyFor  int           // Windows in a row with background work.
 	workedAt time.Duration
 	pausing  bool
 	shards   int
@@ -67,44 +68,55 @@ func (p *Pacer) Observe(writes int, took time.Duration, overloaded bool) {
 }
 
 // Tick must be called many times in a window, by one loop.
-func (p *Pacer) Tick(now time.Duration) {
+func (p *Pacer) Tick(now time.Duration, unixMs int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.now = now; now < p.endsAt {
 		return
 	}
-	busy := p.worked && !p.pausing
-	switch {
-	case p.overloaded:
-		p.rests = mostRests
-	case p.waits.total == 0:
-		p.rests, p.calm = 0, calm{}
-	case !busy:
-		p.rests = cmp.Or(p.rests, firstRests)
-		p.learnCalm()
-	case p.calm.p99 == 0:
-		p.rests, p.busyFor = firstRests, pauseEvery
-	default:
-		p.rests = min(max(p.rests*p.correction(), leastRests), mostRests)
-	}
-	if p.busyFor++; !busy || p.waits.total == 0 {
-		p.busyFor = 0
-	}
+	p.steer()
 	if p.worked {
 		p.workedAt = now
 	}
-	p.endsAt, p.pausing = now+window, p.busyFor >= pauseEvery-1 || p.atSlowest() && p.busyFor >= pauseEveryAtSlowest-1
+	// The next window is the one that begins nearest to now. A wall clock that stands still must not make a pause last.
+	wall := time.Duration(unixMs) * time.Millisecond
+	begins := wall.Round(window)
+	p.endsAt, p.pausing = now+window+begins-wall, p.rests > 0 && !p.pausing && begins%(pauseEvery*window) == 0
 	p.waits, p.worked, p.overloaded = histogram{}, false, false
 	for j := range p.jobs {
 		p.jobs[j].endWindow(now)
 	}
 }
 
+// steer sets the rests at the end of a window.
+func (p *Pacer) steer() {
+	p.rests = cmp.Or(p.rests, firstRests)
+	switch {
+	case p.overloaded:
+		p.rests = mostRests
+	case p.waits.total == 0:
+		p.rests = 0
+	case p.pausing || p.jobsStopped():
+		p.learnCalm()
+	case p.calm.p99 > 0:
+		p.rests = min(max(p.rests*p.correction(), leastRests), mostRests)
+	}
+}
+
+func (p *Pacer) jobsStopped() bool {
+	const afterEffects = 2 * time.Second
+	return !p.worked && p.now-p.workedAt >= afterEffects
+}
+
 // correction is above 1 if too many of the window's writes were late, and below if few were. Rests
 // that are multiplied by it in each window settle where, over time, just the allowed share is late.
 func (p *Pacer) correction() float64 {
-	limit := time.Duration(allowedFactor*float64(p.calm.p99)) + allowedExtra
-	return min(math.Exp(restsGain*(p.waits.shareOver(limit)/allowedLate-1)), 2)
+	excess := max(p.shareLate(p.calm.p99)/tail, p.shareLate(p.calm.median)/half) - 1
+	return min(math.Exp(restsGain*excess), 2)
+}
+
+func (p *Pacer) shareLate(calm time.Duration) float64 {
+	return p.waits.shareOver(time.Duration(allowedFactor*float64(calm)) + allowedExtra)
 }
 
 func (p *Pacer) atSlowest() bool { return p.rests >= mostRests/2 }
@@ -112,9 +124,8 @@ func (p *Pacer) atSlowest() bool { return p.rests >= mostRests/2 }
 // learnCalm takes a window without jobs. A job's effects outlast a pause, as when followers apply its entries later. So the
 // calm wait rises only if the jobs are already at their slowest, or have stopped.
 func (p *Pacer) learnCalm() {
-	const afterEffects = 2 * time.Second
-	latest := calmWindow{p.waits.exceededBy(0.5), p.waits.exceededBy(0.01)}
-	if mayRise := p.calm.p99 == 0 || p.atSlowest() || p.now-p.workedAt >= afterEffects; !mayRise {
+	latest := calmWindow{p.waits.exceededBy(half), p.waits.exceededBy(tail)}
+	if mayRise := p.calm.p99 == 0 || p.atSlowest() || p.jobsStopped(); !mayRise {
 		latest.p99 = min(latest.p99, p.calm.p99)
 	}
 	p.calm.learn(latest)

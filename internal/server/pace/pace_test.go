@@ -15,7 +15,7 @@ func shareOfTime(partitions int, wait func(p *Pacer, busy float64) time.Duration
 	var busy float64
 	endsAt := make([]time.Duration, partitions)
 	for now := time.Duration(0); now < span; now += 100 * time.Microsecond {
-		p.Tick(now)
+		p.Tick(now, now.Milliseconds())
 		if p.pausing {
 			busy = 0
 		}
@@ -62,13 +62,38 @@ func TestAJobTakesTheTimeThatDelaysNoWrites(t *testing.T) {
 	}
 }
 
+func TestANodeDoesNotTakeItsPeersJobsForCalm(t *testing.T) {
+	const usual = 4 * time.Millisecond
+	var nodes [3]Pacer
+	var worst time.Duration
+	for wall := time.Duration(0); wall < 2*time.Minute; wall += time.Millisecond {
+		wait := usual
+		for i := range nodes {
+			p := &nodes[i]
+			p.Tick(wall+time.Duration(i)*1300*time.Millisecond, wall.Milliseconds())
+			if began := wall > time.Duration(10+i)*1100*time.Millisecond; began && p.RestAfter(0) == 0 {
+				wait += time.Duration(2 * p.Share() * float64(usual))
+			}
+		}
+		for i := range nodes {
+			nodes[i].Observe(1, wait, false)
+		}
+		if wall > 90*time.Second {
+			worst = max(worst, wait)
+		}
+	}
+	if worst > 2*usual {
+		t.Errorf("writes take up to %v beside the jobs, and %v without", worst, usual)
+	}
+}
+
 func TestABacklogSaysWhenItShouldEnd(t *testing.T) {
 	var p Pacer
 	rebuild := func() Backlog { return p.Backlogs()[4] }
 	now, left := time.Duration(0), int64(5000)
 	p.Report(Rebuild, 1, 0, left)
 	for ; now < 20*time.Second; now += 10 * time.Millisecond { // 100 bytes a second
-		p.Tick(now)
+		p.Tick(now, now.Milliseconds())
 		left--
 		p.Report(Rebuild, 1, 1, left)
 		p.Report(Rebuild, 2, 0, Waiting)
@@ -76,7 +101,7 @@ func TestABacklogSaysWhenItShouldEnd(t *testing.T) {
 	if b := rebuild(); b.Job != "rebuild" || b.Left != 3000+5000 || b.Done != 2000 || b.EndsIn.Round(10*time.Second) != 80*time.Second {
 		t.Errorf("under way: %+v", b)
 	}
-	p.Tick(now + silentFor + window)
+	p.Tick(now+silentFor+window, 0)
 	if b := rebuild(); b.Left != 0 || b.EndsIn != 0 {
 		t.Errorf("once its parts have fallen silent: %+v", b)
 	}

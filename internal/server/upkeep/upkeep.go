@@ -46,7 +46,7 @@ func (u *Upkeep) Tick(now time.Duration, unixMs int64) {
 	u.tickKept()
 	u.tickScrub()
 	u.tickErasure()
-	u.Disk.State.Pacer.Tick(now)
+	u.Disk.State.Pacer.Tick(now, unixMs)
 	if now >= u.reportAt {
 		u.reportAt = now + time.Second
 		u.reportScrub()
