@@ -3,6 +3,7 @@ package tasks
 import (
 	"errors"
 	"math"
+	"time"
 
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/pace"
@@ -21,6 +22,7 @@ type names struct {
 
 	unscanned []byte // where the scan goes on, or nil once the filter is whole
 	scanning  bool
+	restUntil time.Duration
 }
 
 const (
@@ -34,8 +36,9 @@ const (
 	bitsInLastLayer = 3
 	// A page of the scan holds the state's lane for about a millisecond.
 	scanPageKeys = 4096
-	// So many pages follow each save at most.
+	// So many pages follow each change or save at most.
 	scanPagesAtOnce = 48
+	restAtDamage    = time.Second
 )
 
 type layer struct {
@@ -106,19 +109,20 @@ func (c *Cache) addName(hash uint64) {
 	}
 }
 
-// scanNames reads up to so many pages, and stops early if it should rest. Each save calls it, so a partition
+// scanNames reads up to so many pages, and stops early if it should rest. Each change and each save calls it, so a partition
 // that nobody writes to reads no more.
 func (c *Cache) scanNames(pages int) {
 	n := c.names
-	if n == nil || n.unscanned == nil || n.scanning {
+	if n == nil || n.unscanned == nil || n.scanning || c.owner.Now() < n.restUntil {
 		return
 	}
 	n.scanning = true
 	var hashes []uint64
 	var pacer *pace.Pacer
-	next, began := n.unscanned, c.owner.Now()
+	var took time.Duration
+	next := n.unscanned
 	c.owner.ReadStore(func(store *storage.GroupState) {
-		hashes, next = readNames(store, next)
+		took = store.Timed(func() { hashes, next = readNames(store, next) })
 		pacer = store.Pacer()
 	}, func() {
 		if c.names != n {
@@ -128,7 +132,11 @@ func (c *Cache) scanNames(pages int) {
 			c.addName(hash)
 		}
 		n.unscanned, n.scanning = next, false
-		if pacer.Book(pace.Names, c.owner.Now()-began) == 0 && pages > 1 {
+		rest := pacer.Book(pace.Names, 2*took) // To add the names takes about as long as to read them.
+		if len(hashes) == 0 {
+			rest = restAtDamage
+		}
+		if n.restUntil = c.owner.Now() + rest; pages > 1 {
 			c.scanNames(pages - 1)
 		}
 	})

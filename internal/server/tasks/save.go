@@ -45,6 +45,7 @@ func (c *Cache) makeDirty(s *slot) {
 		hash := ledger.RoutingHash(c.key(s).Name)
 		c.dirty = append(c.dirty, unsavedTask{s.id, ledger.RouteOfHash(hash)})
 		c.addName(hash)
+		c.scanNames(scanPagesAtOnce)
 	}
 }
 
