@@ -94,7 +94,7 @@ The backup now has four cores of its own, where it shared the load's two. Erasur
 All 107,530 sampled reads were right. Retention's p99 is 2.0 times the calm one before it and 2.5 times the one after, for a goal of 2.
 
 **All at once misses the goal.** In that run the host kept the cores waiting for 471 s in all, against 3 s in the others. Its `--erase-within` of 80 s also made each round hurry.
-But the pacer left the jobs 88% of the time, so it did not see the delay. My guess is that the work of followers and of a hurried erasure goes on through a node's pauses.
+But the pacer left the jobs 88% of the time, so it did not see the delay. [pacing.md](pacing.md#pausing-together) has the cause. These figures are from before that change.
 
 **A rebuild whose senders die.** Both other nodes were killed and started 10 s into a rebuild. It took 49 s in place of 44, and began 16 snapshots for 13 groups.
 Whole partitions are kept, and those under way start again. To go on from another replica, the receiver would have to join two different cuts of each history into chunks. I did not build that.
@@ -110,7 +110,7 @@ Whole partitions are kept, and those under way start again. To go on from anothe
 
 At each of ten looks, all of 200 sampled tasks from 100 s before had shrunk. The backup never warned that it was behind. Of 32 million requests, 31 had to be sent again.
 
-**Not run:** a node with 100 million tasks.
+[large-store.md](large-store.md) has a node with 100 million tasks.
 
 ## How far from the floor
 

@@ -47,6 +47,18 @@ func TestNoStoredTaskIsEverTakenForNew(t *testing.T) {
 	}
 }
 
+func TestTheScanOfNamesDoesNotWaitForASave(t *testing.T) {
+	c := newStoredCache(t)
+	for i := range 3 * scanPageKeys {
+		c.setBudget(numbered("old", i), 1)
+	}
+	c.checkpoint(func() {})
+	c.load()
+	if c.setBudget(numbered("new", 0), 1); c.names.unscanned != nil {
+		t.Error("a change did not make the scan go on")
+	}
+}
+
 func TestAFilterStaysWithinItsMemoryAndOfUse(t *testing.T) {
 	const mostBytes = 500_000
 	n, added := newNames(), 0
