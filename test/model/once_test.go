@@ -110,7 +110,7 @@ func (m *record) asLeftBy(s *step, c *claim) *claim {
 func (m *record) wasCarriedTo(stands, part *claim, p *plea) bool {
 	comesLater := p.IfDiffers != clientDecides
 	for c := stands.original(); c != nil && c.by.step == p.by.step && !c.leftBehind; c = c.original() {
-		comesLater = comesLater && c.by != p.by && !c.ended && (!p.by.repeated[c] || p.by.keptUnasked[c])
+		comesLater = comesLater && p.by.mayRepeat(c)
 		if c = m.replacedBy(c); c == nil {
 			break
 		}
