@@ -134,7 +134,7 @@ type claim struct {
 	feeIsKnown  bool
 	diedWith    *step
 	diedAt      int // When it was last listed as STEP_DIED.
-	settledAt   int // By a person.
+	settledAt   int // By a person, or by a step that does without it.
 }
 
 func newRecord(tally map[string]int) *record {

@@ -97,7 +97,7 @@ func (m *record) doWithout(a *attempt, c *claim) {
 	switch {
 	case !c.wanted:
 	case c.needs == nil:
-		c.wanted = false
+		c.wanted, c.settledAt = false, m.clock
 	case c.canceller.step == a.step:
 		c.withdrawnBy = a
 		if c.cancelledAt < a.step.rank {
