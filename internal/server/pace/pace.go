@@ -2,7 +2,7 @@
 //
 // A job works in short pieces, and rests after each for some multiple of the time that the piece took. One Pacer for each
 // node sets that multiple by the delay that the jobs cause. It learns how long writes take while no job
-// runs, and has them all pause for a quarter of a second now and then. If that p99 is 4 ms, one write in 100 may take over 5.7 ms.
+// runs, and has them all pause for a quarter of a second now and then. If that p99 is 4 ms, one write in 100 may take over 6.1 ms.
 // The rests grow while more do, and shrink while fewer do. journal/pacing.md has the measurements.
 //
 // The package reads no clock, so the simulator runs it.
@@ -20,12 +20,14 @@ const (
 	// In windows of the wall clock, so that all nodes pause together. One that paused alone would still follow
 	// its peers' jobs, and wait for peers that are busy with them. It would take that delay for calm.
 	pauseEvery = 16
+	// Jobs that are at their slowest lose little by more pauses, which show sooner whether writes stall by themselves.
+	pauseEveryAtSlowest = 4
 
 	// These shares of the writes may take this much longer than the calm p99, and than the calm median. A few windows
 	// tell the median well, so it holds the jobs back while a stall or a start has left the calm p99 too high.
-	tail, half    = 0.01, 0.5
-	allowedFactor = 1.3
-	allowedExtra  = 500 * time.Microsecond
+	tail, half               = 0.01, 0.5
+	tailFactor, medianFactor = 1.4, 1.3
+	allowedExtra             = 500 * time.Microsecond
 
 	// A job keeps a tenth of the time however much it delays writes, so that it ends.
 	leastRests, firstRests, mostRests = 0.1, 2, 9
@@ -44,6 +46,7 @@ type Pacer struct {
 	endsAt   time.Duration // The present window.
 	workedAt time.Duration
 	pausing  bool
+	allPause bool // The other nodes do too.
 	shards   int
 	jobs     [jobCount]job
 
@@ -81,7 +84,9 @@ func (p *Pacer) Tick(now time.Duration, unixMs int64) {
 	// The next window is the one that begins nearest to now. A wall clock that stands still must not make a pause last.
 	wall := time.Duration(unixMs) * time.Millisecond
 	begins := wall.Round(window)
-	p.endsAt, p.pausing = now+window+begins-wall, p.rests > 0 && !p.pausing && begins%(pauseEvery*window) == 0
+	p.endsAt, p.allPause = now+window+begins-wall, begins%(pauseEvery*window) == 0
+	due := p.allPause || p.atSlowest() && begins%(pauseEveryAtSlowest*window) == 0
+	p.pausing = due && p.rests > 0 && !p.pausing
 	p.waits, p.worked, p.overloaded = histogram{}, false, false
 	for j := range p.jobs {
 		p.jobs[j].endWindow(now)
@@ -111,12 +116,12 @@ func (p *Pacer) jobsStopped() bool {
 // correction is above 1 if too many of the window's writes were late, and below if few were. Rests
 // that are multiplied by it in each window settle where, over time, just the allowed share is late.
 func (p *Pacer) correction() float64 {
-	excess := max(p.shareLate(p.calm.p99)/tail, p.shareLate(p.calm.median)/half) - 1
+	excess := max(p.shareLate(p.calm.p99, tailFactor)/tail, p.shareLate(p.calm.median, medianFactor)/half) - 1
 	return min(math.Exp(restsGain*excess), 2)
 }
 
-func (p *Pacer) shareLate(calm time.Duration) float64 {
-	return p.waits.shareOver(time.Duration(allowedFactor*float64(calm)) + allowedExtra)
+func (p *Pacer) shareLate(calm time.Duration, factor float64) float64 {
+	return p.waits.shareOver(time.Duration(factor*float64(calm)) + allowedExtra)
 }
 
 func (p *Pacer) atSlowest() bool { return p.rests >= mostRests/2 }
@@ -125,6 +130,9 @@ func (p *Pacer) atSlowest() bool { return p.rests >= mostRests/2 }
 // calm wait rises only if the jobs are already at their slowest, or have stopped.
 func (p *Pacer) learnCalm() {
 	latest := calmWindow{p.waits.exceededBy(half), p.waits.exceededBy(tail)}
+	if peersMayWork := !p.allPause && !p.jobsStopped(); peersMayWork && latest.median > p.calm.median {
+		return
+	}
 	if mayRise := p.calm.p99 == 0 || p.atSlowest() || p.jobsStopped(); !mayRise {
 		latest.p99 = min(latest.p99, p.calm.p99)
 	}
