@@ -227,3 +227,4 @@ The next 60,000 had two. At 20053652 the ledger still had RU28 for a charge that
 The 100,000 from 30,000,000 had one, the model's. At 30081333 a refund failed while its charge was being swapped. The new charge may leave out money that never came back, so it must be listed.
 Those from 40,000,000 had one too. At 40044017 the model handed a retry a cancelled move after it had repeated the replacement, which is "done" of what is not so. With `GOGC=800`, that sweep took three minutes on four cores.
 So did those from 41,000,000. At 41004579 both refused an import, and named other effects, as at 13091606.
+And those from 42,000,000. At 42008910 a failed amendment took a room back from 10 to 20, and the model unlisted its charge of 10 when a second amendment kept that total.

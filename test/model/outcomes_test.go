@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -98,7 +99,7 @@ func (m *record) makeEffect(c *claim) {
 			m.noteChange(c, nil, false)
 		}
 	case c.how == amend:
-		c.disputed = b.disputed
+		c.disputed, c.repricings = b.disputed, maps.Clone(b.repricings)
 		if c.disputed && wasFound {
 			m.noteChange(c, nil, false)
 		}
