@@ -36,10 +36,11 @@ const maxAwake = 8192
 
 // restingTask is what a task that rests can say without its state.
 type restingTask struct {
-	lastFence       uint64
-	firstCallMs     int64 // When its oldest CLAIMED claim was granted, if it has one.
-	attempts        int32
-	live, hasRested bool
+	lastFence                    uint64
+	firstCallMs                  int64 // When its oldest CLAIMED claim was granted, if it has one.
+	attempts                     int32
+	openStep                     mark // Of a step that waits for a retry, if it has one.
+	live, hasRested, hasOpenStep bool
 }
 
 func (t *taskState) rests() bool { return t.folded == nil }
@@ -92,6 +93,11 @@ func (t *Task) Rest() {
 	t.resting = restingTask{lastFence: t.lastFence, firstCallMs: math.MaxInt64, attempts: int32(t.Attempts()), live: t.Live(), hasRested: true}
 	for c := range t.activeClaims(anyClaimed, oldestFirst) {
 		t.resting.firstCallMs = min(t.resting.firstCallMs, t.bornMs+c.claimedMs)
+	}
+	for s := range t.steps.values() {
+		if !s.done() && !s.live() {
+			t.resting.openStep, t.resting.hasOpenStep = stepMark(s.name), true
+		}
 	}
 	t.env.awake.keepSpare(t.folded)
 	t.folded = nil

@@ -243,13 +243,22 @@ func (t *Task) Blocked(cmd *wire.Command) bool {
 
 // Repeats reports whether r has been granted, and its attempt is live. It reads no store.
 func (t *Task) Repeats(r *v1.BeginRequest) bool {
+	if t.Attempts() == 0 {
+		return false
+	}
 	t.enter()
 	defer t.leave()
 	return judgeBegin(t.steps.get(r.Step), r) == beginRepeated
 }
 
 // Retries reports whether r is for a step that has had an attempt, and is not finished. It reads no store.
+// Thousands of orphans are retried at once, so it does not wake one. It then goes by a hash, and may rarely be true in error.
 func (t *Task) Retries(r *v1.BeginRequest) bool {
+	if t.rests() && t.resting.hasOpenStep && t.resting.openStep == stepMark(r.Step) {
+		return true
+	}
+	t.enter()
+	defer t.leave()
 	s := t.steps.get(r.Step)
 	return s != nil && !s.done()
 }
