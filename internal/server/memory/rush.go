@@ -2,6 +2,7 @@ package memory
 
 import (
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,9 @@ func ExpectRush() {
 	time.AfterFunc(lullBeginsAfter, func() {
 		defer rushExpected.Store(false)
 		if h := readHeap(); h.mayFillInRush() {
-			fillRoom(h)
+			if h.hasSlackWithin(uint64(debug.SetMemoryLimit(-1))) {
+				fillRoom(h)
+			}
 			collect(h)
 		}
 	})
@@ -47,6 +50,10 @@ func fillRoom(h heap) {
 		filled.bytes += fillerBytes
 	}
 }
+
+// hasSlackWithin reports that fillRoom cannot make memory seem short. The runtime may begin to mark
+// when 70% of the room is used, and the fillers after that then count as live.
+func (h heap) hasSlackWithin(limit uint64) bool { return (4*h.live+h.goal)/5 < limit/2 }
 
 // mayFillInRush is true once garbage has taken a third of its room.
 func (h heap) mayFillInRush() bool { return 3*h.objects > 2*h.live+h.goal }
