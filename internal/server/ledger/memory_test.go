@@ -147,3 +147,21 @@ func BenchmarkWake(b *testing.B) {
 		t.Rest()
 	}
 }
+
+func TestAnOrphansRetryIsToldWhileItsTaskRests(t *testing.T) {
+	env := newReplica(t, nil).env
+	l := newLoad(t, env, true)
+	task := fleet(l, env, 1)[0]
+	task.Apply(command(t, &v1.ReleaseRequest{Attempt: &l.attempt}), 1, true)
+	task.Rest()
+	resting, retry := task.Footprint(), &v1.BeginRequest{Step: l.attempt.Step, AttemptId: "next"}
+	if task.Repeats(retry) || !task.Retries(retry) {
+		t.Error("the retry was not taken for one")
+	}
+	if task.Footprint() != resting {
+		t.Error("the task was woken")
+	}
+	if task.Retries(&v1.BeginRequest{Step: "another"}) {
+		t.Error("a new step was taken for a retry")
+	}
+}
