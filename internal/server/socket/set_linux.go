@@ -202,14 +202,20 @@ func (s *Set) callSenders() {
 	s.senders, s.spare = s.spare, nil
 	s.owes.Store(false)
 	s.mu.Unlock()
-	for _, sender := range senders {
+	for i, sender := range senders {
 		sender.SendQueued()
+		if i%32 == 31 && Yields.Load() {
+			runtime.Gosched()
+		}
 	}
 	clear(senders)
 	s.mu.Lock()
 	s.spare = senders[:0]
 	s.mu.Unlock()
 }
+
+// Yields has the loops share their processors after each short pass.
+var Yields atomic.Bool
 
 var started = time.Now()
 
@@ -260,8 +266,15 @@ func (s *Set) serve() {
 		}
 		if time.Until(readAt) <= 0 {
 			s.reading.Lock() // A loop may be held up in the middle of a Read.
-			ready := s.readAndUnlock(MostReady)
-			if ready > 1 && ready < MostReady {
+			most := MostReady
+			if Yields.Load() {
+				most = 32
+			}
+			ready := s.readAndUnlock(most)
+			if Yields.Load() {
+				runtime.Gosched()
+			}
+			if ready > 1 && ready < most {
 				readAt = time.Now().Add(s.pace.Gather)
 			}
 		}
