@@ -10,7 +10,6 @@ import (
 
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/node"
-	"intentledger/internal/server/socket"
 	"intentledger/internal/server/wire"
 )
 
@@ -149,9 +148,6 @@ func (r *runner) Run(which node.Lane, work func() error, done func()) {
 		r.Post(done)
 		return nil
 	})
-	if which == node.LogLane && socket.Yields.Load() {
-		runtime.Gosched()
-	}
 }
 
 // passes runs the loop until the node's run ends.
@@ -162,9 +158,6 @@ func (r *runner) passes() error {
 	var spare []event
 	for more := true; !r.run.ended.Load(); r.sockets.write() {
 		r.makeWayForLog()
-		if socket.Yields.Load() {
-			runtime.Gosched()
-		}
 		if !more {
 			r.sleep(hasWork)
 		}

@@ -1,14 +1,10 @@
 package memory
 
 import (
-	"os"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
-
-	"intentledger/internal/server/socket"
 )
 
 // The collector puts a worker on every processor that is idle. With more processors than cores, those take the cores
@@ -35,18 +31,6 @@ func AddSpareProcessor() {
 	collector.Lock()
 	defer collector.Unlock()
 	collector.cores = runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
-	go func() {
-		time.Sleep(53 * time.Second)
-		for {
-			time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(2 * time.Second)))
-			if os.Args[slices.Index(os.Args, "--pprof")+1] != "127.0.0.1:10100" {
-				return
-			}
-			h := readHeap()
-			fillRoom(h)
-			collect(h)
-		}
-	}()
 }
 
 // nearlyFull takes the bytes allocated since the last collection. The heap's own count includes what is still to be swept.
@@ -62,13 +46,7 @@ func collect(seen heap) {
 	if now.cycles != seen.cycles {
 		return
 	}
-	v := time.Now().Unix() / 2 % 3
-	println("variant", v)
-	socket.Yields.Store(v == 1)
-	defer socket.Yields.Store(false)
-	if v != 2 {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(collector.cores))
-	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(collector.cores))
 	startMarking(now)
 	for readHeap().cycles == seen.cycles && time.Since(seen.at) < longestMark {
 		time.Sleep(lookAtMarkEach)

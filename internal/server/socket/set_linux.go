@@ -202,20 +202,14 @@ func (s *Set) callSenders() {
 	s.senders, s.spare = s.spare, nil
 	s.owes.Store(false)
 	s.mu.Unlock()
-	for i, sender := range senders {
+	for _, sender := range senders {
 		sender.SendQueued()
-		if i%32 == 31 && Yields.Load() {
-			runtime.Gosched()
-		}
 	}
 	clear(senders)
 	s.mu.Lock()
 	s.spare = senders[:0]
 	s.mu.Unlock()
 }
-
-// Yields has the loops share their processors after each short pass.
-var Yields atomic.Bool
 
 var started = time.Now()
 
@@ -266,15 +260,8 @@ func (s *Set) serve() {
 		}
 		if time.Until(readAt) <= 0 {
 			s.reading.Lock() // A loop may be held up in the middle of a Read.
-			most := MostReady
-			if Yields.Load() {
-				most = 32
-			}
-			ready := s.readAndUnlock(most)
-			if Yields.Load() {
-				runtime.Gosched()
-			}
-			if ready > 1 && ready < most {
+			ready := s.readAndUnlock(MostReady)
+			if ready > 1 && ready < MostReady {
 				readAt = time.Now().Add(s.pace.Gather)
 			}
 		}
