@@ -1,10 +1,8 @@
 package memory
 
 import (
-	"os"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 )
@@ -33,18 +31,6 @@ func AddSpareProcessor() {
 	collector.Lock()
 	defer collector.Unlock()
 	collector.cores = runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
-	go func() {
-		time.Sleep(59 * time.Second)
-		for i := 0; ; i++ {
-			time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(2 * time.Second)))
-			if i >= 7 && os.Args[slices.Index(os.Args, "--pprof")+1] == "127.0.0.1:10100" {
-				gatherTables()
-			}
-			h := readHeap()
-			fillRoom(h)
-			collect(h)
-		}
-	}()
 }
 
 // nearlyFull takes the bytes allocated since the last collection. The heap's own count includes what is still to be swept.
