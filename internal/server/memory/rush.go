@@ -35,6 +35,8 @@ func ExpectRush() {
 var filled struct {
 	sync.Mutex
 	bytes uint64
+	// others is all else that was allocated. It is kept from going back, since the runtime counts the last fillers late.
+	others uint64
 }
 
 // fillRoom makes the heap look as full as it is at any other collection. The runtime gives back what was not in use
