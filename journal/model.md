@@ -228,3 +228,4 @@ The 100,000 from 30,000,000 had one, the model's. At 30081333 a refund failed wh
 Those from 40,000,000 had one too. At 40044017 the model handed a retry a cancelled move after it had repeated the replacement, which is "done" of what is not so. With `GOGC=800`, that sweep took three minutes on four cores.
 So did those from 41,000,000. At 41004579 both refused an import, and named other effects, as at 13091606.
 And those from 42,000,000. At 42008910 a failed amendment took a room back from 10 to 20, and the model unlisted its charge of 10 when a second amendment kept that total.
+The 100,000 from 43,000,000 all agreed. At about one disagreement in 100,000, a clean run is partly luck.
