@@ -38,7 +38,7 @@ Bytes do not set its time: four fifths of the live heap is histories and packed 
 Such a task is five or six objects. Six tenths of the time goes to finding the span that a pointer leads into, each a miss of the processor's cache. A TLS connection is about 40 objects, and has no goroutine.
 
 I expected a sixth from keeping leases in pages, named by number, which removes a fifth of the objects. In one pair of runs the marks took 125 to 184 ms, against 87 to 118.
-The host was noisy, but the profile showed no gain either, so it was not kept. Its code was lost.
+The host was noisy, but the profile showed no gain either, so it was not kept. It came back [with other cuts](marks.md). Its code was lost.
 
 These were considered and not built:
 
@@ -51,7 +51,7 @@ These were considered and not built:
 
 One run at five times the peak, on a 32-core machine whose host withheld 7% of the CPU, gave no figure for the wait. The generator's own collection ran from 37 s to 89 s, its work began 12 s late,
 and the run collapsed to 1,100 effects/s. A node then marked 700 to 950 MiB for 170 to 320 ms, every 4 to 12 s.
-The next try should spread the generator out, with `workers: 8` and `--processes 8`. That has not been run at this scale.
+The next try should spread the generator out, with `workers: 8` and `--processes 8`. [That run](marks.md#higher-rates) found the nodes short of CPU.
 
 ## What is left
 
