@@ -61,7 +61,40 @@ Those no longer count. On one node with a third of the load, on a crowded machin
 
 One last run of 36 s on a build shortly before 653dab8b, on three nodes, did not confirm that gain. Before the loss the p50 was 21 ms against 10, and the p99 48 against 19.
 In the 14 s after it the p99 was **569 ms against 34**, which is worse than in the table. Both audits were clean. The run is shorter, and has shorter steps, so the two do not compare exactly.
-But shorter gaps cost CPU that a survivor may lack, so time that change alone through a rack loss.
+
+### After a failover
+
+**The 569 ms never recurred, and its cause is not known.** With each rack killed in turn, the second of the failover had a p99 of 51 to 63 ms. So claims wait for nothing special then. The shorter gaps were kept, and not timed alone.
+Reading and profiles found four other things.
+
+| Change | Its own gain |
+| --- | --- |
+| Mail has no namespace, so the scheduler took it for a light tenant. Any backlog of 256 writes then cut every window to 48 for a second. It no longer does. | The last two columns below |
+| A task with accounts wakes from its shortcut. It had folded its whole history at each call. | Waking fell from 4.4% of the CPU to 2.5%, in one pair of profiles. |
+| A claim stays encoded while it asks, and a follower reuses its list of records. | Those had been 9% of the garbage in one profile. Not timed alone. |
+| Mail leaves in the pass that judged its claims. | It had waited 0.4 to 0.8 ms for the next. Not timed alone. |
+
+All four together showed no gain in one pair of runs at 4,200 effects a second, on five shared cores.
+These are three runs of 43 s at 1b8f240c, side by side on a quiet 32-core machine with one disk. Steps think for 0.7 to 2.5 s, calls take 0.3 to 0.9 s, and a rack is killed at 28 s, with no orphans. Every audit was clean.
+
+| | No accounts | One card | One card, without the first change |
+| --- | --: | --: | --: |
+| CPU µs an effect | 496, 454, 461 | 566, 527, 537 | 574, 529, 559 |
+| p50 before the loss, ms | 13, 12, 11 | 28, 23, 22 | 30, 24, 23 |
+| p99 before it | 25, 23, 23 | 51, 48, 42 | 72, 48, 57 |
+| p50 in the 15 s after it | 14, 13, 12 | 33, 32, 33 | 39, 33, 50 |
+| p99 then | 26, 25, 21 | 82, 87, 90 | 103, 84, 117 |
+
+So the p99 is 2.1 times that without accounts in calm, and 3.5 times after the loss. The rest is an ask's trip, each part of which waits for a pass of a busy loop.
+These are its mean waits at another node after the loss, from one traced run on the shared cores, before the four changes.
+
+| Part | ms |
+| --- | --: |
+| To the account's leader | 1.5 |
+| Reading the slot's page beside the loop | 0.7 |
+| Waiting for a round | 0.8 |
+| The account's commit, which is all that the design demands | 2.4 |
+| Back | 1.0 |
 
 ## Claims that name no account
 

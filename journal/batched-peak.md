@@ -36,16 +36,14 @@ The nodes used 4.7 of their 6 cores, and each loop 0.85 of a core. No function o
 
 ## Not kept, or not built
 
-- **A profile for the compiler** was built, but came too late to run the timed tests with, and its commit was lost. A first build takes about twice as long with it.
-  [Two](throughput.md) [earlier](scheduling.md) trials had gained nothing. Its profile was of the project's own loads, not of the measured driver.
 - **Serving in order of arrival while no call has waited 100 ms.** A driver waits for its whole message, and new tasks are served last, so I expected the loop to run dry less often.
   On a crowded machine it won one pair of runs in four, once passes were longer. It would weaken the rule that running attempts go first, so it was dropped. Its code was lost.
 - **A batch as one unit.** A message's operations belong to different partitions and lanes, and each may be shed, parked or forwarded alone. So each needs its own record.
   What could be shared is the map of open ids, the budget, the hand-over to the loop and the outbox's lock, which add up to about 5% of the profile. The estimate had been 16%.
 - **Flat rows for first attempts** would be a second set of rules, to save part of 17%.
-- **Two shards on two cores** carried 91,000 to 96,000 against 71,000 to 76,000 in one run, and used 5.1 cores. It was not repeated, nor tried under the fleet.
+- **Two shards on two cores** carried 91,000 to 96,000 against 71,000 to 76,000 in one run, and used 5.1 cores. It was not tried under the fleet. The last section repeats it.
 
-## Result
+## A first result
 
 **The goal is missed, and no gain over 0.6.0 is shown.** These are three turns on a 32-core machine that ran nothing else, with a real disk, in thousands of effects a second.
 Each run is 4 s with 8,000 tasks in flight. The first two rows give the better of 8,000 and 12,000, and the bare ledger had 12,000.
@@ -69,6 +67,25 @@ One run of two minutes carried 56,000, or 60% of the short run in its turn, for 
 In one pair of runs of `throughput.json` at 36,000 effects/s, the new build carried all with a p99 of 275 ms. The first working version, 884c26b, carried 15,700 with 2,800 ms. Both audits were clean.
 
 A run of the variants side by side was void, since my script gave them all one port. Do that first: it cancels the machine's swings, which runs in turn do not.
+
+## On a calm host, with a profile for the compiler
+
+`bench/profile.sh` makes `cmd/intentledger/default.pgo` from the TLS fleet and the project's own batched driver, which is not the measured one. [Two](throughput.md) [earlier](scheduling.md) trials had gained nothing.
+A cold build of the program takes 5.6 core-minutes with it, and 5.5 without. But it shares no compiled package with the tests or the other programs, so a build of everything pays that once more, and again with `-race`.
+
+These are three turns at 1b8f240c, as above, with 8,000 tasks in flight and 12,000 for the bare ledger. The host withheld under a second.
+
+| Thousands of effects a second | Turn 1 | 2 | 3 | Median |
+| --- | --: | --: | --: | --: |
+| 1b8f240c | 74 | 79 | 83 | 79 |
+| Without the profile | 66 | 85 | 83 | 83 |
+| With `--shards 2` | 85 | 76 | 106 | 85 |
+| 0.6.0 | 67 | 90 | 80 | 80 |
+| Valkey | 100 | 95 | 86 | 95 |
+| The bare ledger | 682 | 655 | 638 | 655 |
+
+**The peak has not fallen, and the goal is missed:** it is 0.83 of Valkey's, and 12% of the bare ledger's. Three pairs on five shared cores and tmpfs agree: 65, 60 and 63 for 0.6.0, and 67, 60 and 64 before the profile.
+There the profile won each of three pairs: 76, 76 and 72 against 70, 73 and 69. The table above cannot show so small a gain, since one build's runs differ by a quarter. The run of two minutes was not repeated.
 
 | CPU µs an effect, on all nodes | At 58 in all, by the first profile's shares |
 | --- | --: |

@@ -19,7 +19,7 @@ Otherwise a lease's end, a wait's end or a first chore may be noticed up to 40 m
 
 ## What it gained
 
-**The goal is not shown, and is probably missed.** The one timing of the peak on a quiet machine was void: a mistake in the script gave three clusters the same ports.
+The first timing of the peak on a quiet machine was void: a mistake in the script gave three clusters the same ports.
 These are single runs on two noisy cores, which three nodes and the client shared. That exaggerates every fixed cost, and the rate with 12 partitions itself varied from 25,000 to 37,000.
 
 | | 12 partitions | 300, before | With scans and turns | And dozing |
@@ -36,6 +36,24 @@ So waits probably fell, and no gain at the peak stands out from the noise. Dozin
 | Heartbeats and ticks, about 7% of a core | +0.7 |
 
 That predicts 66 to 79%. To reach 85%, an entry must cost less in the Raft library, or several partitions must share a group.
+
+## On a quiet machine
+
+**The goal is missed.** These are three turns of the [batched load](batched-peak.md) at 1b8f240c, in thousands of effects a second.
+
+| Tasks in flight; connections to a node | 12 partitions | 300 | Ratio of the medians |
+| --- | --- | --- | --: |
+| 8,000; 4 | 74, 79, 83 | 50, 54, 48 | 63% |
+| 32,000; 12 | 90, 87, 70 | 72, 68, 80 | 83% |
+
+With 300, the library's `Step`, `Ready` and `HasReady` took 8% of the nodes' CPU in one profile, and 14% of their loops'. By its source, it makes about 20 messages for an entry on three nodes.
+
+| Not built | Why |
+| --- | --- |
+| Our own port of the library's core, with no allocations | Consensus should stay in a library that others test and keep. |
+| No empty appends after a commit | They are already never sent. The library cannot be kept from making them. |
+| One acknowledgement for several entries | With 300 partitions, a follower should seldom have two of one partition in a sync. |
+| No heartbeats beside appends | They also detect old disks and lost large packets. All ticks together are 2% of the CPU. |
 
 ## The default
 
