@@ -43,3 +43,8 @@ The workers' checker knew an older protocol, and had 242 complaints about a run 
 - A finished step counts on what any of its attempts was handed.
 
 Each rule has doctored records that must fail. A second model reviewed the changes, and found the third rule too wide, since it allowed any cancellation within a second of the close. Workers now record when they get the chore.
+
+At c9bf0bb8 the 146 cases, the 12 finds, the upgrade, the roll and 5,000 trips held. Six cases first ran out of ports, so their folder was run again with more. New work went on through a retention, with none shed.
+
+The workers' check passed once, at e72f7c1c, and **failed** at c9bf0bb8 on one task of 2,012. A step replaced its room, the new call timed out, and the step was then UNDONE over a later step's room.
+The old room is listed as LOST, as the protocol says. The checker has always counted that as a failure, since a booking has gone. It was neither changed nor run again.
