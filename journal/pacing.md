@@ -31,7 +31,7 @@ and the rests grew by half or shrank by a fifth, so noise alone drove them up.
 
 **That made it forget stalls which no job causes.** After a few pauses without one, it blamed the jobs for the next. Its test of such stalls fell to a share of 0.74, and the bound was lowered from 0.75 to 0.70.
 The calm figure is now the second worst p99 of the last sixteen calm windows. A busy spell is told from a stall by the median, and is forgotten at once. The bound is 0.75 again.
-Of 60 other seeds, ten had been below it, down to 0.47. Now the least is 0.82.
+Of 60 other seeds, ten had been below it, down to 0.47. With this change alone the least was 0.82. With [the next](#pausing-together), three are below it, at 0.68 or 0.69.
 
 **A snapshot's sender booked its waits as work.** It timed a page on the loop, with the waits for the lane and for the next pass. It now times the read.
 
@@ -46,4 +46,37 @@ The second and third ran in turn, three times each, on a quiet 32-core machine: 
 | 100,000 tasks fall due, s | 20, 22, 22 | 17, 18, 22 | 12, 12, 12 | 24, 26, 26 |
 
 The changes were not timed apart. The backup's rate is the pacer's doing, and its worst wait fell from 61-105 ms to 27-42 once the command also synced every 2 MiB.
-The rebuild has the sender's change too, and retention one iterator for all of a checkpoint's deletions. [history-files.md](history-files.md#measured) has the present pacer's figures.
+The rebuild has the sender's change too, and retention one iterator for all of a checkpoint's deletions. [history-files.md](history-files.md#measured) has the figures that led to the next change.
+
+## Pausing together
+
+With all jobs at once the p99 was 68 ms against a calm 14, and yet the pacer left the jobs 88% of the time. I logged its windows during retention. Its pauses were as slow as its other windows,
+and its calm figure climbed from 5 to 17 ms in 25 s. Each node paused at its own times. So it still followed its peers' jobs, took their delay for calm, and let its own jobs run faster.
+
+Windows now follow the wall clock, so all nodes pause together. A node whose clock is off by a window pauses alone, as before. The median may also rise by only 30%, plus 0.5 ms.
+
+These trials had three nodes with 2 million tasks, under 1,500 effects/s. Nodes, load and jobs **shared three cores** of a busy machine. The calm p99 after each was 13 to 17 ms, but once 27 and once 100.
+
+| Pacer | Tasks due | Shrunk a second | The jobs' share | New work's p99, ms |
+| --- | --: | --- | --- | --- |
+| As before | 200,000 | 4,200 | 0.49 | 59 |
+| With the new calm figure, pausing together | 80,000 | 3,000 | 0.31 | 51 |
+| And with the median | 60,000 | 1,800 | 0.23 | 38 |
+| As before, twice, in turn with the next | 60,000 | 5,200, 4,200 | 0.75, 0.90 | 48, 75 |
+| **As it is now** | 60,000 | 2,000, 2,000 | 0.17, 0.36 | 34, 38 |
+
+So the p99 fell by about two fifths, and retention takes over twice as long. That still **misses** twice the calm figure.
+
+- I first dropped the extra pauses of jobs that are at their slowest. A node then took up to a minute to learn of stalls, and 8 of the test's 60 other seeds fell as low as 0.12. They are back, but count only if their median is calm.
+- Letting the p99 rise by only 20% failed the test of a job that delays writes, and so did 30% with those pauses. It stays at 40%. The second and third rows had 30%.
+
+**All at once** ran one time on those three cores, with that 30%. All jobs ended, and they were held to 11% of the time, which is nearly their least. The p99 was still 71 ms against a calm 17.
+Fifty requests had to be sent again, and all 11,173 sampled reads were right. In three minutes of tasks that fell due as they came, beside 6,000 effects/s and a backup, a node's backlog reached 1,387 and fell again.
+
+**Not run with this pacer:** anything on a quiet machine, the 20 million tasks, and the 30 minutes. Backups and rebuilds may now be slower than the figures above.
+
+| What is left above the calm p99 | Why the pacer cannot remove it | Its part |
+| --- | --- | --- |
+| Each job's least share | Four jobs keep a tenth each. | Not timed apart |
+| An erasure that is short of time | It stops resting, and ignores pauses. The benchmark's `--erase-within` of 80 s makes it so after 10 s. | Not timed apart |
+| The node that is rebuilt | It leads nothing, so it sees no writes. And each commit must wait for both other nodes. | Not timed apart |
