@@ -66,4 +66,23 @@ Three nodes of two cores, on a quiet 32-core EPYC, served a client that batches,
 | No feed | 68,600 (64,800 to 76,400) | 68 µs (61 to 76) |
 | A feed with one reader, and the [index](search.md) | 67,700 (66,100 to 67,700) | 69 µs (68 to 73) |
 
-The runs are too short to rule out a cost of 10%. `bench/feedlag` was 94 ms behind at the median, and 216 ms at most. The fleet's workload has not been measured with a feed.
+The runs are too short to rule out a cost of 10%. `bench/feedlag` was 94 ms behind at the median, and 216 ms at most.
+
+The closing runs were on ext4, on a 32-core EPYC. At 2fec74b5, `bench/fleet.sh` ran with and without `FEED=1` side by side, swapping cores each time. The two shared a disk, with each other and with a small third cluster.
+At f1f93f3b, the batched peak ran for 10 s each way, in turn.
+
+| | No feed | A followed feed, and the index | Ratio in each pair |
+| --- | --- | --- | --- |
+| Batched effects a second | 97,837, 86,985, 85,748 | 86,020, 85,758, 81,652 | 0.88, 0.99, 0.95 |
+| Their p99, ms | 153, 156, 156 | 165, 203, 257 | 1.08, 1.30, 1.65 |
+| The fleet's p99 over the run, ms | 47.5, 73.2, 59.6 | 60.2, 85.5, 68.1 | 1.27, 1.17, 1.14 |
+| Before the rack's loss | 28.9, 27.8, 24.1 | 34.6, 29.2, 29.2 | 1.20, 1.05, 1.21 |
+| After it | 52.2, 61.2, 67.1 | 67.1, 87.0, 59.1 | 1.29, 1.42, 0.88 |
+| Serving again, ms | 86, 89, 93 | 86, 171, 178 | |
+| The fleet's CPU for an effect, µs | 599, 592, 594 | 604, 612, 598 | 1.01, 1.03, 1.01 |
+| A node's memory, MiB | 1,324, 1,359, 1,406 | 1,492, 1,411, 1,443 | |
+
+The reader was at most 215 ms behind at the peak, and 285 ms in the fleet. Memory is within 1,536 MiB, and the peak is within a tenth in two pairs of three.
+
+**The fleet's p99 misses the goal of a tenth.** The cause is not traced. It is not the total of CPU. Two guesses are the eighth more garbage, and longer checkpoints, since each small batch is a record of its own.
+The next thing to try is one record for all of a checkpoint's batches.
