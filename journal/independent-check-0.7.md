@@ -56,7 +56,7 @@ A run of the first two minutes, made to get stacks, did not stall. Earlier runs 
 **`test/promises` reported two tasks in 143,838 events.**
 
 - A step had adopted a room and been released. Another cancelled that room, the retry was UNDONE, and the ledger listed the step's own booking. That is the rule of QB27, which this checker's model lacks.
-  So I read it as a false alarm. The model is not mended, and the rest of that task is unchecked.
+  So I read it as a false alarm. Another author then gave the model that rule, and the whole task passes.
 - The search for an order of another task's 530 operations ran out of time. It is undecided.
 
 ## The checks can fail

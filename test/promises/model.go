@@ -23,7 +23,7 @@ type stepState struct {
 	attemptID       string
 	result          string
 	reopenedAt      int  // The first epoch since it was last reopened.
-	refusedAsUndone bool // Since it was last reopened, over a later step's effect.
+	refusedAsUndone bool // Since it was last reopened: over a later step's effect, or at a Begin that listed its work.
 	choices         [len(decisionKeys)]choice
 }
 
@@ -187,6 +187,9 @@ func (t *task) admit(req request) string {
 		return ok
 	}
 	if outcome := t.undoneAs(req.Step); outcome != ok && req.Reopen != s.epoch {
+		if outcome == "UNDONE" {
+			t.listRefusedRetry(req.Step)
+		}
 		return outcome
 	}
 	t.fence(req.Step)

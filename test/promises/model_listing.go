@@ -48,6 +48,20 @@ func (t *task) listUndoneBy(step string) {
 	}
 }
 
+// listRefusedRetry lists, once, the work of a stopped step that was only handed the effect that it has lost.
+func (t *task) listRefusedRetry(step string) {
+	s := t.step(step)
+	lostItsOwn := t.any(func(c slot) bool { return c.owner.Step == step && t.undoes(step, c) && c.state != cancelling })
+	if s.live || s.refusedAsUndone || lostItsOwn {
+		return
+	}
+	for i, c := range t.slots {
+		if c.owner.Step == step && c.state == committed && !c.leftBehind && c.diedIn == "" {
+			t.slots[i].diedIn, s.refusedAsUndone = c.state, true
+		}
+	}
+}
+
 // listGivenUp is for a step that was released. Its caller knows all but how its unresolved calls ended.
 // One that has been overtaken, or refused as UNDONE, may never be retried, so its release counts as a death.
 func (t *task) listGivenUp(step string) {

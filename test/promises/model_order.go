@@ -32,13 +32,16 @@ func (c slot) cancelledSince(s *stepState) bool {
 	return c.cancellation.orders >= s.order && !c.stands()
 }
 
+// undoes reports whether a step counts on an effect that another has cancelled.
+func (t *task) undoes(step string, c slot) bool {
+	s, i := t.step(step), stepIndex(step)
+	countsOn := c.owner.Step == step || c.countedOnBy[i] == s.epoch
+	return countsOn && !c.rivals[i] && c.cancelledSince(s) && c.cancellation.order != s.order
+}
+
 // undoneAs is ok unless another step has cancelled an effect that an unfinished step counts on.
 func (t *task) undoneAs(step string) string {
-	s, i := t.step(step), stepIndex(step)
-	taken := func(c slot) bool {
-		countsOn := c.owner.Step == step || c.countedOnBy[i] == s.epoch
-		return countsOn && !c.rivals[i] && c.cancelledSince(s) && c.cancellation.order != s.order
-	}
+	taken := func(c slot) bool { return t.undoes(step, c) }
 	switch {
 	case t.any(func(c slot) bool { return taken(c) && c.state != cancelling }):
 		return "UNDONE"
