@@ -127,6 +127,19 @@ What each adds to the plain SDK, in ms, on a busy machine. Each is one run, but 
 | Vercel, a turn | 0.1 | 0.3 | 4.5 | 6.6 |
 | MCP proxy, a call (200 bytes) | 2.3 | 5.5 | | |
 
+## The release
+
+These ran in turn at 2fec74b5, on eight cores, while two fleets used the same disk.
+
+| Steps a second | 64 callers | 256 callers | One caller |
+| --- | --- | --- | --- |
+| TypeScript, before its threads overlapped | 4,079, 3,638, 3,784 | 3,627, 3,886, 4,913 | 172, 193, 193 |
+| TypeScript | 3,095, 3,342, 3,463 | 4,737, 4,154, 4,281 | 189, 192, 193 |
+| Python's threads | 860, 875, 950 | | 260, 237, 248 |
+| Python's asyncio | 1,299, 1,356, 1,397 | | 245, 226, 244 |
+
+So TypeScript's gain on two busy cores did not hold here. With 64 callers it was **slower in all three pairs**, by 8 to 24%. The change is still in, and needs a run with a disk of its own.
+
 ## Where the rest goes
 
 | | Share of a step's CPU | What could be done |

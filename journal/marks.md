@@ -82,6 +82,22 @@ These are single runs on the quiet machine, before the changes above. The genera
 In the first, seconds without a collection had a p99 of 40 to 60 ms. In the second the nodes ran out of CPU. A local profile at 19,000 a second was flat: judging took 16%, clients' sockets 18,
 the store 10, and Go's scheduler 8.
 
+## The release against 0.6.0
+
+`bench/fleet.sh` ran 67eef9a and c9bf0bb8 in turn, with the floor after each run of the new code. This build has the compiler's profile.
+
+| | 0.6.0 | c9bf0bb8 | Floor |
+| --- | --- | --- | --- |
+| CPU that the host withheld, s | 0.4, 187, 0.3 | 154, 1.7, 3.1, with the floor's | |
+| Calm p99, ms | 31.5, 72.7, 23.3 | 20.5, 21.1, 43.5 | 21.4, 2.7, 4.9 |
+| Median after the loss | 25, 44, 21 | 17, 16, 45 | 11.3, 1.7, 2.3 |
+| p99 after it | 93, 173, 83 | 40, 36, 149 | 48, 4, 9 |
+| p99.9 after it | 160, 307, 143 | 74, 68, 215 | 148, 64, 95 |
+| µs an effect | 611, 601, 596 | 583, 592, 654 | |
+
+The third new run was worse than two of 0.6.0's, and the host withheld little then. It is not traced. Its effects cost a tenth more CPU, and its floor was slower too.
+A slower processor would fit, since the survivors have little room. The gain also includes [connecting before taking work](two-cores.md#new-workers-handshakes), which was worth 6 ms in one pair of runs.
+
 ## What is left to the floor
 
 These are an effect's waits after the loss, in ms, from the three new runs.
