@@ -9,7 +9,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 Five sweeps of [the model](model.md), of 100,000 fresh trips each, had 1, 1, 1, 1 and 0 disagreements. All four were the model's, so the clean one is partly luck.
 One author changed both the model and the rules, and the model knows nothing of stated purposes.
 
-SWEEP
+No clean run of 100,000 fresh seeds of the simulator is on record. In the range with a standby, one takes over 14 core-hours.
 
 ## Outside checks that do not hold as written
 
