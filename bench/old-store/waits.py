@@ -22,8 +22,9 @@ def quantile_ms(share: float) -> float:
     return 0
 
 
+rate = counts.total() // max(len({int(second["t"]) for second in seconds}), 1)
 print(
-    f"{name}: {ended - began:.1f} s, {counts.total() // max(len({int(second['t']) for second in seconds}), 1)} effects/s,",
+    f"{name}: {ended - began:.1f} s, {rate} effects/s,",
     f"p50 {quantile_ms(0.5):.1f}, p99 {quantile_ms(0.99):.1f}, most {quantile_ms(1):.0f} ms,",
     f"{sum(second['shed'] for second in seconds)} shed, {lines[-1]['odd']} wrong,",
     f"share {sum(shares) / max(len(shares), 1):.2f}",
