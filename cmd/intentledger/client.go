@@ -58,11 +58,11 @@ func (c *clientFlags) dial(ctx context.Context) (*apiclient.Client, error) {
 		if c.key != "" {
 			return nil, usagef("give --key or --key-file, not both")
 		}
-		key, err := certs.ReadText(c.keyFile)
+		key, err := readKeyFile(c.keyFile)
 		if err != nil {
 			return nil, err
 		}
-		creds.Key = string(key)
+		creds.Key = key
 	}
 	var addrs list
 	_ = addrs.Set(c.addrs) // It never fails.
@@ -74,6 +74,16 @@ func (c *clientFlags) dial(ctx context.Context) (*apiclient.Client, error) {
 		return nil, usageError{err}
 	}
 	return client, nil
+}
+
+// readKeyFile refuses an empty file, which a failed "key create > FILE" leaves. The proxy would
+// otherwise fall back on the environment's key, whose namespace may hold other tasks.
+func readKeyFile(path string) (string, error) {
+	key, err := certs.ReadText(path)
+	if err == nil && len(key) == 0 {
+		err = usagef("--key-file: %s is empty", path)
+	}
+	return string(key), err
 }
 
 // with runs do with a client, within the timeout.

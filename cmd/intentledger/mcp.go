@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/common/certs"
 	"intentledger/internal/tools/mcpproxy"
 )
 
@@ -68,20 +67,16 @@ func runMCP(ctx context.Context, args []string) error {
 		fmt.Printf("The file fits the upstream. Protected tools: %d. Read-only tools: %d.\n", len(config.Tools), len(config.ReadOnly))
 		return nil
 	}
-	var key []byte
+	var key string
 	if *keyFile != "" {
-		if key, err = certs.ReadText(*keyFile); err != nil {
+		if key, err = readKeyFile(*keyFile); err != nil {
 			return err
-		}
-		// The SDK would fall back on the environment's key, whose namespace may hold other tasks.
-		if len(key) == 0 {
-			return usagef("--key-file: %s is empty", *keyFile)
 		}
 	}
 	if len(addrs) == 0 {
 		addrs = defaultAddrs()
 	}
-	ledger, err := client.New(client.Options{Addrs: addrs, Key: string(key), CAFile: *ca, Log: log, ObserveOnly: *observeOnly})
+	ledger, err := client.New(client.Options{Addrs: addrs, Key: key, CAFile: *ca, Log: log, ObserveOnly: *observeOnly})
 	if err != nil {
 		return usageError{err}
 	}

@@ -21,6 +21,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"intentledger/internal/common/apikey"
 )
 
@@ -51,9 +54,14 @@ func LoadPool(path string) (*x509.CertPool, error) {
 }
 
 // ReadText reads a file without the byte order mark and white space that editors add.
+// The mark may say UTF-16, as when Windows PowerShell has redirected a new key to the file.
 func ReadText(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
-	return bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff"))), err
+	if err != nil {
+		return nil, err
+	}
+	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return bytes.TrimSpace(data), err
 }
 
 func loadPair(dir, certFile, keyFile string) (tls.Certificate, error) {
