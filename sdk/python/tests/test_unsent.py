@@ -235,12 +235,18 @@ def test_a_tool_that_was_fenced_while_it_waited_gets_no_token(ledger, task, bank
 
 
 def test_reads_that_race_the_mark_and_a_takeover_leave_no_charge_off_the_record(ledger, task, bank):
+    """In the first 300 trips the rival also races the claim. On a slow ledger it wins all of those."""
+
     def trip(i):
+        granted = threading.Event()
+
         def call(grant):
+            granted.set()
             time.sleep(random.uniform(0.01, 0.04))
             return bank.charge(grant.token, i + 1)
 
         def take_over():
+            assert i < 300 or granted.wait(30)
             time.sleep(random.uniform(0.01, 0.05))
             return ledger.begin(name, "pay", takeover=True)
 
@@ -253,8 +259,9 @@ def test_reads_that_race_the_mark_and_a_takeover_leave_no_charge_off_the_record(
             return [c.amount for c in attempt.inherited()]
 
     with concurrent.futures.ThreadPoolExecutor(16) as rivals, concurrent.futures.ThreadPoolExecutor(16) as pool:
-        recorded = [amount for amounts in pool.map(trip, range(300)) for amount in amounts]
-    assert recorded and sorted(bank.charges.values()) == recorded
+        recorded = [amount for amounts in pool.map(trip, range(600)) for amount in amounts]
+    assert sorted(bank.charges.values()) == recorded
+    assert recorded
 
 
 def test_a_bad_receipt_in_a_batch_does_not_undo_another_items_decline(ledger, task, bank):
