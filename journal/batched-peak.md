@@ -87,11 +87,52 @@ These are three turns at 1b8f240c, as above, with 8,000 tasks in flight and 12,0
 **The peak has not fallen, and the goal is missed:** it is 0.83 of Valkey's, and 12% of the bare ledger's. Three pairs on five shared cores and tmpfs agree: 65, 60 and 63 for 0.6.0, and 67, 60 and 64 before the profile.
 There the profile won each of three pairs: 76, 76 and 72 against 70, 73 and 69. The table above cannot show so small a gain, since one build's runs differ by a quarter. The run of two minutes was not repeated.
 
-| CPU µs an effect, on all nodes | At 58 in all, by the first profile's shares |
+## The release
+
+**The peak misses both goals, and a run of two minutes keeps all of it.** These are three turns at 0f14319e on a quiet 32-core machine, whose host withheld at most 5 s of CPU in a turn.
+A short run lasts 4 s. The first two rows give the better of 8,000 and 12,000 tasks in flight, Valkey's the better of 3,000 and 8,000, and the others had 12,000.
+
+| Thousands of effects a second | Turn 1 | 2 | 3 | Median | Ratio | Goal |
+| --- | --: | --: | --: | --: | --- | --- |
+| 0f14319e | 76 | 77 | 79 | 77 | | |
+| 0.6.0 | 73 | 80 | 70 | 73 | Level, within its range | |
+| Valkey | 87 | 90 | 101 | 90 | 0.86 of it | 1.5 |
+| The bare ledger | 694 | 667 | 709 | 694 | 11% of it | 18% |
+| 0f14319e for two minutes | 76 | 78 | 75 | 76 | 99% of the short run | 85% |
+
+That 99% may flatter. A fresh node touches its heap's pages ahead of use, and a short run can fall into that time. It took 19% of the CPU in one profile of a node's first seconds, on crowded cores.
+On the quiet machine an effect cost 56 to 63 µs in short runs and 58 to 61 in long ones. The earlier 60% came from a turn in which the host withheld 81 s.
+
+### The compiler's profile stays
+
+Two clusters ran side by side for 6 s, on their own cores and one disk, and changed places for every second pair.
+
+| | Pair 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --: | --: | --: | --: | --: | --: |
+| CPU µs an effect, with the profile | 56.0 | 61.4 | 66.2 | 68.1 | 73.2 | 62.6 |
+| Without | 63.5 | 62.9 | 67.3 | 70.4 | 75.5 | 63.3 |
+| Thousands of effects a second, with it | 78.9 | 72.9 | 68.8 | 68.2 | 61.6 | 71.0 |
+| Without | 70.8 | 72.3 | 68.3 | 65.0 | 60.0 | 69.8 |
+
+It won every pair, by a median of 2.7% of the CPU and 2.2% of the rate. That is little, but every node gains it, and only a cold build pays. `-pgo=off` spares a build that is not timed.
+
+### What is left to the floor
+
+The nodes use 4.4 to 4.7 of their 6 cores. In the profile of a node's first seconds, judging was over half of the shard's loop, and the Raft library did not show among the 130 largest costs.
+So a cheaper entry would help [300 partitions](partitions.md) and [the fleet's garbage](garbage.md), and hardly this peak. None of these was built:
+
+| Source | Share of a fresh node's allocations | Idea |
+| --- | --: | --- |
+| The store's batches and buffers grow by appending | 26% | Size them beforehand. Much of this may end once they have grown. |
+| Followers' frames | 10% | The log keeps their bytes, so reuse needs a count of readers. |
+| The library clones each proposal, data included | 6% | None without a change to the library |
+| The log's scrubber takes a new buffer for each step | 5% | Keep one. |
+
+| CPU µs an effect, on all nodes | At about 58 in all, by the first profile's shares |
 | --- | --: |
 | The rules | 10 |
 | The front door, the queue, decoding and answers | 26 |
 | Raft, following, the log and the state | 17 |
 | Go's scheduler, and the rest | 5 |
-| The bare ledger, for all its work | 8 |
-| What 1.5 times Valkey would allow, on 4.7 cores | 36 |
+| The bare ledger, for all its work | 6 |
+| What 1.5 times Valkey would allow, on 4.5 cores | 33 |
