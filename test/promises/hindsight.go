@@ -1,6 +1,9 @@
 package main
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // The search would try each request with no answer, and each lease's end, at every place, and
 // learn only much later that it was wrong. Hindsight rules such places out at once. It only takes
@@ -32,6 +35,8 @@ func lookBack(events []event) *hindsight {
 		case e.Outcome == "FENCED" && e.Method == "Fail":
 			h.neverLanded[sameRequestKey(&e)] = true
 		case e.Outcome == unknown || e.Outcome == "FENCED":
+		case e.Outcome == "BUSY" && e.Method == "Begin":
+			h.noteBusy(&e)
 		case e.Reply.Attempt.Epoch != 0:
 			h.begunBy[e.Reply.Attempt], h.liveAt[e.Reply.Attempt] = e.Request.AttemptID, e.Sent
 		case e.Reply.Finished || e.Method == "Finish" && e.Outcome == ok:
@@ -41,6 +46,14 @@ func lookBack(events []event) *hindsight {
 		}
 	}
 	return h
+}
+
+// noteBusy takes the live attempt from a refusal's message. That may be the only sign that its Finish had not landed.
+func (h *hindsight) noteBusy(e *event) {
+	live := attempt{Task: e.Task, Step: e.Request.Step}
+	if _, err := fmt.Sscanf(e.Message, "BUSY: epoch %d of", &live.Epoch); err == nil {
+		h.liveAt[live] = e.Sent
+	}
 }
 
 // rulesOut reports whether some answer contradicts this change by a request with no answer.
