@@ -6,7 +6,7 @@ A node with 100 million tasks should keep 80% of a new store's peak, stay within
 
 ## The run
 
-`bench/old-store/large.sh` ran **once**, on a quiet 32-core machine, before the changes below. The node had 20 cores while it was filled through its API, and then two cores and 1 GiB.
+`bench/old-store/large.sh` first ran on a quiet 32-core machine, before the changes below. The node had 20 cores while it was filled through its API, and then two cores and 1 GiB.
 Its state was 41 GB, of which 6.3 were tables. The machine had 128 GiB, so the files could stay in the page cache, and **a cold disk was not tried.** Each peak lasted 25 s.
 
 | | Effects/s | A new store, run next | Ratio |
@@ -29,7 +29,20 @@ I expected the filter of names to be the cause, since it takes 96 MiB. But that 
 | An arena for each thread | 272 | 590 | 926 | 16,644 |
 | [One arena](bugs/SG11-a-large-store-passes-its-memory.md) | 145 | 621 | 839 | 16,771 |
 
-Another run without the change reached 995 MiB in 20 s. With it, one of 90 s that ended at the peak took 796. The real store has not been run again.
+Another run without the change reached 995 MiB in 20 s. With it, one of 90 s that ended at the peak took 796.
+
+## The second run
+
+The steps of `large.sh` ran once more at d67c4361, with that fix and the faster reading of names. The state was 41.6 GB, again in the page cache. Peaks lasted 15 s, and the one just after the first start was left out.
+Nothing else ran on the machine, but its host was uneven, as the new store's figures show.
+
+| | Effects/s | A new store, run next | Ratio |
+| --- | --- | --- | --- |
+| After 173 s of reading its names | 37,112, 42,084, 34,124 | 56,245, 40,644, 35,791 | **66%**, 104%, 95% |
+| Just after a kill | 23,615 | | **53%** of their mean |
+
+The three warm peaks kept 85% in sum. The wait for the names was given up at 170 s, while the node still read, so its filter may not have been whole.
+The node took at most **930 MiB** of its 1 GiB. It was whole 1.1 s after a kill, and all 11,265 sampled reads were right.
 
 ## Reading the names
 
@@ -67,7 +80,11 @@ A task that has waited a second in the lane is shed again, and keeps no place in
 | 512 GB | 13.4 | 0.63 | 30 | 2.2 | 395 | 12.5 |
 | 1 TB | 21.5 | 1.20 | 33 | 2.9 | 1,060 | 29.1 |
 
-Memory and the time to open grow no faster than the store. A task's cost doubles. The large erasure still jumps at 256 GB, and that is **not traced.**
+Memory and the time to open grow no faster than the store. A task's cost doubles. The large erasure still jumps at 256 GB.
+
+The likely cause is the model's own. I found it by reading, and **no run has confirmed it.** The oldest thirtieth includes some of the ten scattered tasks that a smaller size has already erased.
+Their keys hold tombstones, and `bury` takes any deleted value that is no pointer for a payload in Pebble's tables. That debt is one range, so the round compacts all tables between the first such key and the last.
+By chance there are about 0.7 such keys at 64 GB, two at 128 GB and five at 256 GB. To check it, have the model pass over tasks that it has erased.
 
 ## How far from the floor
 

@@ -73,10 +73,44 @@ So the p99 fell by about two fifths, and retention takes over twice as long. Tha
 **All at once** ran one time on those three cores, with that 30%. All jobs ended, and they were held to 11% of the time, which is nearly their least. The p99 was still 71 ms against a calm 17.
 Fifty requests had to be sent again, and all 11,173 sampled reads were right. In three minutes of tasks that fell due as they came, beside 6,000 effects/s and a backup, a node's backlog reached 1,387 and fell again.
 
-**Not run with this pacer:** anything on a quiet machine, the 20 million tasks, and the 30 minutes. Backups and rebuilds may now be slower than the figures above.
+This pacer has not run on a quiet machine. [The last section](#the-present-pacer-at-full-size) has 20 million tasks and 30 minutes on a busy one.
 
 | What is left above the calm p99 | Why the pacer cannot remove it | Its part |
 | --- | --- | --- |
 | Each job's least share | Four jobs keep a tenth each. | Not timed apart |
 | An erasure that is short of time | It stops resting, and ignores pauses. The benchmark's `--erase-within` of 80 s makes it so after 10 s. | Not timed apart |
 | The node that is rebuilt | It leads nothing, so it sees no writes. And each commit must wait for both other nodes. | Not timed apart |
+
+## The present pacer at full size
+
+Each figure is **one run** of `bench/old-store/run.sh` at d67c4361. Each of three nodes had two cores and 1 GiB, and the load and the backup had one core each.
+**Other work shared the host and its disk,** with a load average of 39 to 70 on 32 cores. To fit that disk, payloads had 32 bytes in place of 64, so 20 million tasks took 6.7 GB on a node.
+The calm p99 was 16.5, 20.0 and 14.9 ms.
+
+| Under 6,000 effects/s | Goal | Result | The jobs' share | New work's p99, ms |
+| --- | --- | --- | --: | --: |
+| A full backup of 4.0 GB | 60 MB/s | **41 MB/s** | 0.66 | 30 |
+| A rebuild of 6.8 GB | 150 MB/s | **119 MB/s.** 54 requests were sent again, at the kill. | 0.77 | 31 |
+| A million tasks fall due at once | None shed | None shed; 220 s | 0.52 | **40** |
+| Erasing them | Writes at most twice what it keeps | 61 s. A node wrote 1.3 GB, new work included, and kept 7.0 GB. | 0.90 | 18 |
+| An incremental backup after eight minutes, with those tombstones | In proportion | 619 MB in 31 s, against 97 s for all | 0.90 | 14 |
+
+All 26,016 sampled reads were right. Retention gave 2.3 times the mean calm p99, and the backup and the rebuild 1.8 times.
+
+The backup and the rebuild **miss their rates.** The earlier pacer gave 123 and 208 MB/s, but on a quiet host, with larger records and four cores for the backup.
+So this run cannot say what the pacer's change cost. With no rests at all, these shares would give about 62 and 154 MB/s. **All jobs at once has not run at this size.**
+
+Closing the million at up to 11,000 a second shed nothing this time, so the earlier shedding is still not traced. Closing is a caller's work and is not paced. In its worst seconds, new work's p99 was 90 to 180 ms.
+
+**30 minutes.** On a new cluster with the same cores, and payloads of 64 bytes, 1,200 tasks of five effects came each second and fell due after 60 s. A backup followed, and `--erase-within` was six minutes.
+
+| Minute | 3 | 6 | 12 | 18 | 24 | 30 |
+| --- | --: | --: | --: | --: | --: | --: |
+| A node's memory, MiB | 735 | 765 | 775 | 764 | 766 | 777 |
+| Its tasks that are due | 0 | 0 | 0 | 65 | 0 | 0 |
+| Its oldest debt of erasure, s | 105 | 62 | 46 | 125 | 173 | 173 |
+| New work's p99, ms (calm: 9.2) | 13 | 14 | 28 | 21 | 17 | 17 |
+
+Nothing was shed, no answer was wrong, and no node took more than 913 MiB. At each of ten looks, all sampled tasks from 100 s before had shrunk. The backup never warned that it was behind.
+Four of the ten spans had more than twice the calm p99. In samples about 15 s apart, a node's count of due tasks twice jumped, to 16,946 and 25,406, and was under 2,000 by the next.
+That is more than can fall due in the time, so the count may include tasks that have already shrunk. It is not traced.
