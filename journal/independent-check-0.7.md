@@ -1,7 +1,7 @@
 # Checking 0.7.0 from outside
 
-The checker is a model that wrote none of the product. Its last check was of c9bf0bb8, after the last fixes.
-That found no lost write, no duplicate and no stale read. But [a saturated fleet stalled, and `test/promises` did not pass](#what-failed-in-the-last-check).
+The checkers are models that wrote none of the product. The last check was of 3e248eb0, after the fixes of RU32 to RU34.
+It found no lost write, no duplicate and no stale read. But [neither `wayfarer` nor `test/promises` passed](#what-failed-in-the-last-check).
 
 ## Method
 
@@ -16,52 +16,68 @@ One process recorded every job, answer and provider call. At the end it cut the 
 
 | Promise | What the record must show | Tries |
 | --- | --- | --: |
-| 1. Writes survive | Each acknowledged attempt, decision, commit, cancellation and result is there at the end, also for steps of one call. | 73,952 |
-| 2. One effect in a slot | That holds at each moment, in the ledger and at the providers. Each call has a granted token and amount. | 68,981 |
-| 3. Fencing | Epochs rise. No zombie commits, and no step is done with a claim open. | 65,622 |
-| 4. Reads | A read is a prefix of the last, in commit order. It has all that anybody knew before, and nothing from its future. | 65,690 |
-| 5. No guesses | A node with no majority answers nothing. No claim is granted beside one in doubt. | 22,477 |
-| The law | "Done" is so at the providers, and an undone step is never told it. | 23,110 |
-| Money | Captures, releases, additions and refunds fit their sale, and happen once. Budgets hold, and entries add up to the books. | 20,265 |
-| Turns and approvals | No charge follows a failed room. A yes pays only for what was seen, and is stale only after a change. | 1,842 |
-| Accounts | No limit is passed, no exclusive slot is shared, and `used` is exact. | 2,098 |
-| The feed | A reader in each SDK misses no entry, gets no second replay, and is caught up when told so. | 237,058 |
-| Keys | Revoked and limited keys are refused, and see no other provider's payloads or other namespace. | 10,339 |
-| A planned switch | Once the new cluster has served, the old one never does. | 6,823 |
+| 1. Writes survive | Each acknowledged attempt, decision, commit, cancellation and result is there at the end, also for steps of one call. | 69,826 |
+| 2. One effect in a slot | That holds at each moment, in the ledger and at the providers. Each call has a granted token and amount. | 66,724 |
+| 3. Fencing | Epochs rise. No zombie commits, and no step is done with a claim open. | 61,884 |
+| 4. Reads | A read is a prefix of the last, in commit order. It has all that anybody knew before, and nothing from its future. | 61,958 |
+| 5. No guesses | A node with no majority answers nothing. No claim is granted beside one in doubt. | 21,123 |
+| The law | "Done" is so at the providers, and an undone step is never told it. | 22,169 |
+| Money | Captures, releases, additions and refunds fit their sale, and happen once. Budgets hold, and entries add up to the books. | 19,155 |
+| Turns and approvals | No charge follows a failed room. A yes pays only for what was seen, and is stale only after a change. | 1,615 |
+| Webhooks | A refund from outside that is delivered twice is recorded once. | 288 |
+| Closes | Nothing stands after a close that cancels, and no later step is done. | 247 |
+| Accounts | No limit is passed, no exclusive slot is shared, and `used` is exact. | 1,660 |
+| The feed | A reader in each SDK misses no entry, gets no second replay, and is caught up when told so. | 234,324 |
+| Keys | Revoked and limited keys are refused, and see no other provider's payloads or other namespace. | 10,158 |
+| A planned switch | Once the new cluster has served, the old one never does. | 7,366 |
 
 None was broken. The rig's own trips all ended, with nothing open or listed. No node exited by itself, and nothing was held.
 
-These are four runs of five minutes: three nodes beside `wayfarer`; five nodes beside `test/promises`; 100 partitions on one shard; and 17 switches with 20 interruptions.
-They had 4,485 trips, 15,432 effects, and about 8,500 deliveries in each SDK.
+These are three runs of five minutes: three nodes beside `wayfarer`; five nodes beside `test/promises`; and 22 switches with 27 interruptions.
+They had 4,428 trips, 15,176 effects, and about 8,000 deliveries in each SDK.
+The last two also had pending effects, failed refunds, refunds from outside, groups and closes. The second revoked keys while a node was down or cut off.
 
 | Fault | Times |
 | --- | --: |
-| One, most or all nodes killed, or one stopped | 35 |
-| One or all paused | 16 |
-| A node cut off, both ways or one way, from its peers, one peer or its clients | 30 |
-| A power cut of one, most or all | 23 |
-| A disk wiped | 13 |
-| An old disk, or one from before a switch | 24 |
-| A worker killed or paused | 157 |
+| One, most or all nodes killed, or one stopped | 25 |
+| One or all paused | 13 |
+| A node cut off, both ways or one way, from its peers, one peer or its clients | 21 |
+| A power cut of one, most or all | 18 |
+| A disk wiped | 12 |
+| An old disk, or one from before a switch | 27 |
+| A worker killed or paused | 115 |
 
 ## What failed in the last check
 
-**A saturated fleet stalled. This is not traced.** `wayfarer` offered 1,500 effects a second with leases of 2 s, while a fault came about every 11 s. It shared four cores with the nodes, their disks and the rig.
-From 80 s on it committed almost nothing for three minutes, and it had not recovered 90 s after the last fault. The nodes logged that they were overloaded, and served the rig's namespace meanwhile.
+**`test/promises` reported one task in 180,643 events as not linearizable.** A `Begin` ended as `canceled` after 40 ms, and the model has no such answer. The run was not repeated.
 
-Its audit of 95,343 effects failed, with 65,380 unfinished steps, 5,078 strays and 1,319 trips with wrong money. Those that it printed were effects yet to be adopted, and bookings yet to be paid.
-Every other item was 0, and 81,029 healthy attempts were fenced. My guess is that each `Begin` outlasted its lease, and that the retries kept the queue full. The generator was starved too, and up to 21 s late.
-A run of the first two minutes, made to get stacks, did not stall. Earlier runs at 250 and 400 a second had clean audits, though the second started its trips late.
+**The saturated fleet's generator ran late,** by up to 3.4 s, so `wayfarer` failed the run. Every item of its audit was 0.
+It offers 1,500 effects a second with leases of 2 s, while a fault comes about every 11 s. It shares four cores with the nodes, their disks and the rig.
+On c9bf0bb8 the same seed and workload [stalled](bugs/QC7-a-saturated-fleet-stalls.md).
 
-**`test/promises` reported two tasks in 143,838 events.**
+| | c9bf0bb8 | 3e248eb0 |
+| --- | --: | --: |
+| Longest time with almost no commits | 3 minutes | About 15 s |
+| Effects audited | 95,343 | 567,693 |
+| Unfinished steps | 65,380 | 0 |
+| Strays, and trips with wrong money | 5,078 and 1,319 | 0 |
+| Healthy attempts fenced | 81,029 | 18,892 |
+| The generator's worst lateness | 21 s | 3.4 s |
 
-- A step had adopted a room and been released. Another cancelled that room, the retry was UNDONE, and the ledger listed the step's own booking. That is the rule of QB27, which this checker's model lacks.
-  So I read it as a false alarm. Another author then gave the model that rule, and the whole task passes.
-- The search for an order of another task's 530 operations ran out of time. It is undecided.
+The first audit printed only effects yet to be adopted, and bookings yet to be paid. In the second run, new work's p99 wait was 25 s.
+Nothing was changed to cure the stall, so one run without it does not show that it has gone.
+
+## What failed in the check of c9bf0bb8
+
+That had 4,485 trips, and a run with 100 partitions on one shard. It broke no promise. Besides the stall, `test/promises` reported two tasks.
+
+- One was a false alarm, since its model lacked the rule of QB27. Another author added that.
+- The search for an order of 530 operations ran out of time. It had placed an unanswered `Finish` at once, and only a BUSY 21 s later showed that this was wrong.
+  The search now learns that from the BUSY, and finds an order in 0.05 s. That only rules orders out, as a second reader confirmed.
 
 ## The checks can fail
 
-Each of the 51 rules caught a record that was doctored against it. With disks that ignore the log's syncs, the run failed: the nodes noticed, and stopped serving.
+Each of 51 rules caught a record that was doctored against it. The three for webhooks and closes were not tried that way. With disks that ignore the log's syncs, the run failed: the nodes noticed, and stopped serving.
 
 I also planted two of `test/planted`'s bugs in real nodes. A feed that skips a standby's archives was caught at once. **A stale leader's read was missed,** since each probe waited behind its own write.
 The rig now books at another node, and then reads at the failing one over an open connection. That caught it nine times in 25 s.
@@ -70,12 +86,13 @@ The rig now books at another node, and then reads at the failing one over an ope
 
 Ten runs from 653dab8b on had 7,811 trips, and 62 switches with 77 interruptions at the seal or the move. The command was killed, paused, cut off and run twice, and either cluster's nodes failed.
 One rule failed once, by the rig's fault: its queue dropped a delivery whose twin had been refused, so a claim stayed FOUND and listed. The queue now retries it, and another model checked that change.
+In a rehearsal, the rule against reads from the future knew no time for a refund from outside. It now takes that of the first webhook. Nobody else has checked that change.
 
 | Tried | Result |
 | --- | --- |
 | `reconcile --bar-before` | Two duplicates, [QC1](bugs/QC1-reconcile-bars-a-hold-that-needs-no-line.md) and [QC2](bugs/QC2-reconcile-gives-a-line-to-an-earlier-call.md). Both are fixed. |
 | Eleven restores under load, by the manual | A refund was taken back, [QC4](bugs/QC4-restore-takes-a-refund-back.md), now fixed. In the last two, `reconcile` left 9 of 643 trips to a person. |
-| Random steps' retries against their crash-free runs | [QC3](bugs/QC3-retry-adds-again-after-meeting-its-replacement.md) and [QC5](bugs/QC5-retry-keeps-its-earlier-choice.md), both fixed. [RU32](bugs/RU32-retry-pays-for-its-later-change.md) and [RU33](bugs/RU33-retry-swaps-the-hold-that-it-had-kept.md) are open. |
+| Random steps' retries against their crash-free runs | [QC3](bugs/QC3-retry-adds-again-after-meeting-its-replacement.md) and [QC5](bugs/QC5-retry-keeps-its-earlier-choice.md), both fixed. [RU32](bugs/RU32-retry-pays-for-its-later-change.md) and [RU33](bugs/RU33-retry-swaps-the-hold-that-it-had-kept.md) were fixed later. |
 | Two or three old disks at either cluster, after a switch | No second grant |
 | Erasure, with backups killed and nodes wiped | None of 96 erased tasks stayed in a backup, a node or a standby. The search found all 104 others. |
 | A calm failover with 100 partitions on a shard | The slowest write waited 0.1 s after a kill, 0.4 s after a pause or a cut, and 0.7 s after a cut one way. With 12 partitions it was about the same. |
@@ -94,10 +111,12 @@ I read these changes, and did not run them.
 | `test/model`, for RU28, RU31, QC3, QC5 and its own mistakes | Each keeps the law, and still predicts one answer. One author changed both model and ledger, so their agreement proves less. |
 | An outside checker's rule for a close that keeps | It was **weaker**, with a second of slack. It now has 50 ms. |
 | Three outside cases, and the outside trips | They demand the same, but their programs were rewritten for purposes, `input` and accounts. |
+| Python's race of a takeover with the mark | Stricter. It keeps its 300 trips and its checks, and adds 300. |
+| The second scene of RU28, and `test/model` for RU32 to RU34 | As exact as before. The scene ends with the same books, but now cancels and repeats a charge on the way. Again one author changed both model and ledger. |
 
 ## Not covered
 
-- Separate machines, real power cuts, wrong clocks, damaged disks, upgrades, and joins or removals. A forced promotion.
-- The brief's peak. The recorded trips made about 13 effects a second in each run.
-- Through the three SDKs: pending effects, reports, fees, groups, currencies, deadlines and closes. The other adapters, the MCP proxy, and RU27.
-- A key that is revoked while nodes are cut off.
+- The fixes of RU27, RU30 to RU34, SB10, SB11, KY10 and KY11, and a second try of QC1 to QC5. No recorded trip aims at them.
+- Separate machines, real power cuts, wrong clocks, damaged disks, upgrades, and joins or removals. A forced promotion of a standby that has tasks.
+- The brief's peak. The recorded trips made 13 to 20 effects a second in each run.
+- Through the three SDKs: fees, several currencies and deadlines. The other adapters, and the MCP proxy.
