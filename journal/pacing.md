@@ -98,7 +98,13 @@ The calm p99 was 16.5, 20.0 and 14.9 ms.
 All 26,016 sampled reads were right. Retention gave 2.3 times the mean calm p99, and the backup and the rebuild 1.8 times.
 
 The backup and the rebuild **miss their rates.** The earlier pacer gave 123 and 208 MB/s, but on a quiet host, with larger records and four cores for the backup.
-So this run cannot say what the pacer's change cost. With no rests at all, these shares would give about 62 and 154 MB/s. **All jobs at once has not run at this size.**
+So this run cannot say what the pacer's change cost. With no rests at all, these shares would give about 62 and 154 MB/s.
+
+**All jobs at once failed.** In the limit of 480 s, neither retention nor the backup ended. New work fell to 4,137 effects/s with a p99 of 60 s, and 4.7 million requests were refused.
+The cluster did not recover. The next 481 s had 536 effects/s, and the erasure did not end. The 15 s after that had 14 effects/s. A node that was then killed took 181 s to be whole.
+The driver counted 84 unexpected answers. The ten that it printed were FENCED, which is right after such waits. No reads were sampled afterwards.
+This run's cores were not reserved for it, and the nodes' logs were not kept, so **the cause is not traced.** Treat it as a fault of the ledger until a run on free cores shows otherwise:
+`run.sh fill`, then `run.sh settle calm together calm kill reads`.
 
 Closing the million at up to 11,000 a second shed nothing this time, so the earlier shedding is still not traced. Closing is a caller's work and is not paced. In its worst seconds, new work's p99 was 90 to 180 ms.
 
