@@ -122,7 +122,6 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 		return m.refuse("FENCED", "a late Release")
 	}
 	m.fence(a)
-	died = died || a.refusedOverOwn
 	overtaken := a.step.wasRefusedAsUndone() || m.undoing(a.step) != nil || slices.ContainsFunc(m.changes, func(ch *change) bool {
 		return ch.by != nil && !ch.isByStep(ch.effect.by.step) && ch.rank > a.step.rank
 	})

@@ -37,7 +37,7 @@ func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
 		s.counts = counts // The caller has not seen what the others are handed.
 		if reply := trial.claim(p); reply.refused() {
 			m.saw("a group was refused")
-			reply.logged = m.refuseGroup(refusedGroup{member, p.heldTo, p.by != nil && p.by.refusedOverOwn})
+			reply.logged = m.refuseGroup(refusedGroup{member, p.heldTo})
 			return reply
 		}
 	}
@@ -66,17 +66,13 @@ func (m *record) handsOver(member *v1.ClaimRequest, group []*v1.ClaimRequest) bo
 	return !m.claim(&plea{ClaimRequest: member, group: group}).refused()
 }
 
-// A refusedGroup leaves nothing but the effects, by number, over which a strict member was refused, and whether they were its step's.
+// A refusedGroup leaves nothing but the effects, by number, over which a strict member was refused.
 type refusedGroup struct {
-	member  *v1.ClaimRequest
-	heldTo  []int
-	overOwn bool
+	member *v1.ClaimRequest
+	heldTo []int
 }
 
 func (m *record) refuseGroup(group refusedGroup) refusedGroup {
-	if group.overOwn {
-		m.running(group.member.Attempt).refusedOverOwn = true
-	}
 	for _, n := range group.heldTo {
 		m.running(group.member.Attempt).atOdds[m.claims[n]] = true
 	}

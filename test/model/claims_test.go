@@ -154,7 +154,6 @@ func (m *record) judgeNew(p *plea) answer {
 		return m.refuse("CONFLICT", "another step's equal refund", part)
 	}
 	if bookings := m.owedBookings(p, bases); bookings != nil {
-		p.noteRefusedOverOwn()
 		return m.refuse("DRIFT", "a booking is owed", bookings...)
 	}
 	if refusal := m.checkBudget(p); refusal.refused() {
@@ -181,16 +180,7 @@ func (m *record) refuseOver(p *plea, reason, cause string, claims []*claim) answ
 	return m.refuse(reason, cause, claims...)
 }
 
-func (p *plea) noteRefusedOverOwn() {
-	if p.IfDiffers != clientDecides {
-		p.by.refusedOverOwn = true
-	}
-}
-
 func (m *record) holdAtOdds(p *plea, c *claim) {
-	if slices.Contains(m.owed(p.by), c) {
-		p.noteRefusedOverOwn()
-	}
 	if p.Strict && slices.Contains(m.owed(p.by), c) {
 		p.by.atOdds[c], p.heldTo = true, append(p.heldTo, c.n)
 	}
@@ -231,7 +221,6 @@ func (m *record) grant(p *plea, bases []*claim) *claim {
 	if c.before = p.base; p.base == nil {
 		c.before = m.placeFor(c)
 	}
-	c.paidAhead = m.paysAhead(p, bases) || p.how == amend && p.base.paidAhead
 	m.noteRefunds(c, p)
 	if p.how == amend && p.Needs == nil {
 		m.fitIfAtThePrice(c)
@@ -246,9 +235,6 @@ func (m *record) grant(p *plea, bases []*claim) *claim {
 	}
 	p.by.granted[p.ClaimId] = c
 	p.by.seq[c] = p.Seq
-	if p.IfDiffers == keepOrSwap && p.leaving() != nil {
-		p.choose(c)
-	}
 	m.saw("granted: " + p.how.String())
 	return c
 }

@@ -126,9 +126,6 @@ func (m *record) unfoundedBy(c *claim) (by *attempt) {
 			by, latest = ch.by, ch.effect.goneAt
 		}
 	}
-	if by != nil && c.lostTo != nil && latest < c.lostTo.beganAt {
-		return c.lostTo
-	}
 	return by
 }
 

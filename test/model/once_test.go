@@ -161,10 +161,6 @@ func (m *record) hand(p *plea, part *claim, differs bool) answer {
 	if !stands.in(committed) || stands.disputed {
 		return m.refuseOver(p, "CONFLICT", "the effect is disputed, or has gone", []*claim{stands})
 	}
-	if !differs {
-		m.repeatChange(a, part, stands)
-	}
-	p.noteKeeping(stands.original(), differs)
 	early := m.meetsEarly(p, stands.original(), differs)
 	repeatable := a.mayRepeat(part) || m.handedEarlier(a, part) != 0
 	if !differs && repeatable && a.repeats[p.ClaimId] == nil && (p.Follows != nil || stands.how == amend || a.keptUnasked[stands] && !early || p.Needs != nil && (m.unfounded(stands) || !m.sameCall(stands, p))) {
@@ -245,7 +241,7 @@ func (m *record) meet(p *plea, c *claim) answer {
 	m.saw(choice.String())
 	if choice == keepOrSwap {
 		choice = swapIfDiffers
-		if c.by.step == p.by.step && m.keepsOwn(p, c, otherNeeds) {
+		if c.by.step == p.by.step && !otherNeeds && !m.wentBack(p, c.original()) {
 			choice = keepIfDiffers
 		}
 	}
@@ -256,10 +252,6 @@ func (m *record) meet(p *plea, c *claim) answer {
 	case choice == clientDecides || choice == keepIfDiffers:
 		return m.hand(p, c, true)
 	case choice == refuseIfDiffers || p.how == amend:
-		isOwn := func(o *claim) bool { return o.by.step == p.by.step && !o.leftBehind }
-		if isOwn(c) && slices.ContainsFunc(m.claims, func(o *claim) bool { return isOwn(o) && o.by != p.by }) {
-			p.noteRefusedOverOwn()
-		}
 		return m.refuseOver(p, "DIFFERS", "another call", []*claim{c})
 	case choice == replaceIfDiffers:
 		p.base, p.how = c, replace
@@ -268,6 +260,15 @@ func (m *record) meet(p *plea, c *claim) answer {
 	}
 	p.mends = otherNeeds
 	return m.judgeNew(p)
+}
+
+// wentBack reports whether the attempt made c in place of what an earlier attempt had made for the same call.
+func (m *record) wentBack(p *plea, c *claim) bool {
+	if c.by != p.by || c.base == nil {
+		return false
+	}
+	old := c.base.original()
+	return old.by.step == p.by.step && old.by != p.by && !old.leftBehind && old.intent().EqualVT(p.Intent) && m.sameCall(old, p)
 }
 
 // followVacated makes a claim the replacement of what its step has cancelled to make room in its slot.

@@ -74,8 +74,6 @@ type attempt struct {
 	keptBy      map[string]bool // The claim ids that kept the effect which they would have replaced.
 	seq         map[*claim]uint64
 
-	choices         []choice
-	refusedOverOwn  bool // It is a retry, and a claim with if_differs was refused over its step's work.
 	refusedAsUndone bool // So its caller will drop the request.
 }
 
@@ -118,9 +116,6 @@ type claim struct {
 	ended, disputed    bool
 	cancelDropped      bool // A close has stopped its cancellation.
 	kept               bool // Its provider has answered KEPT.
-
-	paidAhead bool     // A retry made it, for a change that it had yet to repeat.
-	lostTo    *attempt // The one that then repeated that change.
 
 	needs []*v1.Need
 	bases []*claim

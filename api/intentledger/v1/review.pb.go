@@ -555,7 +555,7 @@ type Event struct {
 	// The attempt that acted, ended or was refused. Empty for a finding, the settings and the close.
 	Step  string `protobuf:"bytes,5,opt,name=step,proto3" json:"step,omitempty"`
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Claim *Claim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"` // Without request and receipt. ACCOUNTED: as it was at its commit. Otherwise as it was afterwards.
+	Claim *Claim `protobuf:"bytes,7,opt,name=claim,proto3" json:"claim,omitempty"` // As it was afterwards, without request and receipt.
 	// DECIDED: the value. GRANTED: the request. MOVED: the receipt, if this brought one. ENDED: the result.
 	Payload []byte  `protobuf:"bytes,8,opt,name=payload,proto3" json:"payload,omitempty"`
 	Key     string  `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`                                        // DECIDED. A later decision with the same step and key replaces it.

@@ -41,29 +41,12 @@ func (t rulebook) carriedAmendments(effect *claim, r *v1.ClaimRequest, v *claimV
 			break
 		}
 		parts := t.partsOf(old)
-		replacement := first
 		first = parts[0]
 		carried = append(slices.DeleteFunc(parts[1:], func(part *claim) bool {
-			return (!comesLater || t.wentBackOver(part, replacement)) && (t.refundOf(part) == 0 || t.graph.at(part.at).refunded > honoured)
+			return !comesLater && (t.refundOf(part) == 0 || t.graph.at(part.at).refunded > honoured)
 		}), carried...)
 	}
 	return carried
-}
-
-// wentBackOver reports whether a retry replaced a sale before it had come to one of its step's stated follow-ups of that.
-// The follow-up then comes after the replacement, and is still to be made.
-func (t rulebook) wentBackOver(part, replacement *claim) bool {
-	retry := t.attemptOf(replacement.at)
-	if part.purpose() == unstated || part.stepName != replacement.stepName || part.at > retry {
-		return false
-	}
-	for _, at := range take(t.factsBeyond(replacement.at, true), factsReplayed) {
-		var f fact
-		if t.read(at, &f); at == retry || f.kind == factAccounted && f.claim == part.at {
-			return at == retry
-		}
-	}
-	return false
 }
 
 // meetsReplacementEarly reports whether a retry is handed its step's replacement by another call than the one that made it.
@@ -88,6 +71,17 @@ func (x *call) leaveRepeatable(s *step, effect *claim) {
 	if first := x.firstPart(effect); !s.mayRepeat(first) {
 		x.note(s.began, first.at, &wire.Note{Repeatable: true})
 	}
+}
+
+// undidSameCall reports whether a retry has put an effect in place of the one that an earlier attempt made for this very call.
+// To keep that effect would leave the step at an earlier choice than the one that it had come to.
+func (t rulebook) undidSameCall(effect *claim, r *v1.ClaimRequest, v *claimVerdict) bool {
+	s, first := v.step, t.firstPart(effect)
+	if first.at < s.began || t.baseOf(first) == nil {
+		return false
+	}
+	undone := t.firstPart(t.baseOf(first))
+	return undone.at < s.began && s.entry(undone.at) != nil && undone.heldSlot() == v.slot && t.sameCall(undone, r)
 }
 
 // replacedBy returns the effect whose place a step's claim has taken, or nil. One that the step had cancelled need not be named.

@@ -292,7 +292,6 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, from origin) *v1.
 	r = v.asJudged(r)
 	x.ruleOnAccounts(r, v)
 	x.waitable, x.lingers = v.waitable() || v.ruling == claimCancelsFirst, v.lingers() && x.env.MayLinger && r.Turn == nil
-	x.noteIfRefusedOverOwn(r, v)
 	switch s := v.step; {
 	case x.lingers: // It will be judged again, and only the judgement that answers it may leave a trace.
 	case r.Strict && x.atOdds(r, v):
@@ -303,13 +302,10 @@ func (x *call) actOnClaim(r *v1.ClaimRequest, v *claimVerdict, from origin) *v1.
 	case v.ruling == claimGranted:
 		x.grant(r, v, from)
 		x.drawOnReserve(v.accounts, v.claim)
-		x.noteSwap(r, v)
 	case v.ruling == claimCancelsFirst:
 		x.cancelForReplacement(s, v.base)
 		x.reserve(x.claimAt(v.base.at), v.accounts, r.Amount)
 	case v.ruling == claimExists:
-		x.repeatChange(v)
-		x.noteKeeping(r, v)
 		x.handOver(r, v)
 		x.repeatRelease(s, v.claim)
 	}
@@ -320,13 +316,6 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, from origin) {
 	s := v.step
 	for _, d := range r.Decisions {
 		x.journal(s, d, true)
-	}
-	var flags flags
-	if r.CancelOnLoss {
-		flags |= flagCancelOnLoss
-	}
-	if x.paysAhead(v) {
-		flags |= flagPaidAhead
 	}
 	trace, _ := parseTraceID(r.TraceId) // Prepare has checked it.
 	granted := terms{token: v.token, fence: x.nextFence(), slot: v.slot, provider: r.Provider, budget: r.Budget, trace: trace, toolID: toolID{hashTool(r.Tool), r.ToolVariant}}
@@ -339,6 +328,10 @@ func (x *call) grant(r *v1.ClaimRequest, v *claimVerdict, from origin) {
 	x.record(&fact{kind: factGranted, attempt: s.began, payload: r.Request, status: v.atGrant, terms: granted}, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	v.claim = c
+	var flags flags
+	if r.CancelOnLoss {
+		flags |= flagCancelOnLoss
+	}
 	if amends(r) && len(x.unrepeatedAmendments(v.base, r, v)) > 0 {
 		x.keepUnasked(s, v.base)
 	}

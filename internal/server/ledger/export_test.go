@@ -27,7 +27,7 @@ func (t *Task) OnlyLevelFiveReads() uint64 {
 		if t.read(at, &f); f.kind == factNoted {
 			decodeNote(&f, &n)
 		}
-		newNote := n.Continues != 0 || n.Basis != nil || n.AmountWas != nil || n.StoppedStep != "" || n.RefusedAsUndone || n.Stop != nil || n.Due != nil || n.ChargeKind || n.RefusedOverOwn || n.ChosenBy != 0
+		newNote := n.Continues != 0 || n.Basis != nil || n.AmountWas != nil || n.StoppedStep != "" || n.RefusedAsUndone || n.Stop != nil || n.Due != nil || n.ChargeKind
 		if newNote || f.status.ends.has(endPresumed|endOverdue) || f.kind == factBegan && len(f.payload) > 0 {
 			return uint64(at)
 		}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"iter"
-
 	"intentledger/internal/server/ledger/history"
 	"intentledger/internal/server/wire"
 )
@@ -23,26 +21,6 @@ func encodeNote(n *wire.Note) []byte {
 func decodeNote(f *fact, n *wire.Note) {
 	if err := n.UnmarshalVT(f.payload); err != nil {
 		panic(history.Corrupt("the note at %d is malformed: %v", f.at, err))
-	}
-}
-
-// latestNotes yields the notes since an offset, newest first, among the last factsReplayed facts.
-func (t rulebook) latestNotes(since offset) iter.Seq2[*fact, *wire.Note] {
-	return func(yield func(*fact, *wire.Note) bool) {
-		var f fact
-		left := factsReplayed
-		for at := range t.factsBeyond(0, true) {
-			if left--; at <= since || left < 0 {
-				return
-			}
-			if t.read(at, &f); f.kind != factNoted {
-				continue
-			}
-			var n wire.Note
-			if decodeNote(&f, &n); !yield(&f, &n) {
-				return
-			}
-		}
 	}
 }
 

@@ -86,9 +86,6 @@ func (t rulebook) differs(c *claim, r *v1.ClaimRequest) bool {
 	return c.state == committed && c.unfounded() || !t.sameCall(c, r)
 }
 
-// inherits reports whether an earlier attempt of the step has made a claim.
-func (s *step) inherits() bool { return len(s.claims) > 0 && s.claims[0].at < s.began }
-
 // awaitsRepeat reports whether an earlier attempt of the step made a claim, and the live one has not
 // yet repeated or kept it. A part that has failed at its provider cannot be repeated.
 func (s *step) awaitsRepeat(c *claim) bool {
@@ -147,7 +144,7 @@ func (t rulebook) repeatedCall(r *v1.ClaimRequest, v *claimVerdict) *claim {
 	if part := t.repeatedImport(r, v); part != nil {
 		return part
 	}
-	if !s.inherits() || t.graph == nil && r.Follows == nil {
+	if len(s.claims) == 0 || s.claims[0].at > s.began || t.graph == nil && r.Follows == nil {
 		return nil
 	}
 	if part := t.repeatedBefore(s, &v.slot, r); part != nil {
@@ -221,7 +218,7 @@ func (v *claimVerdict) mendsOwnChange(effect *claim) bool {
 // unrepeatedAmendments returns the parts of an effect that a retry must repeat or keep before it adds another.
 func (t rulebook) unrepeatedAmendments(effect *claim, r *v1.ClaimRequest, v *claimVerdict) []*claim {
 	s := v.step
-	if !s.inherits() {
+	if len(s.claims) == 0 || s.claims[0].at > s.began {
 		return nil
 	}
 	return slices.DeleteFunc(t.partsOf(effect)[1:], func(part *claim) bool { return !s.awaitsRepeat(part) || v.isPast(part, r) })
@@ -316,7 +313,7 @@ func (t rulebook) ruleOnEffect(r *v1.ClaimRequest, v *claimVerdict) claimRuling 
 	case v1.IfDiffers_IF_DIFFERS_KEEP:
 		return t.ruleOnHanding(v)
 	case v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP:
-		if t.keepsRatherThanSwaps(held, r, v) {
+		if held.stepName == v.step.name && !t.outOfDate(held, r, v) && !t.undidSameCall(held, r, v) {
 			return t.ruleOnHanding(v)
 		}
 	case v1.IfDiffers_IF_DIFFERS_REPLACE:

@@ -52,7 +52,7 @@ func (t rulebook) sameButForPrice(part *claim, r *v1.ClaimRequest) bool {
 // have another price, or belong to a sale that the step has replaced with this one, until the retry has repeated that replacement.
 func (t rulebook) repeatedFollowUp(sale *claim, v *claimVerdict) *claim {
 	s, r := v.step, v.request
-	if !s.inherits() || sale.state != committed {
+	if len(s.claims) == 0 || s.claims[0].at > s.began || sale.state != committed {
 		return nil
 	}
 	for _, earlier := range s.repeats {

@@ -74,7 +74,6 @@ const (
 	flagFeeAwaited    flags = 1 << 28 // It was cancelled or has ended, and no fee is on record for that.
 	flagPartFailed    flags = 1 << 52 // A stated follow-up of its sale has failed, and has not been made anew.
 	flagRefundUnclear flags = 1 << 53 // It is a charge whose price rests on refunds that are in doubt.
-	flagPaidAhead     flags = 1 << 60 // A retry made it for a change that it had yet to repeat. See ahead.go.
 )
 
 // These bits of a moved fact's flags say which optional fields it has.

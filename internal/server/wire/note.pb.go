@@ -104,8 +104,6 @@ type Note struct {
 	Due             *Due         `protobuf:"bytes,57,opt,name=due,proto3" json:"due,omitempty"`                                                   // In place of the task's. With a deadline, only as the payload of a set fact.
 	Input           []byte       `protobuf:"bytes,60,opt,name=input,proto3" json:"input,omitempty"`                                               // Only as the payload of a began fact: the hash of the step's input.
 	ChargeKind      bool         `protobuf:"varint,58,opt,name=charge_kind,json=chargeKind,proto3" json:"charge_kind,omitempty"`                  // The claim is the first charge of its kind that states no needs.
-	RefusedOverOwn  bool         `protobuf:"varint,59,opt,name=refused_over_own,json=refusedOverOwn,proto3" json:"refused_over_own,omitempty"`    // The attempt is a retry, and was refused a claim over its own step's work.
-	ChosenBy        uint64       `protobuf:"fixed64,61,opt,name=chosen_by,json=chosenBy,proto3" json:"chosen_by,omitempty"`                       // A call with keep_or_swap, and with this hash, has kept the claim or swapped another for it.
 	Sight           *Sight       `protobuf:"bytes,125,opt,name=sight,proto3" json:"sight,omitempty"`                                              // Only as the payload of a began fact. Absent: all providers.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -300,20 +298,6 @@ func (x *Note) GetChargeKind() bool {
 		return x.ChargeKind
 	}
 	return false
-}
-
-func (x *Note) GetRefusedOverOwn() bool {
-	if x != nil {
-		return x.RefusedOverOwn
-	}
-	return false
-}
-
-func (x *Note) GetChosenBy() uint64 {
-	if x != nil {
-		return x.ChosenBy
-	}
-	return 0
 }
 
 func (x *Note) GetSight() *Sight {
@@ -631,7 +615,7 @@ var File_wire_note_proto protoreflect.FileDescriptor
 
 const file_wire_note_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xc5\a\n" +
+	"\x0fwire/note.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\"\xfe\x06\n" +
 	"\x04Note\x121\n" +
 	"\x06change\x18\x01 \x01(\x0e2\x19.intentledger.wire.ChangeR\x06change\x12\x1a\n" +
 	"\breopened\x18\x02 \x01(\bR\breopened\x12\x19\n" +
@@ -662,9 +646,7 @@ const file_wire_note_proto_rawDesc = "" +
 	"\x03due\x189 \x01(\v2\x16.intentledger.wire.DueR\x03due\x12\x14\n" +
 	"\x05input\x18< \x01(\fR\x05input\x12\x1f\n" +
 	"\vcharge_kind\x18: \x01(\bR\n" +
-	"chargeKind\x12(\n" +
-	"\x10refused_over_own\x18; \x01(\bR\x0erefusedOverOwn\x12\x1b\n" +
-	"\tchosen_by\x18= \x01(\x06R\bchosenBy\x12.\n" +
+	"chargeKind\x12.\n" +
 	"\x05sight\x18} \x01(\v2\x18.intentledger.wire.SightR\x05sightB\b\n" +
 	"\x06_priceB\r\n" +
 	"\v_amount_was\"%\n" +

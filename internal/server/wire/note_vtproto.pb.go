@@ -46,8 +46,6 @@ func (m *Note) CloneVT() *Note {
 	r.Stop = m.Stop.CloneVT()
 	r.Due = m.Due.CloneVT()
 	r.ChargeKind = m.ChargeKind
-	r.RefusedOverOwn = m.RefusedOverOwn
-	r.ChosenBy = m.ChosenBy
 	r.Sight = m.Sight.CloneVT()
 	if rhs := m.Price; rhs != nil {
 		tmpVal := *rhs
@@ -307,13 +305,7 @@ func (this *Note) EqualVT(that *Note) bool {
 	if this.ChargeKind != that.ChargeKind {
 		return false
 	}
-	if this.RefusedOverOwn != that.RefusedOverOwn {
-		return false
-	}
 	if string(this.Input) != string(that.Input) {
-		return false
-	}
-	if this.ChosenBy != that.ChosenBy {
 		return false
 	}
 	if !this.Sight.EqualVT(that.Sight) {
@@ -554,14 +546,6 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xea
 	}
-	if m.ChosenBy != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChosenBy))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe9
-	}
 	if len(m.Input) > 0 {
 		i -= len(m.Input)
 		copy(dAtA[i:], m.Input)
@@ -570,18 +554,6 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.RefusedOverOwn {
-		i--
-		if m.RefusedOverOwn {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xd8
 	}
 	if m.ChargeKind {
 		i--
@@ -1253,15 +1225,9 @@ func (m *Note) SizeVT() (n int) {
 	if m.ChargeKind {
 		n += 3
 	}
-	if m.RefusedOverOwn {
-		n += 3
-	}
 	l = len(m.Input)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ChosenBy != 0 {
-		n += 10
 	}
 	if m.Sight != nil {
 		l = m.Sight.SizeVT()
@@ -1965,26 +1931,6 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChargeKind = bool(v != 0)
-		case 59:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusedOverOwn", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RefusedOverOwn = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Input", wireType)
@@ -2019,16 +1965,6 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				m.Input = []byte{}
 			}
 			iNdEx = postIndex
-		case 61:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChosenBy", wireType)
-			}
-			m.ChosenBy = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ChosenBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 125:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sight", wireType)
@@ -3423,26 +3359,6 @@ func (m *Note) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChargeKind = bool(v != 0)
-		case 59:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusedOverOwn", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RefusedOverOwn = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Input", wireType)
@@ -3474,16 +3390,6 @@ func (m *Note) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Input = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 61:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChosenBy", wireType)
-			}
-			m.ChosenBy = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ChosenBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 125:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sight", wireType)
