@@ -9,7 +9,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 Five sweeps of [the model](model.md), of 100,000 fresh trips each, had 1, 1, 1, 1 and 0 disagreements. All four were the model's, so the clean one is partly luck.
 One author changed both the model and the rules, and the model knows nothing of stated purposes.
 
-No clean run of 100,000 fresh seeds of the simulator is on record. In the range with a standby, one takes over 14 core-hours.
+No clean run of 100,000 fresh seeds of the simulator is on record. [Ten of 147,000 mixed seeds failed](bugs/SM20-mixed-seeds-fail.md).
 
 ## Outside checks that do not hold as written
 
@@ -36,7 +36,8 @@ No clean run of 100,000 fresh seeds of the simulator is on record. In the range 
 None of these has an expected failure.
 
 - [A saturated fleet with short leases stalled](bugs/QC7-a-saturated-fleet-stalls.md). Trace this first.
-- `test/promises` could not decide one task of 530 operations in its time.
+- `test/promises` reported one violation in the last check: a Begin that was answered as cancelled.
+- All upkeep jobs at once [nearly stopped new work](pacing.md#the-present-pacer-at-full-size).
 - `TestDev` failed once: just after `dev` was ready, the first node heard from neither peer for at least 1.5 s. A stalled disk or unread sockets would both fit. It did not recur in 1,381 starts, some beside heavy use of the cores or the disk. A console test once saw four troubled groups just after a founding.
 - Twice, 24 nodes did not start within 90 s on two shared cores. On free cores they take 3 to 5 s.
 - Closing 11,000 cold tasks a second made a node of 1 GiB shed new tasks four times, for about a second each.
@@ -56,11 +57,11 @@ None of these has an expected failure either.
 | Subject | Where it stands | What to try first |
 | --- | --- | --- |
 | [The wait after a rack loss](marks.md) | 40 ms (36 to 149), for a goal of 30. In calm it is 21, for 15. | Seconds with no collection already have 26 to 35 ms, so cut a write's CPU. Find why three runs had a worse calm p99 after the marks were shortened. |
-| [The batched peak](batched-peak.md) | Level with 0.6.0: 0.83 of Valkey's for a goal of 1.5, and 12% of the bare ledger's for 18%. The run of two minutes was not repeated. | Two shards on two cores. |
-| [200,000 live attempts](marks.md#higher-rates) | The nodes ran out of CPU at 21,200 effects a second, where a run of 0.3.0 did 29,600. | Run both on one workload, since this may be a slowing. |
+| [The batched peak](batched-peak.md) | Level with 0.6.0: 0.86 of Valkey's for a goal of 1.5, and 11% of the bare ledger's for 18%. | Two shards on two cores. |
+| [200,000 live attempts](live-attempts.md) | The p99 at 29,600 effects a second is 642 ms, for a goal of 100. | Spread the generator out, and trace the collections. |
 | [The SDKs](client-speed.md) | See [the figures](../docs/performance.md#the-sdks). A lone caller waits 2 to 6 times its floor, for 1.5. | Python's collector, and wake-ups between threads. |
-| [Upkeep](pacing.md#pausing-together) | On three shared cores, retention gives about 2.5 times the calm p99, and all jobs at once four times. The present pacer has not run with 20 million tasks, or for 30 minutes. | Run `bench/old-store/run.sh` again. |
-| [100 million tasks](large-store.md) | One run kept 71 to 95% of a new store's peak, and 48 to 65% just after a start. It passed `--memory` by 8%. | Run `bench/old-store/large.sh` with SG11's fix. |
+| [Upkeep](pacing.md#the-present-pacer-at-full-size) | On a busy host, a backup made 41 MB/s for a goal of 60, and a rebuild 119 for 150. Retention gave 2.3 times the calm p99. | Run `bench/old-store/run.sh` on a quiet host. |
+| [100 million tasks](large-store.md#the-second-run) | Three peaks kept 66 to 104% of a new store's, and one just after a kill 53%. | Read the names sooner. |
 | [More nodes](more-nodes.md) | 30 machines had a p99 of 293 ms for a limit of 120. On one machine, twelve nodes had 54 ms at twice the rate of three. | A real network, and a disk for each node. |
 | [300 nodes](more-nodes.md) | On 21 shared cores, 57 effects a second fitted and 150 did not. A restart of all at once, which dials every pair, is untried. | Fewer wake-ups in an idle node. |
 | [300 partitions](partitions.md) | 63 to 83% of the peak of 12, for 85% | Raft's cost for each entry. |
