@@ -4,7 +4,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 ## Least tested
 
-[The last independent check](independent-check-0.7.md) lists what it did not cover. Nobody independent has tried RU27, SB10 or SB11.
+[The last independent check](independent-check-0.7.md) lists what it did not cover. Nobody independent has tried RU27, RU30, RU31, SB10, SB11, KY10 or KY11.
 
 Five sweeps of [the model](model.md), of 100,000 fresh trips each, had 1, 1, 1, 1 and 0 disagreements. All four were the model's, so the clean one is partly luck.
 One author changed both the model and the rules, and the model knows nothing of stated purposes.
