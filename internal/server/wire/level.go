@@ -12,6 +12,9 @@ const UnknownLevel = math.MaxUint32
 // MoneyLevel is the first at which tasks keep stated money, lineages and turns.
 const MoneyLevel = 5
 
+// StrictLevel is the first with the facts, fields and rulings of 0.8.0.
+const StrictLevel = 6
+
 // Level is the part of ledger.LevelFor that the table of operations cannot say. A release adds a
 // case here for a new field that an earlier leader must not ignore, or for a command of the nodes' own.
 func (x *Command) Level() uint32 {
