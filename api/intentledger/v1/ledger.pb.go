@@ -2283,8 +2283,11 @@ type CallOutcome struct {
 	End    CallEnd                `protobuf:"varint,1,opt,name=end,proto3,enum=intentledger.v1.CallEnd" json:"end,omitempty"`
 	Intent *Intent                `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"` // With FAILED: what the call asked for.
 	// With FAILED: the effect that the call tried to change, if it is known. Otherwise the effect that the end is about.
-	Token         string   `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	InTheWay      []string `protobuf:"bytes,4,rep,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"` // With FAILED: the tokens of its refusal's claims, or of the effect that differed.
+	Token    string   `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	InTheWay []string `protobuf:"bytes,4,rep,name=in_the_way,json=inTheWay,proto3" json:"in_the_way,omitempty"` // With FAILED: the tokens of its refusal's claims, or of the effect that differed.
+	// With FAILED, for a follow-up: its purpose, key and of. No other success in its slot then makes it good. See docs/turns.md.
+	Terms         *Terms `protobuf:"bytes,70,opt,name=terms,proto3" json:"terms,omitempty"`
+	Granted       bool   `protobuf:"varint,71,opt,name=granted,proto3" json:"granted,omitempty"` // With OBTAINED: the call made the effect, and was not merely handed it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2345,6 +2348,20 @@ func (x *CallOutcome) GetInTheWay() []string {
 		return x.InTheWay
 	}
 	return nil
+}
+
+func (x *CallOutcome) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *CallOutcome) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
 }
 
 type FinishResponse struct {
@@ -2907,11 +2924,15 @@ type TurnCall struct {
 	Keep     string                 `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`          // A token.
 	Unpriced bool                   `protobuf:"varint,4,opt,name=unpriced,proto3" json:"unpriced,omitempty"` // The claim's amount or request will come from its needs, so neither is judged.
 	// The rest is for stored turns.
-	Id            string      `protobuf:"bytes,70,opt,name=id,proto3" json:"id,omitempty"`                                     // Names the model's tool call. One that asks for several things has an entry for each, with the same id.
-	End           TurnCallEnd `protobuf:"varint,71,opt,name=end,proto3,enum=intentledger.v1.TurnCallEnd" json:"end,omitempty"` // FAILED or REJECTED, if it has already ended so. No call of the turn is then made.
-	OpenEnded     bool        `protobuf:"varint,72,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`     // It may ask for more, so it succeeds only with an EndTurnCall. An id with no ask, or with several, always is.
-	Queued        bool        `protobuf:"varint,73,opt,name=queued,proto3" json:"queued,omitempty"`                            // It cannot start until another call has ended. If it only repeats an inherited effect, that is kept at once.
-	Edited        bool        `protobuf:"varint,74,opt,name=edited,proto3" json:"edited,omitempty"`                            // A person changed it while approving it, so it is not compared with the paused call.
+	Id        string      `protobuf:"bytes,70,opt,name=id,proto3" json:"id,omitempty"`                                     // Names the model's tool call. One that asks for several things has an entry for each, with the same id.
+	End       TurnCallEnd `protobuf:"varint,71,opt,name=end,proto3,enum=intentledger.v1.TurnCallEnd" json:"end,omitempty"` // FAILED or REJECTED, if it has already ended so. No call of the turn is then made.
+	OpenEnded bool        `protobuf:"varint,72,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`     // It may ask for more, so it succeeds only with an EndTurnCall. An id with no ask, or with several, always is.
+	Queued    bool        `protobuf:"varint,73,opt,name=queued,proto3" json:"queued,omitempty"`                            // It cannot start until another call has ended. If it only repeats an inherited effect, that is kept at once.
+	Edited    bool        `protobuf:"varint,74,opt,name=edited,proto3" json:"edited,omitempty"`                            // A person changed it while approving it, so it is not compared with the paused call.
+	// In a pause, from cluster level 6 on: a digest of the tool's name and arguments. The call's claims are then held to
+	// the amounts in this pause. One that is refused for want of any is known to the next question with this wording.
+	Wording       string  `protobuf:"bytes,75,opt,name=wording,proto3" json:"wording,omitempty"`
+	Shown         []int64 `protobuf:"varint,76,rep,packed,name=shown,proto3" json:"shown,omitempty"` // With wording, if the call's amount is not known: up to 64 whole numbers from its arguments.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3007,6 +3028,20 @@ func (x *TurnCall) GetEdited() bool {
 		return x.Edited
 	}
 	return false
+}
+
+func (x *TurnCall) GetWording() string {
+	if x != nil {
+		return x.Wording
+	}
+	return ""
+}
+
+func (x *TurnCall) GetShown() []int64 {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
 }
 
 // One call of a stored turn. A request that names one is UNRESOLVED until the waves before the call's own have
@@ -3323,7 +3358,7 @@ type PauseTurnRequest struct {
 	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Names the conversation or the workflow that asks. An earlier attempt's turn with this key is forgotten, so its id is STALE.
 	Key           string      `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Calls         []*TurnCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"` // Those that wait for the answer, if they are known.
+	Calls         []*TurnCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"` // Those that wait for the answer. From cluster level 6 on, a claim that no tool call makes has no id.
 	Seen          string      `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	Memo          []byte      `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"` // Whatever the caller will need on the resume.
 	unknownFields protoimpl.UnknownFields
@@ -6560,13 +6595,15 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x05calls\x18\x05 \x03(\v2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12'\n" +
 	"\x0fleave_unfounded\x18\x06 \x01(\bR\x0eleaveUnfounded\x12!\n" +
 	"\fallow_undone\x18F \x01(\bR\vallowUndone\x127\n" +
-	"\tdecisions\x18d \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\"\x9e\x01\n" +
+	"\tdecisions\x18d \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\"\xe6\x01\n" +
 	"\vCallOutcome\x12*\n" +
 	"\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n" +
 	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n" +
 	"\n" +
-	"in_the_way\x18\x04 \x03(\tR\binTheWay\"\x10\n" +
+	"in_the_way\x18\x04 \x03(\tR\binTheWay\x12,\n" +
+	"\x05terms\x18F \x01(\v2\x16.intentledger.v1.TermsR\x05terms\x12\x18\n" +
+	"\agranted\x18G \x01(\bR\agranted\"\x10\n" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
@@ -6613,7 +6650,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12/\n" +
 	"\x05calls\x18\x02 \x03(\v2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n" +
-	"\x04seen\x18\x04 \x01(\tR\x04seen\"\x96\x02\n" +
+	"\x04seen\x18\x04 \x01(\tR\x04seen\"\xc6\x02\n" +
 	"\bTurnCall\x123\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n" +
@@ -6624,7 +6661,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"open_ended\x18H \x01(\bR\topenEnded\x12\x16\n" +
 	"\x06queued\x18I \x01(\bR\x06queued\x12\x16\n" +
-	"\x06edited\x18J \x01(\bR\x06edited\"1\n" +
+	"\x06edited\x18J \x01(\bR\x06edited\x12\x18\n" +
+	"\awording\x18K \x01(\tR\awording\x12\x14\n" +
+	"\x05shown\x18L \x03(\x03R\x05shown\"1\n" +
 	"\aTurnRef\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\"\x90\x02\n" +
@@ -7185,143 +7224,144 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	25,  // 28: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
 	3,   // 29: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
 	15,  // 30: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	14,  // 31: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 32: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 33: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	25,  // 34: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	49,  // 35: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	20,  // 36: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	18,  // 37: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	5,   // 38: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	34,  // 39: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
-	4,   // 40: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	89,  // 41: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
-	37,  // 42: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
-	14,  // 43: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 44: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	33,  // 45: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	6,   // 46: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
-	14,  // 47: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 48: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	37,  // 49: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
-	46,  // 50: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	14,  // 51: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 52: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
-	6,   // 53: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
-	14,  // 54: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 55: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	46,  // 56: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	84,  // 57: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	51,  // 58: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	33,  // 59: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	51,  // 60: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	50,  // 61: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	15,  // 62: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	17,  // 63: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	17,  // 64: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	17,  // 65: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	17,  // 66: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	14,  // 67: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 68: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 69: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	17,  // 70: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	14,  // 71: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	17,  // 72: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	14,  // 73: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	7,   // 74: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	59,  // 75: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	37,  // 76: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
-	20,  // 77: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	17,  // 78: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	8,   // 79: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	89,  // 80: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
-	17,  // 81: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	85,  // 82: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	9,   // 83: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	86,  // 84: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
-	65,  // 85: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
-	15,  // 86: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
-	10,  // 87: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
-	63,  // 88: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	17,  // 89: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	65,  // 90: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
-	15,  // 91: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
-	71,  // 92: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	17,  // 93: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	15,  // 94: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	75,  // 95: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	87,  // 96: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	74,  // 97: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	74,  // 98: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
-	17,  // 99: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	90,  // 100: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
-	80,  // 101: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	11,  // 102: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	17,  // 103: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	12,  // 104: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	81,  // 105: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	17,  // 106: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	13,  // 107: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	17,  // 108: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	17,  // 109: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	15,  // 110: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	17,  // 111: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	91,  // 112: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
-	92,  // 113: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
-	0,   // 114: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
-	21,  // 115: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	23,  // 116: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	26,  // 117: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	28,  // 118: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	31,  // 119: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	33,  // 120: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	47,  // 121: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	35,  // 122: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	52,  // 123: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	54,  // 124: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	56,  // 125: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	58,  // 126: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	61,  // 127: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	38,  // 128: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	40,  // 129: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	42,  // 130: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	64,  // 131: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	67,  // 132: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	69,  // 133: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	93,  // 134: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	72,  // 135: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	76,  // 136: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	78,  // 137: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	82,  // 138: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	22,  // 139: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	24,  // 140: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	27,  // 141: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	30,  // 142: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	32,  // 143: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	51,  // 144: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	48,  // 145: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	45,  // 146: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	53,  // 147: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	55,  // 148: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	57,  // 149: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	60,  // 150: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	62,  // 151: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	39,  // 152: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	41,  // 153: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	43,  // 154: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	66,  // 155: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	68,  // 156: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	70,  // 157: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	94,  // 158: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	73,  // 159: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	77,  // 160: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	79,  // 161: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	83,  // 162: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	139, // [139:163] is the sub-list for method output_type
-	115, // [115:139] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	89,  // 31: intentledger.v1.CallOutcome.terms:type_name -> intentledger.v1.Terms
+	14,  // 32: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 33: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 34: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	25,  // 35: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	49,  // 36: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	20,  // 37: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	18,  // 38: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	5,   // 39: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	34,  // 40: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	4,   // 41: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
+	89,  // 42: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
+	37,  // 43: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
+	14,  // 44: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 45: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	33,  // 46: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	6,   // 47: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
+	14,  // 48: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 49: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	37,  // 50: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
+	46,  // 51: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	14,  // 52: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 53: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
+	6,   // 54: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
+	14,  // 55: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	36,  // 56: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	46,  // 57: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	84,  // 58: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	51,  // 59: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	33,  // 60: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	51,  // 61: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	50,  // 62: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	15,  // 63: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	17,  // 64: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	17,  // 65: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	17,  // 66: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	17,  // 67: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	14,  // 68: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	14,  // 69: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 70: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	17,  // 71: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	14,  // 72: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	17,  // 73: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	14,  // 74: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	7,   // 75: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	59,  // 76: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	37,  // 77: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
+	20,  // 78: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	17,  // 79: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	8,   // 80: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	89,  // 81: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
+	17,  // 82: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	85,  // 83: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	9,   // 84: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	86,  // 85: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
+	65,  // 86: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	15,  // 87: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	10,  // 88: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	63,  // 89: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	17,  // 90: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	65,  // 91: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	15,  // 92: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	71,  // 93: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	17,  // 94: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	15,  // 95: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	75,  // 96: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	87,  // 97: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	74,  // 98: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	74,  // 99: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
+	17,  // 100: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	90,  // 101: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
+	80,  // 102: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	11,  // 103: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	17,  // 104: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	12,  // 105: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	81,  // 106: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	17,  // 107: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	13,  // 108: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	17,  // 109: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	17,  // 110: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	15,  // 111: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	17,  // 112: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	91,  // 113: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
+	92,  // 114: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
+	0,   // 115: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
+	21,  // 116: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	23,  // 117: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	26,  // 118: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	28,  // 119: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	31,  // 120: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	33,  // 121: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	47,  // 122: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	35,  // 123: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	52,  // 124: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	54,  // 125: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	56,  // 126: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	58,  // 127: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	61,  // 128: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	38,  // 129: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	40,  // 130: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	42,  // 131: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	64,  // 132: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	67,  // 133: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	69,  // 134: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	93,  // 135: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	72,  // 136: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	76,  // 137: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	78,  // 138: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	82,  // 139: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	22,  // 140: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	24,  // 141: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	27,  // 142: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	30,  // 143: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	32,  // 144: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	51,  // 145: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	48,  // 146: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	45,  // 147: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	53,  // 148: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	55,  // 149: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	57,  // 150: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	60,  // 151: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	62,  // 152: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	39,  // 153: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	41,  // 154: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	43,  // 155: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	66,  // 156: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	68,  // 157: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	70,  // 158: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	94,  // 159: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	73,  // 160: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	77,  // 161: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	79,  // 162: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	83,  // 163: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	140, // [140:164] is the sub-list for method output_type
+	116, // [116:140] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
