@@ -40,11 +40,7 @@ func (binaryCodec) MarshalWrite(ctx context.Context, dst io.Writer, msg any) err
 	}
 	buffer, size := dst.(*bytes.Buffer), m.SizeVT()
 	reserve(buffer, size)
-	data := buffer.AvailableBuffer()[:size]
-	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
-		return err
-	}
-	_, err := buffer.Write(data)
+	_, err := buffer.Write(wire.Append(buffer.AvailableBuffer(), m, size))
 	return err
 }
 

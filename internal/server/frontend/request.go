@@ -15,6 +15,7 @@ import (
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/common/duplex"
 	"intentledger/internal/server/budget"
+	"intentledger/internal/server/rights"
 )
 
 // A request is an HTTP request that got past the door: one unary call, or one stream.
@@ -126,7 +127,7 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 
 // failure is connectError for the result of a command, whose refusal may list many claims.
 func (r *request) failure(e *v1.Error) error {
-	r.who.withhold(e)
+	e = rights.Withheld(r.who.key, e)
 	if r.grpc {
 		e = fitTrailer(e)
 	}

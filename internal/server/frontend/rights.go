@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"intentledger/api/intentledger/v1/ledgerv1connect"
 	"intentledger/internal/server/rights"
@@ -12,7 +13,7 @@ import (
 )
 
 // enforceRights stands before every unary method of the API, so that no handler can forget its key's rights. A stream's
-// operations are judged one by one, in admit, and their results pass through identity.withhold.
+// operations are judged one by one, in admit, and their results pass through rights.Withheld.
 func enforceRights(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		if strings.HasPrefix(spec.Procedure, "/intentledger.") && spec.Procedure != ledgerv1connect.StreamExchangeProcedure {
@@ -37,11 +38,8 @@ func (c guardedCall) Receive(request any) error {
 }
 
 func (c guardedCall) Send(answer any) error {
-	c.who.withhold(answer)
-	return c.ServerStream.Send(answer)
+	return c.ServerStream.Send(rights.Withheld(c.who.key, answer.(proto.Message)))
 }
-
-func (who *identity) withhold(answer any) { rights.Withhold(who.key, answer) }
 
 // sign tells a command's leader who sent it.
 func (who *identity) sign(cmd *wire.Command) *wire.Command {

@@ -252,7 +252,7 @@ func BenchmarkRetry(b *testing.B) {
 		token := l.commands[3].GetOp().GetCommit().Token
 		second.Step, begin.Step, adopt.Token, found.Finding.Token = l.attempt.Step, l.attempt.Step, token, token
 		for _, cmd := range commands {
-			ledger.Recycle(t.Apply(cmd, 1_800_000_000_000+l.n, true).Result)
+			t.Apply(cmd, 1_800_000_000_000+l.n, true)
 		}
 		if t.Live() {
 			b.Fatal("the retry did not finish")

@@ -7,7 +7,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
-	"intentledger/internal/server/ledger/answers"
 	"intentledger/internal/server/ledger/budgets"
 )
 
@@ -23,7 +22,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		}
 		return refusal
 	}
-	result := answers.Claims.Get()
+	result := &v1.Result{Response: &v1.Result_Claim{Claim: &v1.ClaimResponse{}}}
 	response, c := result.GetClaim(), v.claim
 	switch {
 	case v.ruling == claimGranted && r.Dry != nil:

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger/answers"
 )
 
 // A decision is the one that stands for a key. The history has those that it replaced.
@@ -78,7 +77,7 @@ func (x *call) decide(r *v1.DecideRequest) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	result := answers.Decides.Get()
+	result := &v1.Result{Response: &v1.Result_Decide{Decide: &v1.DecideResponse{}}}
 	result.GetDecide().Decision = x.showDecision(at)
 	return result
 }

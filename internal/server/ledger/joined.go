@@ -27,8 +27,8 @@ func (x *call) beginJoined(r *v1.BeginRequest) *v1.Result {
 // claimAtBegin returns the grant, or nil. A retry gets none, since it must first look at what it has inherited. A repeat
 // of the Begin is shown the grant that the first copy got, and never gets a new one: its caller may have gone on since.
 func (x *call) claimAtBegin(r *v1.ClaimRequest, begun *v1.BeginResponse, isFirst bool) *v1.ClaimResponse {
+	r = r.CloneVT() // A forwarded copy of the command may still wait to be encoded.
 	r.Attempt, r.Seen = begun.Attempt, begun.View
-	defer func() { r.Attempt, r.Seen = nil, "" }() // The answer's parts are reused.
 	v := x.judgeClaim(r)
 	if x.ruleOnStakes(v.asJudged(r), &v); v.accounts != nil {
 		return nil // Nor does a Begin wait for accounts.

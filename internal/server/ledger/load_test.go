@@ -85,7 +85,6 @@ func (l *load) run(t *ledger.Task, ops int) {
 		if !outcome.Changed {
 			l.tb.Fatalf("%v: %v", cmd, outcome.Result)
 		}
-		ledger.Recycle(outcome.Result)
 	}
 }
 

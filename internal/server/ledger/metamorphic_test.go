@@ -108,9 +108,6 @@ func TestSavingReloadingAndFollowingChangeNoAnswer(t *testing.T) {
 					dry != blocked || got.Blocked != want.Blocked || got.Changed != want.Changed {
 					t.Fatalf("seed %d, command %d, replica %d: %v\ngot  %v\nwant %v", seed, i, n, cmd, got, want)
 				}
-				if got.Result != want.Result {
-					ledger.Recycle(got.Result)
-				}
 				if got := r.heard.take(); !slices.Equal(got, events) {
 					t.Fatalf("seed %d, command %d, replica %d: observed %v, want %v", seed, i, n, got, events)
 				}

@@ -28,7 +28,7 @@ const (
 	laterStepUnfinished                      // The same, but that step has yet to finish.
 	laterChange                              // It would claim what a later step has changed this effect of.
 	viewStale                                // These effects were changed or added since its view.
-	priceStale                               // These are its needs now, and it was priced on others.
+	priceStale                               // These are its needs now, which may be none, and it was priced on others.
 	hasSuccessor                             // It would cancel the first of these, whose place the second has taken.
 )
 
@@ -46,6 +46,11 @@ func (x *call) object(s *step, o *objection) *v1.Result {
 	}
 	if !x.answer {
 		return nil
+	}
+	if o.kind == priceStale {
+		result := x.refuse(v1.Reason_REASON_STALE, o.claims, "the claim was priced on other effects or amounts than it needs now; price it again")
+		result.GetError().Refusal.MayPass = true
+		return result
 	}
 	task, first := x.key.Name, o.claims[0]
 	switch o.kind {
@@ -65,10 +70,6 @@ func (x *call) object(s *step, o *objection) *v1.Result {
 	case hasSuccessor:
 		result := x.refuse(v1.Reason_REASON_CONFLICT, o.claims[:1], "%v, and another step has put this in its place: %v", first, o.claims[1])
 		result.GetError().Refusal.Standing = x.showList(o.claims[1:], 1, MaxRefusalPayloadBytes)
-		return result
-	case priceStale:
-		result := x.refuse(v1.Reason_REASON_STALE, o.claims, "the claim was priced on other effects or amounts than it needs now; price it again")
-		result.GetError().Refusal.MayPass = true
 		return result
 	}
 	return x.refuseStale(s, o)

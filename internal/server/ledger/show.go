@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger/answers"
 )
 
 // These turn decisions and claims into the API's messages, whose names and payloads share the history's memory.
@@ -12,9 +11,7 @@ import (
 func (t presenter) showDecision(at offset) *v1.Decision {
 	var f fact
 	t.readKind(at, factDecided, &f)
-	shown := answers.Decisions.Get()
-	shown.Key, shown.Value, shown.Epoch = f.name, f.payload, f.epoch
-	return shown
+	return &v1.Decision{Key: f.name, Value: f.payload, Epoch: f.epoch}
 }
 
 func (t folder) brief(c *claim) ClaimView {
@@ -35,16 +32,11 @@ func (t presenter) showWithChain(c *claim, chain []*v1.Amended) *v1.Claim {
 	return shown
 }
 
-// An answer points to one of these, so that an optional bool costs no allocation. They never change.
-var yes, no = true, false
-
 // showBare leaves out the payloads.
 func (t presenter) showBare(c *claim) *v1.Claim {
-	s := answers.ShownClaims.Get()
-	s.Intent.Kind, s.Intent.Subject = c.kind, c.subject
+	s := &v1.Claim{Intent: &v1.Intent{Kind: c.kind, Subject: c.subject}}
 	if c.spanned {
-		s.Intent.Span = answers.Spans.Get()
-		s.Intent.Span.From, s.Intent.Span.To = c.from, c.to
+		s.Intent.Span = &v1.Span{From: c.from, To: c.to}
 	}
 	s.Token, s.Task, s.Step, s.Epoch = c.tokenText(), t.key.Name, c.stepName, c.epoch
 	s.Fence, s.State, s.Provider, s.Budget, s.Amount = c.fence, v1.ClaimState(c.state), c.provider, c.budget, c.amount
@@ -58,9 +50,9 @@ func (t presenter) showBare(c *claim) *v1.Claim {
 	t.showLooseEnds(s, c)
 	switch {
 	case c.needsToken:
-		s.NeedsToken = &yes
+		s.NeedsToken = new(true)
 	case c.spelled:
-		s.NeedsToken = &no
+		s.NeedsToken = new(false)
 	}
 	if n := t.graph.at(c.at); n.follows != 0 {
 		var base fact

@@ -11,7 +11,7 @@ import (
 // store. So a leader keeps the last long page for as long as more requests wait for its task.
 type keptPage struct {
 	pageName
-	page *v1.ListEffectsResponse // Shared by the answers, so never written to.
+	page *v1.ListEffectsResponse // Each answer gets a copy of its own.
 }
 
 // A pageName means one page throughout a leadership.
@@ -36,11 +36,11 @@ func (l *leadership) readTask(key ledger.Key, op *v1.Op) *v1.Result {
 	name := pageName{task: task.Key(), end: task.End(), afterSeq: list.AfterSeq, limit: list.Limit}
 	if l.lastPage.pageName == name {
 		l.replica.ChargeRead(time.Duration(len(l.lastPage.page.Effects)) * sendEffectTime)
-		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: l.lastPage.page}}
+		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: l.lastPage.page.CloneVT()}}
 	}
 	result := task.Read(op)
 	if page := result.GetListEffects(); len(page.GetEffects()) >= leastKeptEffects {
-		l.lastPage = keptPage{name, page}
+		l.lastPage = keptPage{name, page.CloneVT()}
 	}
 	return result
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"time"
+	"unsafe"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
@@ -91,14 +92,19 @@ func TestAFreedSlotReachesItsWaiterInTheSameRound(t *testing.T) {
 	}
 }
 
-func TestACrowdThatListsOneTaskSharesAPageUntilTheTaskChanges(t *testing.T) {
+func TestACrowdThatListsOneTaskGetsCopiesOfOnePageUntilTheTaskChanges(t *testing.T) {
 	g := newGroup(t)
 	g.bookTrip(leastKeptEffects)
 	crowd := g.sendMany(2000, func(int) any { return &v1.ListEffectsRequest{Task: "trip"} })
 	later := g.send(&v1.ListEffectsRequest{Task: "trip", AfterSeq: 1})
 	g.await(crowd[:2]...)
-	if crowd[0].result.GetListEffects() != crowd[1].result.GetListEffects() {
+	first, second := crowd[0].result.GetListEffects().Effects[0].Claim, crowd[1].result.GetListEffects().Effects[0].Claim
+	if unsafe.StringData(first.Token) != unsafe.StringData(second.Token) {
 		t.Error("the page was made twice")
+	}
+	first.Reset()
+	if kept := g.leader().partition.lead.lastPage.page; second.Token == "" || kept.Effects[0].Claim.Token == "" {
+		t.Error("a change to one answer shows in others")
 	}
 	g.bookTrip(1)
 	last := crowd[len(crowd)-1]

@@ -4,11 +4,13 @@ import (
 	"reflect"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// Withhold takes out of an answer the payloads that a key may not see. It finds claims and events wherever
-// they are, so a new kind of answer is covered. A test fails if an answer gets a payload anywhere else.
+// Withhold takes the payloads that a key may not see out of an answer that its caller has just made. It finds claims
+// and events wherever they are, so a new kind of answer is covered. A test fails if an answer gets a payload anywhere else.
 //
 // A step's decisions and result are not withheld from its own attempts, since the ledger lets no key into a step
 // whose payloads it may not see.
@@ -16,6 +18,15 @@ func Withhold(key *v1.Key, answer any) {
 	if !SeesAll(key.Scope) {
 		withhold(key, reflect.ValueOf(answer))
 	}
+}
+
+// Withheld is Withhold for an answer that others may be reading. It writes only to a copy.
+func Withheld[M proto.Message](key *v1.Key, answer M) M {
+	if !SeesAll(key.Scope) {
+		answer = proto.CloneOf(answer)
+		withhold(key, reflect.ValueOf(answer))
+	}
+	return answer
 }
 
 func withhold(key *v1.Key, v reflect.Value) {
@@ -38,7 +49,6 @@ func withhold(key *v1.Key, v reflect.Value) {
 	}
 }
 
-// withholdFromClaim does not write to a claim that has no payloads, since answers may share it.
 func withholdFromClaim(key *v1.Key, c *v1.Claim) {
 	if len(c.Request)+len(c.Receipt)+len(c.Amended) > 0 && !Sees(key.Scope, c.Provider) {
 		c.Request, c.Receipt, c.Amended, c.PayloadsLeftOut = nil, nil, nil, true

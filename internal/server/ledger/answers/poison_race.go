@@ -1,6 +1,0 @@
-//go:build race
-
-package answers
-
-// poisons says that Recycle spoils a result, and does not reuse it.
-const poisons = true
