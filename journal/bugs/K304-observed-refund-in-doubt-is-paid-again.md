@@ -1,0 +1,9 @@
+# K304: observed refund in doubt is paid again
+
+Status: open. Found by a model tester.
+
+The reply to an observer's refund of 80 is lost. A protected retry with the same key refunds again, and nothing is listed. Python and TypeScript.
+
+**Cause.** `record_follow_up` in `_core/observer.py` and `recordFollowUp` in `observe/observer.ts` only log a follow-up whose end is unclear.
+
+**Script.** `test/finds/clients/observed_refund_in_doubt_is_paid_again.py`
