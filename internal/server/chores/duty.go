@@ -49,7 +49,7 @@ func jobFor(c ledger.ClaimView) job {
 		return jobCancel
 	case c.State == v1.ClaimState_CLAIM_STATE_VOID && c.Watched:
 		return jobWatch
-	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED && c.Pending:
+	case c.Pending && c.State != v1.ClaimState_CLAIM_STATE_FOUND && c.State != v1.ClaimState_CLAIM_STATE_CLAIMED:
 		return jobPending
 	}
 	return jobNone

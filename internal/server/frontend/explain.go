@@ -29,7 +29,7 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	case settled && len(c.LooseEnds) > 0:
 		why, remedy = ledger.ExplainLooseEnds(c)
 		return waitOfLooseEnd(c), why, remedy
-	case c.Pending && (doubt || c.State == v1.ClaimState_CLAIM_STATE_COMMITTED):
+	case c.Pending && (doubt || settled || c.State == v1.ClaimState_CLAIM_STATE_AMENDED):
 		return v1.Wait_WAIT_PENDING,
 			"The call was accepted by " + p + ", whose result is still to come.",
 			"Wait for its report or a check, or look it up and settle it as EXISTS or ENDED."

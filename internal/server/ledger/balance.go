@@ -17,13 +17,15 @@ type balance struct {
 }
 
 func (t rulebook) balanceOf(sale *claim) balance {
-	first := t.firstPart(sale)
-	b := balance{saleTotals: sale.totals(), currency: sale.currency(), amountUnknown: sale.flags.has(flagAmountUnknown), isHold: first.purpose() == purposeHold}
+	parts := t.partsOf(sale)
+	first := parts[0]
+	b := balance{currency: sale.currency(), amountUnknown: sale.flags.has(flagAmountUnknown), isHold: first.purpose() == purposeHold}
+	b.saleTotals = t.storable(sumOfParts(parts))
 	if !b.isHold {
 		return b
 	}
 	b.refundsLeft = t.refundedOf(first)
-	for _, part := range t.partsOf(sale) {
+	for _, part := range parts {
 		if part.purpose() == purposeCapture && !part.failed() {
 			var granted fact
 			t.readKind(part.at, factGranted, &granted)
@@ -53,7 +55,7 @@ func (b *balance) whyNot(terms *v1.Terms, amount int64) string {
 		return fmt.Sprintf("%d is more than is held, which is %d", amount, b.held)
 	case purpose == purposeAdd && b.isHold && !b.captured:
 		return "nothing of the hold has been captured; to hold another amount, replace it"
-	case purpose == purposeRefund && amount > b.paid, purpose == purposeAdd && amount < -b.paid:
+	case purpose == purposeRefund && amount > b.paid, purpose == purposeAdd && amount < min(-b.paid, 0):
 		return fmt.Sprintf("%d is more than has been paid, which is %d", uint64(max(amount, -amount)), b.paid)
 	}
 	return ""

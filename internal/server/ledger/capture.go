@@ -27,3 +27,22 @@ func (t rulebook) ruleOnNeedsOfHold(hold *claim, r *v1.ClaimRequest, v *claimVer
 	}
 	return claimGranted
 }
+
+// isBeingCaptured reports whether a claim is a hold whose first capture is under way. Word of its end may then be of all of it, or of the rest.
+func (t rulebook) isBeingCaptured(c *claim) bool {
+	if c.purpose() != purposeHold || !t.atStrictLevel() {
+		return false
+	}
+	next := t.openSuccessor(t.heir(c))
+	return next != nil && next.purpose() == purposeCapture && t.onlyHeld(t.heir(c))
+}
+
+// lapseAfterCapture follows each move, and acts on such word once the capture has been committed or has come to nothing.
+func (x *call) lapseAfterCapture(c *claim) {
+	if c.purpose() != purposeCapture {
+		return
+	}
+	if hold := x.firstPart(c); hold.flags.has(flagLapsed) {
+		x.endAtProvider(hold, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
+	}
+}

@@ -174,12 +174,18 @@ func (x *call) listIfOverdue(c *claim) {
 	}
 }
 
-// mayYetCome reports whether a call for an intent has no result yet, or a live attempt is halfway through making it anew.
+// mayYetCome reports whether a call for an intent has no result yet, a person has yet to say whether it stands, or a live
+// attempt is halfway through making it anew.
 func (t rulebook) mayYetCome(intent *v1.Intent) bool {
 	wanted := slotOf(intent)
-	undecided := func(c *claim) bool { return c.state.pending() || c.flags.has(flagPending) }
-	madeAnew := func(c *claim) bool { return c.cancelledBy != 0 && t.stepOf(c.cancelledBy).live() }
-	return slices.ContainsFunc(t.firstHolders(&wanted, MaxNeeds), undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew)
+	undecided := func(c *claim) bool {
+		return c.state.pending() || c.flags.has(flagPending) || c.flags.has(flagDisputed) && t.atStrictLevel()
+	}
+	madeAnew := func(c *claim) bool {
+		return c.want != notWanted && c.cancelledBy != 0 && t.stepOf(c.cancelledBy).live()
+	}
+	return slices.ContainsFunc(t.firstHolders(&wanted, MaxNeeds), undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew) ||
+		t.atStrictLevel() && slices.ContainsFunc(t.latelyGoneFrom(&wanted), madeAnew)
 }
 
 func deadlineWords(due *wire.Due) string {

@@ -70,10 +70,12 @@ func (f *fact) codeEntry(c *codec, form entryForm) {
 // movedBy is what a claim's entries add up to in a status, without fees. A follow-up takes over from the part before it at its commit.
 func (t *taskState) movedBy(c *claim, s *status) saleTotals {
 	switch {
+	case s.state == compensated && s.commitSeq != 0: // A cancellation takes nothing back.
+		return saleTotals{paid: -s.details().overdrawn}
 	case !s.state.holds() || s.state == claimed || s.state == inDoubt:
 		return saleTotals{}
 	case s.commitSeq != 0 || t.graph.amendedBy(c.at) == 0:
-		return s.totals()
+		return s.sums()
 	case s.state == duplicate && c.purpose() == purposeRefund: // It turned up late, and stands beside its sale.
 		return saleTotals{paid: -s.details().own}
 	case s.state == duplicate && c.purpose() != purposeRelease:
@@ -97,7 +99,7 @@ func (x *call) enter(c *claim, f *fact) {
 	switch at := x.graph.amendedBy(c.at); {
 	case at == 0:
 	case next.commitSeq != c.commitSeq && x.claimAt(at).state == amended:
-		before = x.claimAt(at).totals()
+		before = x.claimAt(at).sums()
 	case next.commitSeq == 0 && next.state == duplicate && c.purpose() == unstated && (c.state != duplicate || next.amount != c.amount):
 		next.editDetails(func(d *details) { d.own = next.amount - x.claimAt(at).amount })
 	}

@@ -209,3 +209,26 @@ func (n *node) codeHowAndLineal(c *codec) {
 	c.Text(&n.chargeKind)
 	n.stop.code(c)
 }
+
+// latelyGoneFrom returns the latest effects that have left a slot.
+func (t rulebook) latelyGoneFrom(s *slot) (gone []*claim) {
+	if t.changeLog == nil {
+		return nil
+	}
+	for _, changes := range t.changesAround(s, 0) {
+		for _, ch := range changes[max(len(changes)-salesSearched, 0):] {
+			if ch.amends {
+				continue
+			}
+			if c := t.changedEffect(ch); c != nil && c.state == compensated && c.overlaps(s) {
+				gone = append(gone, c)
+			}
+		}
+	}
+	return gone
+}
+
+// leftWith returns those of them that have a flag, and nothing in their place.
+func (t rulebook) leftWith(s *slot, flag flags) []*claim {
+	return slices.DeleteFunc(t.latelyGoneFrom(s), func(c *claim) bool { return !c.flags.has(flag) || t.placeIsTaken(c) })
+}

@@ -139,7 +139,10 @@ func (x *call) followMove(c *claim, was *status) {
 	}
 	if base := x.graph.at(c.at).follows; base != 0 {
 		x.cancelIfUnfounded(x.claimAt(base)) // It could not be cancelled while c was open.
+		x.restoreSlot(x.claimAt(base))
 	}
+	x.restoreSlot(c)
+	x.lapseAfterCapture(c)
 }
 
 func (x *call) relistAll(claims []offset) {

@@ -145,7 +145,7 @@ func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 		case stands && (c.hasLooseEnd() || t.leftStanding(c)):
 			return compensated, c.flags &^ ends
 		case !c.state.holds():
-			return c.state, c.flags &^ ends
+			return c.state, c.flags &^ (ends | flagPending)
 		}
 	case v1.Outcome_OUTCOME_EXISTS:
 		switch {

@@ -33,7 +33,9 @@ func (t *Task) ListCalls(page *v1.ListCallsResponse, r *v1.ListCallsRequest, fro
 	for end := min(at+offset(size), t.history.End()); at < end; {
 		var f fact
 		if at = t.read(at, &f); f.kind == factGranted && f.terms.provider == r.Provider {
-			page.Calls = append(page.Calls, t.rulebook().showCall(t.claimAt(f.at), r.IdField))
+			if c := t.claimAt(f.at); !c.restoresSlot() {
+				page.Calls = append(page.Calls, t.rulebook().showCall(c, r.IdField))
+			}
 		}
 	}
 	return uint64(at)
@@ -49,7 +51,7 @@ func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
 	if c.stated != nil {
 		shown.Key = strings.Clone(c.stated.key)
 	}
-	if shown.Id == "" && c.stepName == reportedStep+shown.Token {
+	if shown.Id == "" && c.madeOutside() {
 		shown.Id = shown.Key // A webhook need not give a receipt.
 	}
 	switch {

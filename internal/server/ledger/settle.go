@@ -16,6 +16,9 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 	if c == nil {
 		return x.unknownToken(finding.Token)
 	}
+	if refusal, refused := x.refuseOverdraft(c, finding); refused {
+		return refusal
+	}
 	if finding.Corrects != nil {
 		if refusal, refused := x.correct(c, finding); refused {
 			return refusal
@@ -147,7 +150,7 @@ func (c *claim) settled(s *wire.Settlement, pending bool) (state, flags) {
 			return found, c.withPending(pending) &^ flagUnread
 		case is == void && !c.flags.has(flagEnded):
 			return stray, unwatched
-		case (is == found || is == committed) && !pending:
+		case (is == found || c.commitSeq != 0 && is != cancelling) && !pending:
 			return is, c.flags &^ flagPending
 		}
 	case v1.Outcome_OUTCOME_BARRED:

@@ -74,6 +74,8 @@ const (
 	flagFeeAwaited    flags = 1 << 28 // It was cancelled or has ended, and no fee is on record for that.
 	flagPartFailed    flags = 1 << 52 // A stated follow-up of its sale has failed, and has not been made anew.
 	flagRefundUnclear flags = 1 << 53 // It is a charge whose price rests on refunds that are in doubt.
+	flagNeedsNet      flags = 1 << 54 // Its caller has taken off refunds that the ledger cannot take off the next charge.
+	flagLapsed        flags = 1 << 55 // It is a hold that was reported as ended while its capture was under way.
 )
 
 // These bits of a moved fact's flags say which optional fields it has.

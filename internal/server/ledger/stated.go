@@ -109,8 +109,13 @@ func asksForPayment(r *v1.ClaimRequest) bool {
 	return len(r.Needs) > 0 || r.Intent.Kind == paymentKind
 }
 
-// onlyHeld reports whether an effect is a hold of which nothing has been captured.
+// onlyHeld reports whether an effect is a hold that has taken no money. It may have an addition although its capture has failed.
 func (t rulebook) onlyHeld(effect *claim) bool {
+	return effect.totals().paid == 0 && t.uncaptured(effect)
+}
+
+// uncaptured reports whether an effect is a hold of which nothing has been captured.
+func (t rulebook) uncaptured(effect *claim) bool {
 	if effect.stated == nil || t.firstPart(effect).purpose() != purposeHold {
 		return false
 	}

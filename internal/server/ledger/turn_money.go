@@ -62,7 +62,8 @@ func (u *turn) judgeAfterPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 
 func (u *turn) partOnRecord(p *plannedSale, terms *v1.Terms) *claim {
 	if p.standing != nil {
-		return u.partWithKey(p.standing, terms)
+		part, _ := u.madeWithKey(p.standing, terms, u.step)
+		return part
 	}
 	for _, at := range p.calls[0].refundSources() {
 		if part := u.partWithKey(u.claimAt(at), terms); part != nil && terms.Purpose == purposeRefund {
@@ -73,7 +74,7 @@ func (u *turn) partOnRecord(p *plannedSale, terms *v1.Terms) *claim {
 }
 
 func (p *plannedSale) add(call *stated, atGrant status) {
-	p.calls, p.saleTotals = append(p.calls, call), atGrant.totals()
+	p.calls, p.saleTotals = append(p.calls, call), atGrant.sums()
 	if call.purpose == purposeCapture {
 		p.noteCapture(call, atGrant.details().own)
 	}

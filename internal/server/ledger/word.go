@@ -125,7 +125,7 @@ func (x *call) hearLate(f fact, c *claim, w word) {
 	}
 	wasFinal := x.amountSource(c) == fromFinalAnswer && c.saidAmount() != x.claimAsOf(c.at).saidAmount()
 	x.hear(&f, c, w)
-	repriced := f.status.totals() != c.totals()
+	repriced := f.status.sums() != c.sums()
 	if repriced && c.state.holds() && (wasFinal || len(x.graph.at(c.at).dependents) > 0 || x.successorOf(c) != nil) {
 		f.status.flags |= flagContradicted
 	}

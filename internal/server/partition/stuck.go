@@ -118,7 +118,7 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 	committed := view.State == v1.ClaimState_CLAIM_STATE_COMMITTED
 	key := claimKey{t.Key(), view.Token}
 	if old := s.claims[key]; old != nil {
-		if old.state == view.State && view.Listed && !committed {
+		if old.state == view.State && view.Listed && !committed && !old.onlyPending {
 			return
 		}
 		delete(s.claims, key)
@@ -131,7 +131,7 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 	switch {
 	case view.Listed:
 		s.add(now, t, view, false)
-	case committed && view.Pending:
+	case view.Pending:
 		s.add(now, t, view, true)
 	}
 }

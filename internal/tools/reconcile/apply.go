@@ -216,7 +216,7 @@ func (x fixer) record(ctx context.Context, l *Line, task, sale string) (*v1.Clai
 	reported, err := ask(ctx, x.options, x.options.Client.Ledger.Report, &v1.ReportRequest{
 		Task: task, Token: sale, Outcome: v1.Report_REPORT_CONFIRMED, Receipt: x.receipt(l), Amount: ownAmount(l), Terms: terms,
 	})
-	if err == nil && reported.Claim.Part.GetKey() != *cmp.Or(terms.StepKey, &terms.Key) {
+	if err == nil && (reported.Claim.Part.GetKey() != *cmp.Or(terms.StepKey, &terms.Key) || reported.Claim.Part.GetPurpose() != l.purpose) {
 		err = unfit{fmt.Errorf("the ledger has taken it for the claim %s, which is %s", reported.Claim.Token, stateOf(reported.Claim))}
 	}
 	return reported.GetClaim(), err

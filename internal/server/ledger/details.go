@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
+)
+
+// details are the part of a status that few claims have. Statuses share them, so they are replaced and never changed.
+type details struct {
+	own           int64 // The amount of its call, if that is stated, or if it is an amendment that has turned up late.
+	held          int64
+	opened        offset // Its last fact from before entries, if money had moved by then.
+	reportedID    uint32 // A hash of the receipt that its provider first reported.
+	failedCancels uint32
+	strictDetails
+}
+
+// strictDetails are stored from wire.StrictLevel on.
+type strictDetails struct {
+	overdrawn int64  // How much more its sale has given back than it has taken.
+	events    string // See doubtCancellation.
+}
+
+// storesStrictDetails is a bit of the stored number of failed cancels.
+const storesStrictDetails = 1 << 32
+
+func (d *details) code(c *codec, holder offset) {
+	c.Int(&d.own)
+	c.Int(&d.held)
+	c.Ref(&d.opened, holder)
+	history.Number(c, &d.reportedID)
+	stored := uint64(d.failedCancels) | storesStrictDetails*uint64(count(d.strictDetails != strictDetails{}))
+	c.Uint(&stored)
+	d.failedCancels = uint32(stored)
+	if stored&storesStrictDetails != 0 {
+		c.Int(&d.overdrawn)
+		c.Text(&d.events)
+	}
+}
+
+func (s *status) details() details {
+	if s.rare == nil {
+		return details{}
+	}
+	return *s.rare
+}
+
+func (s *status) editDetails(edit func(*details)) {
+	edited := s.details()
+	if edit(&edited); edited != s.details() {
+		s.rare = new(edited)
+	}
+}
+
+// atStrictLevel reports whether every member knows the facts and rulings of wire.StrictLevel.
+func (t *factLog) atStrictLevel() bool { return t.env.Level >= wire.StrictLevel }

@@ -1,0 +1,128 @@
+package ledger
+
+import "slices"
+
+// A flight of 200 is dropped, and its price goes back by a refund. The next charge leaves the flight out, so the refund must not come
+// off it as well. The refund may come before the flight's cancellation or long after it, so this is judged at that next charge.
+
+// mayPassOnFall is what was seen at a refund's grant. See mayFollowPrice.
+func (c *claim) mayPassOnFall() bool { return c.purpose() == purposeRefund && c.fall == fallIsUnclear }
+
+// A priceFall is a change by which a booking went, or came to cost less.
+type priceFall struct {
+	*change
+	amount, fee int64
+	currency    string
+}
+
+// is reports whether some money is just what a fall would give back.
+func (f priceFall) is(money int64) bool {
+	return money > 0 && (money == f.amount || money == f.amount-f.fee)
+}
+
+// refundsOfFalls is how much of a sale's refunds may only have passed on falls in the price of its bookings. payer is about to pay anew.
+func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
+	if !t.atStrictLevel() {
+		return t.refundsOf(sale, (*claim).mayPassOnFall)
+	}
+	refunds := slices.DeleteFunc(slices.Collect(t.followUpsOf(sale, purposeRefund)), (*claim).failed)
+	if len(refunds) == 0 {
+		return 0
+	}
+	falls, first := t.fallsNotAdded(sale), t.graph.original(sale.at)
+	var all priceFall
+	for _, fall := range falls {
+		all.amount, all.fee = plus(all.amount, fall.amount), plus(all.fee, fall.fee)
+	}
+	for _, refund := range refunds {
+		isIt := func(fall priceFall) bool {
+			return fall.is(t.refundOf(refund)) || fall.is(t.refundedOf(sale)) || !sameCurrency(fall.currency, sale.currency())
+		}
+		followsIt := func(fall priceFall) bool { return refund.at > first && t.settlesUp(refund, fall, payer) }
+		if refund.at > first && refund.mayPassOnFall() || isIt(all) || slices.ContainsFunc(falls, isIt) || slices.ContainsFunc(falls, followsIt) {
+			sum = plus(sum, t.refundOf(refund))
+		}
+	}
+	return min(sum, t.refundedOf(sale))
+}
+
+// settlesUp reports whether a refund of any amount may be for a fall: the charge had been kept after the fall, or the
+// step that caused the fall has made the refund in place of a new charge.
+func (t rulebook) settlesUp(refund *claim, fall priceFall, payer *step) bool {
+	if fall.attempt != 0 && t.stepNameOf(fall.attempt) == refund.stepName && refund.stepName != payer.name {
+		return true
+	}
+	return refund.at > fall.at && refund.commitSeq != 0 && !t.claimAsOf(t.effectsAfter(refund.commitSeq-1, 1)[0]).unfounded()
+}
+
+// fallsNotAdded returns the falls of a sale's bookings since it was made, but for those that an addition below 0 has passed on.
+func (t rulebook) fallsNotAdded(sale *claim) (falls []priceFall) {
+	parts := t.partsOf(sale)
+	var added int64
+	for _, part := range parts {
+		if part.purpose() == purposeAdd && !part.failed() {
+			added = plus(added, max(-part.details().own, 0))
+		}
+	}
+	for _, booking := range t.everNeededBy(parts) {
+		falls = append(falls, t.fallsSince(booking)...)
+	}
+	return slices.DeleteFunc(falls, func(fall priceFall) bool {
+		due := max(fall.amount-fall.fee, 0)
+		if added < due {
+			return false
+		}
+		added -= due
+		return true
+	})
+}
+
+// fallsSince returns the latest falls in the lineage of a booking, from that booking on.
+func (t rulebook) fallsSince(booking offset) (falls []priceFall) {
+	var next *claim
+	for _, c := range take(t.members(t.graph.latestOf(booking)), salesSearched) {
+		if c.at < booking || c.commitSeq == 0 {
+			continue
+		}
+		if ch := t.lastChangeOf(c); ch != nil && (c.gone() || c.state == cancelling) {
+			fall := priceFall{change: ch, amount: c.amount, currency: c.currency()}
+			if next != nil && (t.graph.at(next.at).follows != 0 || ch.attempt != 0 && t.stepNameOf(ch.attempt) == next.stepName) {
+				fall.amount -= next.amount
+			}
+			if fall.amount > 0 && c.state == compensated && !c.flags.has(flagFeeAwaited) {
+				fall.fee = t.feeOf(c)
+			}
+			if fall.amount > 0 {
+				falls = append(falls, fall)
+			}
+		}
+		next = c
+	}
+	return falls
+}
+
+// factsAroundNeeds bounds how far from a grant, or from each other, the facts of its needs lie.
+const factsAroundNeeds = 16
+
+// everNeededBy returns the bookings that some parts needed at their grants: the first of each lineage that has changed since.
+// The graph forgets a need that has gone, so they are read from the history.
+func (t rulebook) everNeededBy(parts []*claim) (bookings []offset) {
+	if t.changeLog == nil {
+		return nil
+	}
+	seen := map[offset]bool{}
+	for _, part := range parts {
+		others := 0
+		for at := range t.factsBeyond(part.at, false) {
+			var f fact
+			if t.read(at, &f); f.kind != factRelated || f.claim != part.at || f.relation != relNeeds {
+				if others++; others == factsAroundNeeds {
+					break
+				}
+			} else if lineage := t.graph.lineageOf(f.other); !seen[lineage] && t.changeLog.latestOfEffect[t.graph.original(f.other)] != nil {
+				seen[lineage], bookings = true, append(bookings, f.other)
+			}
+		}
+	}
+	return bookings
+}

@@ -1,0 +1,50 @@
+package ledger
+
+import v1 "intentledger/api/intentledger/v1"
+
+// A cancellation gives back what the ledger has as paid, so it is proven only if that amount was right, and stays so.
+
+// completeSaleDoubts is the part of completeMove for a stated part.
+func (x *call) completeSaleDoubts(c *claim, next *status) {
+	if c.purpose() == unstated || !x.atStrictLevel() {
+		return
+	}
+	was, now := c.details(), next.details()
+	switch {
+	case c.isLeaving() && next.isLeaving() && next.sums().paid != c.sums().paid && !x.endedWhole(c):
+		next.flags |= flagUnproven
+	case next.state == compensated && c.state != compensated && now.overdrawn > 0 && next.commitSeq != 0 && next.byHand == c.byHand:
+		next.flags |= flagUnproven
+	case now.overdrawn > was.overdrawn && now.own != was.own:
+		next.flags |= flagContradicted
+	}
+}
+
+func (s *status) isLeaving() bool { return s.state == cancelling || s.state == compensated }
+
+// endedWhole reports whether a provider has ended all of a sale, so that its amount no longer matters.
+func (t rulebook) endedWhole(last *claim) bool {
+	return last.flags.has(flagEnded) && !t.committedAmendment(last)
+}
+
+// staysPending reports whether a part is still checked in a status in which it no longer stands. The cancellation of its
+// sale has counted on it, so its failure would leave money behind.
+func (t rulebook) staysPending(c *claim, next *status) bool {
+	return isFollowUp(c.purpose()) && c.purpose() != purposeRelease && next.commitSeq != 0 && !next.failed() && t.atStrictLevel() &&
+		(next.state == c.state || next.byHand == c.byHand) // A person who has undone it has seen what was there.
+}
+
+// refuseOverdraft refuses a person's amount by which a sale would have given back more than it has taken.
+func (x *call) refuseOverdraft(c *claim, finding *v1.Finding) (refusal *v1.Result, refused bool) {
+	if !finding.Manual || finding.Outcome != v1.Outcome_OUTCOME_EXISTS || c.purpose() == unstated || !c.hasOtherAmount(finding.Amount) || !x.atStrictLevel() {
+		return nil, false
+	}
+	next := c.status
+	x.setAmount(c, &next, *finding.Amount)
+	fall, paid := signedPlus(c.sums().paid, -next.sums().paid), x.heir(c).sums().paid
+	if fall <= max(paid, 0) {
+		return nil, false
+	}
+	return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, and with an amount of %d its sale would have given back %d more than it has taken; amounts are in minor units",
+		c, *finding.Amount, signedPlus(fall, -paid)), true
+}
