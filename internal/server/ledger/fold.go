@@ -163,7 +163,7 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 }
 
 func (s *step) weight() int {
-	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs) + s.turns.weight()
+	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs) + s.turns.weight() + s.book.weight()
 }
 
 func (t folder) foldBegan(f *fact, s *step, o Observer) {
@@ -191,6 +191,7 @@ func (t folder) foldEnded(f *fact, s *step, o Observer) {
 	t.recoverOrder(s)
 	t.live.remove(s.began)
 	s.began, s.seqs, s.repeats, s.turns = 0, nil, nil, s.turns.afterAttempt()
+	s.book = s.book.afterAttempt()
 	if f.cause == causeFinished {
 		s.linkEarlyClaims(f.at)
 		t.foldFinished(s)

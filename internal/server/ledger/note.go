@@ -42,6 +42,9 @@ func (t folder) foldNoted(f *fact) {
 	if n.GivenUp {
 		t.endVacancy(f.claim)
 	}
+	if n.Call != nil {
+		t.foldCall(f, n.Call)
+	}
 	t.foldNodeNote(f, &n)
 	t.foldLineageNote(f, &n)
 	t.foldDue(n.Due)

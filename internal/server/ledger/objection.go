@@ -17,6 +17,8 @@ type objection struct {
 	// With viewStale: the view that was sent, and the changes and grants that the refusal adds to it.
 	view  view
 	shown []offset
+	// The step's call book has handed the attempt these effects, which had gone.
+	overBook bool
 }
 
 type objectionKind uint8
@@ -35,9 +37,15 @@ const (
 // waitable is safe on nil.
 func (o *objection) waitable() bool { return o != nil && o.kind == effectLeaving }
 
+// isOverBook is safe on nil.
+func (o *objection) isOverBook() bool { return o != nil && o.overBook }
+
 // object refuses a request of a step.
 func (x *call) object(s *step, o *objection) *v1.Result {
 	x.waitable = o.waitable()
+	if o.overBook && !x.lingers {
+		x.abandonBook(s)
+	}
 	if o.kind == laterEffect {
 		x.noteRefusedAsUndone(s)
 	}

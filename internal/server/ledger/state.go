@@ -192,6 +192,7 @@ type step struct {
 
 	links   *links    // Nil for most.
 	turns   *turnBook // Likewise.
+	book    *callBook // Likewise.
 	noticed *noticed  // Nil until the task has a change log.
 
 	decisionBytes int

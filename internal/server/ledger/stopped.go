@@ -12,7 +12,7 @@ import (
 // A step that dies after it has acted may never be retried, and then nobody has heard what it did. So its effects and
 // cancellations are listed from its death until its next Begin. A step that was released has told its caller, except of
 // the calls whose outcome it did not know, so only those are listed. But a release counts as a death if the step may be
-// dropped as UNDONE, or lacks what it requires.
+// dropped as UNDONE, may be stuck, or lacks what it requires.
 
 // listedAtDeath bounds what a death and the next Begin cost. So many of a step's claims are listed at a time, and as
 // many cancellations. Each one that is settled makes room for the next.
@@ -71,7 +71,7 @@ func (t *taskState) cancellationsOf(s *step) []*change {
 }
 
 // listStoppedStep follows the end of a step's attempt.
-func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
+func (x *call) listStoppedStep(s *step, attempt offset, why cause, stuck bool) {
 	if x.closure == nil && x.changeLog != nil {
 		x.listUndoneBy(s, why)
 	}
@@ -81,7 +81,7 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause) {
 	if why != causeExpired && why != causeFenced && why != causeReleased {
 		return
 	}
-	left := stop{claimsLeft: len(s.claims), died: why != causeReleased || x.mayBeDropped(s)}
+	left := stop{claimsLeft: len(s.claims), died: why != causeReleased || x.mayBeDropped(s) || stuck && !s.pausedBy(attempt)}
 	var requires []*v1.Intent
 	if !left.died && !s.pausedBy(attempt) && len(x.missing(x.requiredBy(attempt))) > 0 {
 		left.died = true

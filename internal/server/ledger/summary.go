@@ -27,6 +27,7 @@ func (t *Task) codeWholeState(c *codec) {
 	t.graph.codeNodes(c)
 	for _, step := range s.live {
 		step.codeTurns(c)
+		step.codeCallBook(c)
 	}
 }
 
@@ -98,6 +99,7 @@ func (s *step) codeRecord(c *codec) {
 	history.Optional(c, firstBeginTag, &s.first)
 	s.codeTurns(c)
 	s.signed.code(c)
+	s.codeCallBook(c)
 	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(s.repeats) == 0 {
 		return
 	}

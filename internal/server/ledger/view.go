@@ -159,7 +159,7 @@ func (t rulebook) outdatedFor(wanted *slot, s *step, seen string) *objection {
 // resultOutdated is outdated for a Finish. That is also refused if someone else has, since the view, changed
 // what an effect that the step counts on needs.
 func (t rulebook) resultOutdated(s *step, seen string) *objection {
-	if o := t.outdated(s, seen); o != nil || t.graph == nil {
+	if o := cmp.Or(t.outdated(s, seen), t.misled(s, seen, nil)); o != nil || t.graph == nil {
 		return o
 	}
 	if t.countActive(1<<committed) == 0 { // An unfounded effect would be among them.
