@@ -1,6 +1,6 @@
 # RU18: retry after hold release charge
 
-Status: fixed for a hold and a charge. The rest is a limit.
+Status: fixed.
 
 An independent tester (a model) found it. A retry is refused for ever if its step held, released and then charged in one slot, or captured or added and then cancelled that sale.
 
@@ -8,6 +8,6 @@ An independent tester (a model) found it. A retry is refused for ever if its ste
 
 **Fix.** The hold is handed over, with the charge that stands in its place. The step cannot finish until it has repeated or kept that charge.
 
-**Limit.** A retry need not repeat a cancel, so nothing would keep it from finishing on a capture whose sale has gone. Handing that over caused [QA13](QA13-retry-is-handed-a-dead-capture.md). The refusal now says what happened, and what to do.
+The [call book](../call-book.md) also hands over a capture whose sale has gone. The retry cannot finish until it has repeated that cancel, which avoids [QA13](QA13-retry-is-handed-a-dead-capture.md).
 
-Test: `replay.txt` and `rolled_back.txt` among the ledger's scenarios.
+Tests: `retrace.txt`, `replay.txt` and `rolled_back.txt` among the ledger's scenarios.

@@ -9,6 +9,6 @@ The new charge of 300 counted as being for the room of 400, so nothing was liste
 
 **Fix.** The very same call is a repeat too, until the retry has come to the change. If the charge has been cancelled with its need there is none to hand over, so the call is DRIFT and the room stays UNPAID.
 
-**Cost.** That last retry must keep the room first, or price its charge from its needs. Granting the charge would be right only if the program went on to replace it, which the ledger cannot know.
+From level 6 the [call book](../call-book.md) hands over the cancelled charge too, so that retry goes on as its first attempt did.
 
-Tests: RU31 in `replay.txt`, among the ledger's scenarios.
+Tests: RU31 in `retrace.txt` and `replay.txt`, among the ledger's scenarios.
