@@ -233,6 +233,9 @@ func (d draft) change(c *wire.Command) *v1.Result {
 	if why := standby.WhyIdle(d.Directory); why != "" && changesCatalog(c) {
 		return wire.Errorf(connect.CodeUnavailable, "%s", why)
 	}
+	if refusal := d.checkKeyChange(c); refusal != nil {
+		return wire.Failed(refusal)
+	}
 	switch kind := c.Kind.(type) {
 	case *wire.Command_CopyCatalog:
 		return d.copyCatalog(kind.CopyCatalog)

@@ -59,7 +59,7 @@ func (v reviewService) ReadFeed(ctx context.Context, r *v1.ReadFeedRequest) (*v1
 			time.Sleep(min(askForFeedEvery, time.Until(until)))
 		}
 		reply, err := v.s.command(ctx, wire.ForReview(namespace, &wire.Review{Kind: &wire.Review_Feed{Feed: query}}))
-		if err != nil {
+		if err = cmp.Or(err, v.s.keys.check(requestOf(ctx).who)); err != nil { // Its key may have been revoked while it waited.
 			return nil, err
 		}
 		if page := reply.Review.Feed; len(page.Batch) > 0 || !time.Now().Before(until) || page.Cursor.CaughtUp && !query.Cursor.GetCaughtUp() {

@@ -20,7 +20,7 @@ import (
 func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error) {
 	who := requestOf(ctx).who
 	key := &v1.Key{Name: r.Name, Namespace: cmp.Or(r.Namespace, who.ledgerNamespace()), Role: r.Role, ExpiresAtMs: r.ExpiresAtMs}
-	if err := cmp.Or(who.needOperator(key.Namespace), checkKey(key), checkExpiry(key.ExpiresAtMs), who.outlives(key)); err != nil {
+	if err := cmp.Or(who.needOperator(key.Namespace), checkKey(key), checkExpiry(key.ExpiresAtMs)); err != nil {
 		return nil, err
 	}
 	all, err := a.allKeys(ctx)
@@ -30,10 +30,8 @@ func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v
 	if key.Scope, err = tidyScope(r.Scope, key); err != nil {
 		return nil, err
 	}
-	neighbours := slices.DeleteFunc(slices.Clone(all), func(k *wire.StoredKey) bool { return k.Key.Namespace != key.Namespace })
-	if len(neighbours) >= maxKeysPerNamespace || len(all) >= maxKeys && key.Namespace != ClusterNamespace {
-		return nil, connect.Errorf(connect.CodeResourceExhausted,
-			"a namespace may have %d keys and a cluster %d, revoked ones included", maxKeysPerNamespace, maxKeys)
+	if refusal := directory.CheckNewKey(all, who.key.Name, key); refusal != nil { // The directory judges this again in its log.
+		return nil, connectError(refusal)
 	}
 	if a.recordsMakers() {
 		key.MadeBy = who.key.Name
@@ -56,15 +54,6 @@ func newSecret(others []*wire.StoredKey) string {
 			return secret
 		}
 	}
-}
-
-// outlives keeps a key from escaping its expiry by making another.
-func (who *identity) outlives(made *v1.Key) error {
-	if own := who.key.ExpiresAtMs; directory.EarlierExpiry(own, made.ExpiresAtMs) != made.ExpiresAtMs {
-		return connect.Errorf(connect.CodePermissionDenied,
-			"the key %q expires at %s, so the keys that it makes must expire by then", who.key.Name, directory.TimeInWords(own))
-	}
-	return nil
 }
 
 func checkExpiry(atMs int64) error {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"intentledger/internal/server/budget"
-	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
 )
 
@@ -56,11 +55,8 @@ const (
 	pingAfter = 15 * time.Second
 )
 
-// Limits on keys. Every node holds, and is sent, all of them. Revoked keys count.
+// Limits on unknown keys.
 const (
-	maxKeysPerNamespace = 1_000
-	// maxKeys leaves room in the directory for the keys that operate the cluster.
-	maxKeys = directory.MaxKeys - maxKeysPerNamespace
 	// keyLookupEvery spaces the reads of the directory that unknown keys cause. Up to
 	// maxKeyLookups requests share the next one.
 	keyLookupEvery = 100 * time.Millisecond

@@ -14,11 +14,11 @@ import (
 
 // enforceRights stands before every unary method of the API, so that no handler can forget its key's rights. A stream's
 // operations are judged one by one, in admit, and their results pass through rights.Withheld.
-func enforceRights(next connect.ServerFunc) connect.ServerFunc {
+func (s *Server) enforceRights(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		if strings.HasPrefix(spec.Procedure, "/intentledger.") && spec.Procedure != ledgerv1connect.StreamExchangeProcedure {
 			_, admitted := pathPriorities[spec.Procedure]
-			stream = guardedCall{stream, requestOf(ctx).who, admitted}
+			stream = guardedCall{stream, s.keys, requestOf(ctx).who, admitted}
 		}
 		return next(ctx, spec, stream)
 	}
@@ -26,12 +26,17 @@ func enforceRights(next connect.ServerFunc) connect.ServerFunc {
 
 type guardedCall struct {
 	connect.ServerStream
+	keys     *keyring
 	who      *identity
 	admitted bool // Its request goes through admit, which also counts a refusal.
 }
 
+// Receive checks the key again, since a body may come long after its headers.
 func (c guardedCall) Receive(request any) error {
-	if err := c.ServerStream.Receive(request); err != nil || c.admitted {
+	if err := c.ServerStream.Receive(request); err != nil {
+		return err
+	}
+	if err := c.keys.check(c.who); err != nil || c.admitted {
 		return err
 	}
 	return connectError(rights.Check(c.who.key, request))

@@ -74,22 +74,26 @@ func (t rulebook) respelled(cmd *wire.Command) *wire.Command {
 		return cmd
 	}
 	cmd = cmd.CloneVT()
-	var earlier []slot
+	earlier := namedSlots{}
 	eachIntent(cmd.Request(), func(in *v1.Intent) {
 		if hasOtherSpellings(in) {
 			spelled := t.spellingInUse(slotOf(in).atAnyTime(), earlier)
-			in.Kind, in.Subject, earlier = spelled.kind, spelled.subject, append(earlier, spelled)
+			in.Kind, in.Subject = spelled.kind, spelled.subject
+			earlier[spelled], earlier[slot{kind: spelled.kind}] = true, true
 		}
 	})
 	return cmd
 }
 
+// namedSlots has those that a request has named so far, and each one's kind as a slot with nothing else.
+type namedSlots map[slot]bool
+
 // spellingInUse is the slot itself, unless only another spelling is known to the task or was in the same request.
 // A new subject gets the spelling in use for its kind, since some rules look at all effects of a kind.
-func (t rulebook) spellingInUse(s slot, earlier []slot) slot {
+func (t rulebook) spellingInUse(s slot, earlier namedSlots) slot {
 	for _, spelled := range spellings(s) {
 		held := slices.ContainsFunc(t.holders(&spelled), func(c *claim) bool { return c.heldSlot().subject == spelled.subject })
-		if held || slices.Contains(earlier, spelled) {
+		if held || earlier[spelled] {
 			return spelled
 		}
 	}
@@ -103,10 +107,10 @@ func (t rulebook) spellingInUse(s slot, earlier []slot) slot {
 }
 
 // kindInUse prefers the spelling of what stands to that of what has gone.
-func (t rulebook) kindInUse(kind string, earlier []slot) string {
+func (t rulebook) kindInUse(kind string, earlier namedSlots) string {
 	all := append([]string{kind}, otherSpellings(kind)...)
 	for _, spelled := range all {
-		if len(t.holders(new(slot{kind: spelled}.atAnyTime()))) > 0 || slices.ContainsFunc(earlier, func(other slot) bool { return other.kind == spelled }) {
+		if len(t.holders(new(slot{kind: spelled}.atAnyTime()))) > 0 || earlier[slot{kind: spelled}] {
 			return spelled
 		}
 	}

@@ -35,10 +35,11 @@ const maxEffectsRead = 4 * maxKnown
 
 // seenUpTo returns a position before every effect and change that a view lacks, and before their attempts.
 func (t rulebook) seenUpTo(v view) offset {
-	end := t.history.End()
+	end, known := t.history.End(), slices.Sorted(slices.Values(v.known))
+	lacks := func(at offset) bool { _, found := slices.BinarySearch(known, at); return !found }
 	unlessKnown := func(at, attempt offset) {
 		t.env.visits++
-		if !slices.Contains(v.known, at) && attempt != v.position && !slices.Contains(v.known, attempt) {
+		if lacks(at) && attempt != v.position && lacks(attempt) {
 			end = min(end, cmp.Or(attempt, at)-1)
 		}
 	}

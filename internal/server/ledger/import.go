@@ -59,7 +59,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	}
 	s := x.findStep(r.Step)
 	name := r.Step
-	if r.Observed && s != nil && (s.live() || s.done()) {
+	if r.Observed && s != nil && (s.live() || s.done() || !x.mayEnter(s)) {
 		name, s = DefaultImportStep, x.findStep(DefaultImportStep)
 	}
 	switch {

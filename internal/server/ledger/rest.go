@@ -63,7 +63,7 @@ func (t *Task) leave() {
 	awake := &t.env.awake
 	t.archivist().copyNames()
 	t.env.chunks.Release()
-	t.env.recalled.judging, t.env.written = false, writtenFact{}
+	t.env.recalled.judging, t.env.written, t.env.joined = false, writtenFact{}, joinedView{}
 	t.inCall, t.usedMs = false, awake.nowMs
 	switch mayRest := t.mayRest(); {
 	case mayRest && t.listedFor == nil:

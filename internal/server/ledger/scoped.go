@@ -53,11 +53,11 @@ func (t rulebook) stepEnteredBy(op *v1.Op) *step {
 
 // mayEnter lets a key that has been narrowed go on with its own steps.
 func (x *call) mayEnter(s *step) bool {
-	if rights.SeesAll(x.scope) || s.signed.keyID == x.keyID {
+	if rights.SeesAll(x.scope) || s.live() && s.signed.keyID == x.keyID {
 		return true
 	}
 	keyID, sight := x.latestSight(s)
-	return keyID == x.keyID || covers(sightOf(x.scope), sight)
+	return keyID != 0 && keyID == x.keyID || covers(sightOf(x.scope), sight)
 }
 
 // latestSight returns the key of a step's latest attempt, and its sight. A nil sight is that of all providers.
@@ -78,6 +78,9 @@ func (t rulebook) latestSight(s *step) (keyID uint32, sight *wire.Sight) {
 	var note wire.Note
 	t.readKind(at, factBegan, &began)
 	decodeNote(&began, &note)
+	if began.leaseMs == 0 { // An import, which gives its key no way into the step.
+		return 0, note.Sight
+	}
 	return began.by.keyID, note.Sight
 }
 

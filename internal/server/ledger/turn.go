@@ -29,10 +29,11 @@ type turn struct {
 	dry     dryRun      // What the calls that were judged would do.
 	planned []*turnCall // The claims among them that would be granted, or were refused.
 	sales   []*plannedSale
+	cost    turnCost
 }
 
 func (t rulebook) judgeTurn(s *step, r *v1.CheckTurnRequest) *turn {
-	u := &turn{rulebook: t, step: s, seen: r.Seen, calls: make([]turnCall, len(r.Calls))}
+	u := &turn{rulebook: t, step: s, seen: r.Seen, calls: make([]turnCall, len(r.Calls)), cost: t.newTurnCost()}
 	for i, asked := range r.Calls {
 		u.calls[i].TurnCall = asked
 		if asked.Claim != nil {
@@ -47,7 +48,12 @@ func (t rulebook) judgeTurn(s *step, r *v1.CheckTurnRequest) *turn {
 	}
 	var previous *turnCall
 	for _, c := range u.inOrder() {
+		if u.cost.isPastLimits() {
+			c.verdict.ruling = claimGroupNeedsTooMuch
+			continue
+		}
 		u.judge(c)
+		u.cost.needs += len(c.verdict.needs)
 		if previous != nil {
 			c.wave = previous.wave + uint32(count(!goTogether(previous, c)))
 		}
@@ -346,7 +352,7 @@ func (t rulebook) turnWaits(r *v1.CheckTurnRequest) bool {
 		return o.waitable()
 	}
 	u := t.judgeTurn(s, r)
-	return u.gated() != nil || u.waitable()
+	return !u.cost.isPastLimits() && (u.gated() != nil || u.waitable())
 }
 
 // gated returns a call that an unresolved claim holds up, or nil.
@@ -368,6 +374,9 @@ func (x *call) checkTurn(r *v1.CheckTurnRequest) *v1.Result {
 		return x.object(s, o)
 	}
 	u := x.judgeTurn(s, r)
+	if u.cost.isPastLimits() {
+		return x.refuseCostlyTurn()
+	}
 	if c := u.gated(); c != nil {
 		x.waitable = true
 		return x.answerClaim(c.request, &c.verdict)
@@ -383,6 +392,9 @@ func (x *call) checkTurn(r *v1.CheckTurnRequest) *v1.Result {
 	waitable = u.waitable()
 	response := &v1.CheckTurnResponse{Passes: true, View: x.viewText(x.with(x.viewOf(s, r.Seen), s.began))}
 	for i := range u.calls {
+		if u.cost.isPastLimits() {
+			return x.refuseCostlyTurn()
+		}
 		c := &u.calls[i]
 		if c.request.GetStrict() && !waitable && x.atOdds(c.request, &c.verdict) {
 			x.holdAtOdds(s, c.verdict.others)
@@ -404,7 +416,7 @@ func (x *call) showVerdict(c *turnCall) *v1.TurnVerdict {
 	if c.request == nil && c.verdict.ruling == claimGranted {
 		return shown
 	}
-	result := x.answerClaim(c.request, &c.verdict)
+	result := x.answerCallOfTurn(c)
 	if failure := result.GetError(); failure != nil {
 		advice.Complete(failure, c.verdict.waitable())
 		shown.Code, shown.Message, shown.Refusal = failure.Code, failure.Message, failure.Refusal

@@ -77,19 +77,10 @@ func (t rulebook) viewOf(s *step, text string) view {
 	if text == viewOfFirstBegin {
 		return view{position: s.order()}
 	}
-	first, others, several := strings.Cut(text, ",")
-	joined := t.readView(first)
-	if !several {
-		return joined
+	if strings.Contains(text, ",") {
+		return t.joinViews(text)
 	}
-	for one := range strings.SplitSeq(others, ",") {
-		later := t.readView(one)
-		if later.position < joined.position {
-			joined, later = later, joined
-		}
-		joined = t.with(joined, append(later.known, later.position)...)
-	}
-	return joined
+	return t.readView(text)
 }
 
 func (t rulebook) readView(text string) view {

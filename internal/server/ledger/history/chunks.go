@@ -10,6 +10,8 @@ type Owner uint64
 type Chunks struct {
 	// Reads counts the store's during the current call. The caller adds those of its other records.
 	Reads int
+	// ReadBytes is the size of the chunks among them.
+	ReadBytes int
 
 	fetched      []Block // In order.
 	fetchedBy    Owner
@@ -47,6 +49,7 @@ func (c *Chunks) keptOrRead(owner Owner, at Offset, read func() Block) Block {
 	}
 	c.Reads++
 	b := read()
+	c.ReadBytes += len(b.Data)
 	if !b.holds(at) {
 		panic(Corrupt("no chunk holds offset %d", at))
 	}
@@ -62,4 +65,4 @@ func (c *Chunks) FetchedBytes() int { return c.fetchedBytes }
 func (c *Chunks) HasRead(limit int) bool { return limit > 0 && c.Reads >= limit }
 
 // Release ends a call.
-func (c *Chunks) Release() { c.fetched, c.fetchedBytes, c.Reads = nil, 0, 0 }
+func (c *Chunks) Release() { c.fetched, c.fetchedBytes, c.Reads, c.ReadBytes = nil, 0, 0, 0 }
