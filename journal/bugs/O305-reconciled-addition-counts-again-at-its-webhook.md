@@ -1,6 +1,6 @@
 # O305: reconciled addition counts again at its webhook
 
-Status: open.
+Status: open at b9761348. Its script passes at 5cc84e28.
 
 A tester (a model) found it. After a restore, a step's `add` of 70 is reconciled with its id and key. The provider's event with that id then adds 70 again. So it goes after `import`.
 
