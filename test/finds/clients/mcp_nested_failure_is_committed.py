@@ -21,9 +21,7 @@ def scenario(rig):
     host.call("book", guest="ann", hotel="Harbour", check_in="2030-05-11", check_out="2030-05-14", cents=300)
     host.call("charge", guest="ann", cents=300)
     if paid := rig.shop.paid("ann"):
-        return (
-            f"the failed booking is committed, {paid} is paid for it, and {len(rig.listed('trip'))} are listed"
-        )
+        return f"the failed booking is committed, {paid} is paid for it, and {len(rig.listed('trip'))} are listed"
 
 
 main(scenario)

@@ -21,6 +21,7 @@ from .shop import Shop
 
 CONTROL = "--control" in sys.argv
 SDKS = "python", "ts", "go"
+FLAGS, CLUSTERS = ["--memory", "1GiB"], contextlib.ExitStack()
 
 
 def until(test, seconds):
@@ -46,7 +47,7 @@ class Worker:
     def __init__(self, rig, argv, env=None):
         self.answers, self.ids = {}, itertools.count(1)
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": rig.stderr}
-        self.process = subprocess.Popen(argv, env=rig.env | (env or {}), cwd=rig.cluster.folder, **pipes)
+        self.process = subprocess.Popen(argv, env=os.environ | (env or {}), cwd=rig.cluster.folder, **pipes)
         rig.cluster.children.append(self.process)
         self.reader = threading.Thread(target=self._read, daemon=True)
         self.reader.start()
@@ -122,7 +123,20 @@ class Rig:
         self.addr, self.spare_port = ",".join(cluster.addrs), cluster.base + 46
         self.shop = Shop(cluster.base + 49)
         os.environ.update(INTENTLEDGER_ADDR=self.addr, SHOP=self.shop.url)
-        self.env = dict(os.environ)
+        if cluster.certs:
+            os.environ.update(INTENTLEDGER_CA=str(cluster.certs / "ca.crt"), INTENTLEDGER_KEY=cluster.key)
+
+    def switch(self):
+        """Makes a planned switch to three new nodes, and returns the first cluster."""
+        first, standby = self.cluster, CLUSTERS.enter_context(lab.Lab(self.cluster.binary, flags=FLAGS, links=True))
+        standby.start()
+        standby.meet()
+        for command in "init", "switch":
+            code, output = first.cli("standby", command, "--from", self.addr, "--addr", standby.addrs[0], seconds=90)
+            check(code == 0, f"standby {command}: {output}")
+        self.cluster, self.api, self.addr = standby, standby.api(), ",".join(standby.addrs)
+        os.environ["INTENTLEDGER_ADDR"] = self.addr
+        return first
 
     def listed(self, task):
         """The task's claims that wait for a person or a check."""
@@ -165,8 +179,8 @@ def main(scenario, **options):
     """The scenario returns what went wrong, or nothing."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        with lab.product() as binary, lab.Lab(binary, flags=["--memory", "1GiB"], **options) as cluster:
-            wrong = scenario(Rig(cluster))
+        with lab.product() as binary, CLUSTERS:
+            wrong = scenario(Rig(CLUSTERS.enter_context(lab.Lab(binary, flags=FLAGS, **options))))
     except (Exception, KeyboardInterrupt) as error:
         traceback.print_exc()
         print(f"RIG BROKE: {error!r}", flush=True)
