@@ -155,7 +155,7 @@ def scenario(rig):
     sends = Counter(call["token"] for call in rig.shop.sends if call["purpose"] == "book")
     wrong += [f"{token} was sent {count} times" for token, count in sends.items() if count > 1]
     print(f"{len(record)} trips\n{faults}\n{errors}")
-    return "\n".join(wrong[:20])
+    return "\n".join(text[:200] for text in wrong)
 
 
 main(scenario, links=not TLS, certs=TLS)
