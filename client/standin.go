@@ -5,11 +5,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/base32"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
 
 	"connectrpc.com/connect/v2"
+
+	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -84,7 +88,7 @@ func passTurn(r *v1.OpenTurnRequest) *v1.OpenTurnResponse {
 
 func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimResponse, error) {
 	call := &v1.ImportRequest{
-		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: rand.Text()[:tokenLength], Observed: true, Note: "made in observe-only mode",
+		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: newToken(r.Attempt.Task), Observed: true, Note: "made in observe-only mode",
 		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs, CancelOnLoss: r.CancelOnLoss,
 		ClaimedAmount: new(r.Amount), Tool: r.Tool, Terms: r.Terms, Accounts: r.Accounts, Exclusive: r.Exclusive,
 	}
@@ -158,4 +162,11 @@ func (s *standIn) decide(d *v1.Decision) *v1.Decision {
 	defer s.mu.Unlock()
 	s.decisions[d.Key] = cmp.Or(s.decisions[d.Key], d)
 	return s.decisions[d.Key]
+}
+
+// newToken ends as the ledger's do, in the top of its task's hash, so that a webhook finds the call by the token.
+func newToken(task string) string {
+	const randomLength = 14
+	route := base32.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(task)))
+	return rand.Text()[:randomLength] + route[:tokenLength-randomLength]
 }

@@ -6,12 +6,14 @@
 - A 429, a 401 and a validation error come before the key is looked at, and are not stored either.
 - `confirm` needs `allowed_payment_method_types` or a return URL. `payment_method_types` is a 400.
 - A payment may be `processing`, and end either way. Search lags. Lists come in pages, newest first.
+- A declined payment stays, and its customer can confirm it until it is cancelled. A card with no customer pays once.
 - A hold is captured once, and gives up the rest. It can be cancelled until then, and can lapse.
 - A refund with no amount is for what is left, and pending refunds count as gone. Any refund can fail later.
 - Webhooks are signed, and come late, twice and out of order.
 
 `python local_stripe.py --port 0` prints its URL, and serves until it is ended. A test in another process steers it with
-JSON: GET /_test/books, and POST /_test/settings, /_test/lapse/ID, /_test/refund_status/ID and /_test/update/ID.
+JSON: GET /_test/books, and POST /_test/settings, /_test/lapse/ID, /_test/refund_status/ID, /_test/update/ID,
+/_test/confirm/ID and /_test/lose_dispute/ID.
 """
 
 import argparse
@@ -42,13 +44,17 @@ class Answer(NamedTuple):
     replayed: bool = False
 
 
-def _error(status: int, code: str = "", kind: str = "invalid_request_error") -> Answer:
-    return Answer(status, {"error": {"type": kind, "code": code, "message": code or kind}})
+def _error(status: int, code: str = "", kind: str = "invalid_request_error", **more: object) -> Answer:
+    return Answer(status, {"error": {"type": kind, "code": code, "message": code or kind, **more}})
 
 
 def _invalid(params: Params) -> Answer | None:
     if {"amount", "currency"} - params.keys():
         return _error(400, "parameter_missing")
+    if len(params["currency"]) != 3:
+        return _error(400, param="currency")
+    if any(len(value) > 500 for value in _metadata(params).values()):
+        return _error(400)
     if int(params["amount"]) < 50:
         return _error(400, "amount_too_small")
     if "payment_method_types[0]" in params:
@@ -76,6 +82,7 @@ class Account:
         self.search_lag, self.refund_status, self.webhook_url = 0.0, "succeeded", ""
         self.payments: list[Thing] = []
         self.refunds: list[Thing] = []
+        self.disputes: list[Thing] = []
         self.events: list[Thing] = []
 
     def _execute(self, path: str, params: Params, fault: str) -> Answer:
@@ -88,6 +95,9 @@ class Account:
                 answer = self._capture(payment, params)
             case ["payment_intents", name, "cancel"] if self._find(name):
                 answer = self.cancel(name, params.get("cancellation_reason"))
+            case ["payment_intents", name] if payment := self._find(name):
+                payment["metadata"] |= _metadata(params)
+                answer = Answer(200, copy.deepcopy(payment))
             case ["refunds"] if self._find(params.get("payment_intent", "")):
                 answer = self.refund(params)
             case _:
@@ -95,13 +105,12 @@ class Account:
         return _error(500, kind="api_error") if fault == "500-acted" else answer
 
     def _find(self, name: str) -> Thing:
-        return next((thing for thing in self.payments + self.refunds if thing["id"] == name), {})
+        return next((thing for thing in self.payments + self.refunds + self.disputes if thing["id"] == name), {})
 
     def _pay(self, params: Params) -> Answer:
         method, amount = params["payment_method"], int(params["amount"])
-        if method == "pm_card_chargeDeclined":
-            return _error(402, "card_declined", "card_error")
-        if method == "pm_used":
+        is_reusable = "customer" in params or method.startswith("pm_card_")  # Such a test card is new at each use.
+        if method == "pm_used" or (not is_reusable and any(p["payment_method"] == method for p in self.payments)):
             return _error(400, "payment_method_unexpected_state")
         holds = params.get("capture_method") == "manual"
         payment = {
@@ -111,6 +120,8 @@ class Account:
             "status": "processing" if method == "pm_processing" else "requires_capture" if holds else "succeeded",
             "capture_method": "manual" if holds else "automatic",
             "cancellation_reason": None,
+            "payment_method": method,
+            "application_fee_amount": int(params.get("application_fee_amount", 0)),
             "amount": amount,
             "amount_capturable": amount if holds else 0,
             "amount_received": 0 if holds or method == "pm_processing" else amount,
@@ -119,7 +130,23 @@ class Account:
             "created": time.time(),
         }
         self.payments.append(payment)
+        if method == "pm_card_chargeDeclined":
+            payment.update(status="requires_payment_method", amount_capturable=0, amount_received=0)
+            return _error(402, "card_declined", "card_error", payment_intent=copy.deepcopy(payment))
         return self._emit("payment_intent." + ("amount_capturable_updated" if holds else payment["status"]), payment)
+
+    def confirm(self, name: str) -> Answer:
+        """What the customer of a declined charge can do."""
+        if (payment := self._find(name))["status"] != "requires_payment_method":
+            return _error(400, "payment_intent_unexpected_state")
+        payment.update(status="succeeded", amount_received=payment["amount"])
+        return self._emit("payment_intent.succeeded", payment)
+
+    def lose_dispute(self, name: str) -> Answer:
+        (payment := self._find(name))["disputed"] = True
+        dispute = {"object": "dispute", "id": f"du_{len(self.disputes) + 1}", "status": "lost", "payment_intent": name}
+        self.disputes.append(dispute | {"amount": payment["amount_received"], "currency": payment["currency"]})
+        return self._emit("charge.dispute.closed", self.disputes[-1])
 
     def _capture(self, payment: Thing, params: Params) -> Answer:
         amount = int(params.get("amount_to_capture", payment["amount_capturable"]))
@@ -151,6 +178,7 @@ class Account:
         if (amount := int(params.get("amount", left))) > left:
             return _error(400, "amount_too_large")
         refund = {"object": "refund", "id": f"re_{len(self.refunds) + 1}", "status": self.refund_status}
+        refund["currency"] = payment["currency"]
         self.refunds.append(refund | {"payment_intent": payment["id"], "amount": amount, "metadata": _metadata(params)})
         return self._emit("refund.created", self.refunds[-1])
 
@@ -247,6 +275,10 @@ class LocalStripe(Account, ThreadingHTTPServer):
                     return self.cancel(name, "automatic")
                 case ["refund_status", name]:
                     return self.end_refund(name, given["status"])
+                case ["confirm", name]:
+                    return self.confirm(name)
+                case ["lose_dispute", name]:
+                    return self.lose_dispute(name)
                 case ["update", name]:
                     self._find(name).update(given)
             books = {name: getattr(self, name) for name in ("payments", "refunds", "events", "answers")}

@@ -65,7 +65,7 @@ async def queue_trips(job: Any, count: int) -> Plans:
     """Half of the trips change hotels, a quarter do so twice, and a fifth are cancelled."""
     plans, run = {}, uuid.uuid4().hex[:6]
     for i in range(count):
-        trip = {"id": f"trip-{run}-{i}", "card": "pm_card_visa", "cap": 50000, "resumes": i % 2}
+        trip = {"id": f"trip-{run}-{i}", "customer": "cus_1", "card": "pm_1", "cap": 50000, "resumes": i % 2}
         requests = ["book", "change-1", "change-2"][: random.choice((1, 1, 2, 3))] + ["cancel"] * (i % 5 == 0)
         for request in requests:
             asked = trip | {"request": request, "nights": 4 if request == "change-2" else 3}

@@ -17,7 +17,7 @@ on_card = partial(il.protect, provider=cards.provider, intent=PAYMENT, currency=
 
 
 def card(trip: Trip) -> dict[str, Any]:
-    return {"payment_method": trip["card"], "metadata": {"trip": trip["id"]}}
+    return {"customer": trip["customer"], "payment_method": trip["card"], "metadata": {"trip": trip["id"]}}
 
 
 def price(trip: Trip, hotel: str) -> int:

@@ -86,7 +86,7 @@ def test_a_refusal_frees_the_slot(shop, server, faults, options):
     server.faults.extend(faults)
     with pytest.raises(NotPerformed):
         shop.charge(**options)
-    assert shop.charge() == {"id": "pi_1"}
+    assert [shop.charge()] == [{"id": p["id"]} for p in server.payments if p["status"] != "canceled"]
 
 
 def test_a_stored_500_stays_in_doubt(shop, server):

@@ -209,3 +209,78 @@ def test_a_coroutine_sends_too(shop, task):
 
     assert asyncio.run(main()).receipt == {"id": "pi_1"}
     eventually(lambda: shop.books() == (300, 0))
+
+
+@pytest.mark.parametrize(("currency", "at_stripe"), [("isk", 4_000_000), ("ugx", 4_000_000), ("mga", 400)])
+def test_amounts_are_converted_to_stripes_units_and_back(shop, server, currency, at_stripe):
+    shop.send("hold", 50_000, currency=currency)
+    shop.send("capture", 40_000, releases_rest=True)
+    shop.send("refund", 10_000, key="return-1")
+    server.refund({"payment_intent": "pi_1", "amount": at_stripe // 4})
+    shop.take_webhooks()
+    assert (server.payments[0]["amount_received"], server.refunds[0]["amount"]) == (at_stripe, at_stripe // 4)
+    assert sum(e.paid for e in shop.ledger.entries(shop.task)) == 20_000
+
+
+def test_the_events_of_an_observed_charge_are_recorded(shop, server):
+    with il.Ledger(observe_only=True) as observer:
+        terms = {"purpose": "charge", "amount": 300, "currency": "eur", "request": CARD}
+        observer.run(
+            shop.task, "pay", lambda a: a.perform(PAYMENT, shop.cards.send, provider=shop.cards.provider, **terms).token
+        )
+        eventually(lambda: shop.ledger.entries(shop.task))
+    server.refund({"payment_intent": "pi_1", "amount": 80})
+    shop.take_webhooks()
+    assert shop.books() == (220, 0)
+
+
+def test_a_declined_payment_cannot_be_confirmed_later(shop, server):
+    with pytest.raises(il.NotPerformed, match="card_declined"):
+        shop.send("charge", 300, request={"payment_method": "pm_card_chargeDeclined"})
+    assert server.confirm("pi_1").status == 400
+
+
+def test_a_hold_that_was_captured_by_hand_is_not_released(shop, server):
+    shop.send("hold", 500)
+    server._capture(server.payments[0], {"amount_to_capture": 300})
+    with pytest.raises(il.NotPerformed, match="captured"):
+        shop.send("release")
+    shop.take_webhooks()
+    assert shop.books() == (300, 0)
+
+
+def test_a_hold_that_is_abandoned_by_hand_ends(shop, server):
+    shop.send("hold", 500)
+    server.cancel("pi_1", "abandoned")
+    shop.take_webhooks()
+    assert shop.books() == (0, 0)
+
+
+def test_an_addition_is_paid_and_has_no_second_fee(shop, server):
+    shop.send("hold", 500, request=CARD | {"capture_method": "manual", "application_fee_amount": 45})
+    shop.send("capture", 300, releases_rest=True)
+    shop.send("add", 100, key="night")
+    assert (shop.books(), [p["application_fee_amount"] for p in server.payments]) == ((400, 0), [45, 0])
+
+
+@pytest.mark.parametrize(
+    ("amount", "terms", "error"),
+    [
+        (None, {"request": CARD | {"amount": 300}}, il.Invalid),
+        (300, {"request": CARD | {"metadata": {"note": "x" * 501}}}, il.Invalid),
+        (300, {"currency": "euro"}, il.NotPerformed),
+        (30_050, {"currency": "mga"}, il.Invalid),
+    ],
+)
+def test_a_mistaken_charge_is_refused_and_holds_up_no_other(shop, amount, terms, error):
+    with pytest.raises(error):
+        shop.send("charge", amount, patience=10, **terms)
+    shop.send("charge", 300, patience=10)
+    assert shop.books() == (300, 0)
+
+
+def test_a_lost_dispute_is_recorded(shop, server):
+    shop.send("charge", 300)
+    server.lose_dispute("pi_1")
+    shop.take_webhooks()
+    assert [e.paid for e in shop.ledger.entries(shop.task)] == [300, -300]

@@ -202,3 +202,91 @@ test("intentledger-serve settles a call whose worker has gone", async (t) => {
   server.kill("SIGTERM");
   assert.deepEqual(await once(server, "exit"), [0, null]);
 });
+
+for (const [currency, atStripe] of [["isk", 4_000_000], ["ugx", 4_000_000], ["mga", 400]] as const) {
+  test(`${currency} is converted to Stripe's units and back`, async (t) => {
+    const { client, task, steer, pay, deliver } = await open(t);
+    await pay("hold", { purpose: "hold", amount: 50_000, ...card, currency });
+    await pay("capture", { purpose: "capture", amount: 40_000, releasesRest: true });
+    await pay("refund", { purpose: "refund", key: "return-1", amount: 10_000 });
+    await client.refunds.create({ payment_intent: "pi_1", amount: atStripe / 4 });
+    await deliver();
+    const { payments, refunds } = await steer("books");
+    assert.deepEqual([payments[0]?.amount_received, refunds[0]?.amount], [atStripe, atStripe / 4]);
+    assert.deepEqual((await ledger.entries(task)).map((entry) => entry.paid), [0, 40_000, -10_000, -10_000]);
+  });
+}
+
+test("the events of an observed charge are recorded", async (t) => {
+  const { client, stripe, task, deliver, assertBooks } = await open(t);
+  const observer = new Ledger({ addrs: cluster.addrs, observeOnly: true });
+  t.after(() => observer.close());
+  await observer.run({ task, step: "pay" }, async (attempt) => {
+    await attempt.perform({ intent: { kind: "payment" }, provider: stripe, call: stripe.send, purpose: "charge", amount: 300, ...card });
+  });
+  await eventually(async () => (await ledger.entries(task)).length > 0);
+  await client.refunds.create({ payment_intent: "pi_1", amount: 80 });
+  await deliver();
+  await assertBooks(220, 0);
+});
+
+test("a declined payment cannot be confirmed later", async (t) => {
+  const { steer, pay, assertBooks } = await open(t);
+  await assert.rejects(pay("pay", { purpose: "charge", amount: 300, ...card, request: { payment_method: "pm_card_chargeDeclined" } }), /card_declined/);
+  await steer("confirm/pi_1");
+  await assertBooks(0, 0);
+});
+
+test("a hold that was captured by hand is not released", async (t) => {
+  const { client, pay, deliver, assertBooks } = await open(t);
+  await pay("hold", { purpose: "hold", amount: 500, ...card });
+  await client.paymentIntents.capture("pi_1", { amount_to_capture: 300 });
+  await assert.rejects(pay("release", { purpose: "release" }), /captured/);
+  await deliver();
+  await assertBooks(300, 0);
+});
+
+test("a hold that is abandoned by hand ends", async (t) => {
+  const { client, pay, deliver, assertBooks } = await open(t);
+  await pay("hold", { purpose: "hold", amount: 500, ...card });
+  await client.paymentIntents.cancel("pi_1", { cancellation_reason: "abandoned" });
+  await deliver();
+  await assertBooks(0, 0);
+});
+
+test("an addition is paid, and has no second fee", async (t) => {
+  const { steer, pay, assertBooks } = await open(t);
+  await pay("hold", { purpose: "hold", amount: 500, ...card, request: { ...card.request, capture_method: "manual", application_fee_amount: 45 } });
+  await pay("capture", { purpose: "capture", amount: 300, releasesRest: true });
+  await pay("night", { purpose: "add", key: "night", amount: 100 });
+  await assertBooks(400, 0);
+  assert.deepEqual((await steer("books")).payments.map((payment) => payment.application_fee_amount), [45, 0]);
+});
+
+test("a mistaken charge is refused, and holds up no other", async (t) => {
+  const { pay, assertBooks } = await open(t);
+  const charge = { purpose: "charge", ...card } as const;
+  await assert.rejects(pay("pay", { ...charge, request: { ...card.request, amount: 300 } }), /no amount/);
+  await assert.rejects(pay("pay", { ...charge, amount: 300, request: { ...card.request, metadata: { note: "x".repeat(501) } } }), /metadata/);
+  await assert.rejects(pay("pay", { ...charge, amount: 300, currency: "euro" }), /refused the request/);
+  await assert.rejects(pay("pay", { ...charge, amount: 30_050, currency: "mga" }), /whole MGA/);
+  await pay("pay", { ...charge, amount: 300 });
+  await assertBooks(300, 0);
+});
+
+test("a failed cancellation that support has made good revives nothing", async (t) => {
+  const { client, steer, pay, cancel, deliver, assertBooks } = await open(t);
+  await cancel(await pay("pay", { purpose: "charge", amount: 300, ...card }));
+  await steer("refund_status/re_1", { status: "failed" });
+  await client.refunds.create({ payment_intent: "pi_1" });
+  await deliver();
+  await assertBooks(0, 0);
+});
+
+test("a lost dispute is recorded", async (t) => {
+  const { task, steer, pay, deliver } = await open(t);
+  await pay("pay", { purpose: "charge", amount: 300, ...card });
+  await steer("lose_dispute/pi_1");
+  await deliver();
+  assert.deepEqual((await ledger.entries(task)).map((entry) => entry.paid), [300, -300]);
+});

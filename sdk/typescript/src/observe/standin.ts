@@ -1,4 +1,3 @@
-import { randomInt } from "node:crypto";
 import { create } from "@bufbuild/protobuf";
 import type { Bridge, Channel, Method, RequestOf, ResponseOf } from "../bridge.js";
 import { invalid, LedgerError } from "../errors.js";
@@ -7,9 +6,8 @@ import { Purpose } from "../gen/intentledger/v1/money_pb.js";
 import { type Op, OpSchema, ResultSchema } from "../gen/intentledger/v1/stream_pb.js";
 import { isFollowUp } from "../money.js";
 import type { Observer } from "./observer.js";
+import { newToken } from "./token.js";
 
-const TOKEN_ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
-const TOKEN_LENGTH = 20;
 const MAY_CANCEL = [v1.IfDiffers.REPLACE, v1.IfDiffers.SWAP, v1.IfDiffers.KEEP_OR_SWAP];
 
 /** Answers an attempt's requests in observe-only mode: in this process, and with a grant for every claim but a change. Its lease cannot be lost. */
@@ -77,7 +75,7 @@ export class StandIn implements Channel {
     const sale = followsUp(asked) ? await this.#saleOf(task, asked) : undefined;
     const holders = !followsUp(asked) && MAY_CANCEL.includes(asked.ifDiffers) ? await this.observer.standing(task, intent) : [];
     if (!holders.every((holder) => isRepeat(asked, holder))) throw changeRefused();
-    const token = Array.from({ length: TOKEN_LENGTH }, () => TOKEN_ALPHABET.charAt(randomInt(TOKEN_ALPHABET.length))).join("");
+    const token = await newToken(task);
     const amountUnknown = amount === 0n && !asked.amountIsZero && needs.some((need) => need.amount > 0n);
     const part = terms && { purpose: terms.purpose, stated: terms.purpose !== Purpose.UNSPECIFIED, currency: terms.currency.toLowerCase(), amount, key: terms.key, releasesRest: terms.releasesRest };
     const claim = create(v1.ClaimSchema, { task, step, epoch, intent, provider, request, budget, amount, amountUnknown, part, token, state: v1.ClaimState.CLAIMED });

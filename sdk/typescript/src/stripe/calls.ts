@@ -5,6 +5,7 @@ import type { Amended } from "../claim.js";
 import type { Order } from "../effect.js";
 import { Declined, invalid } from "../errors.js";
 import { Pending } from "../pending.js";
+import { toStripe } from "./units.js";
 
 /** Names a PaymentIntent, or a Refund and its `payment`. The id is empty if there was nothing left to charge. */
 export interface StripeReceipt {
@@ -22,21 +23,36 @@ export interface Call {
 
 type Params = Stripe.PaymentIntentCreateParams;
 
-/** The reason that a webhook takes for this provider's own. */
-export const OWN_CANCELLATION = "abandoned";
+const UNPAID = ["requires_payment_method", "requires_confirmation", "requires_action"];
 /** These depend on the parameters alone, so no send of the same request can have acted. */
 const BAD_PARAMETERS = /^(parameter_|amount_too_small|amount_too_large)/;
 
 /** Throws `invalid` for what Stripe cannot do. It reads no token, so the claim is then void. */
 export function planned(stripe: Stripe, order: Order): Call {
   const { purpose, amount, currency, amended: [sale] } = order;
-  if (purpose === "charge" || purpose === "hold") return paying(stripe, { ...paramsOf(order.request), amount, currency, ...(purpose === "hold" && { capture_method: "manual" }) });
+  if (purpose === "charge" || purpose === "hold") return opening(stripe, order);
   if (!purpose || purpose === "book" || !sale) throw invalid('a call to Stripe needs a purpose: "charge", "hold", or one that follows those up');
   if (purpose === "capture" && order.held > 0 && !order.releasesRest) throw invalid("Stripe gives up the rest of a hold when it captures a part, so give releasesRest: true");
-  if (purpose === "release" || (purpose === "capture" && amount === 0)) return releasing(stripe, paymentOf(sale));
-  if (purpose === "capture") return capturing(stripe, paymentOf(sale), amount);
-  if (purpose === "add" && amount >= 0) return paying(stripe, { ...paramsOf(sale.request), amount, currency });
-  return refunding(stripe, paymentWith(order.amended, Math.abs(amount)), Math.abs(amount));
+  if (purpose === "release" || (purpose === "capture" && amount === 0)) {
+    return releasing(stripe, paymentOf(sale), sale.purpose !== "hold" || order.amended.some((part) => part.purpose === "capture" && !part.failed));
+  }
+  const units = toStripe(Math.abs(amount), currency);
+  if (purpose === "capture") return capturing(stripe, paymentOf(sale), units);
+  if (purpose === "add" && amount >= 0) return adding(stripe, paramsOf(sale.request), units, currency);
+  return refunding(stripe, paymentWith(order.amended, Math.abs(amount)), units);
+}
+
+function opening(stripe: Stripe, { purpose, request, amount, currency, refunded }: Order): Call {
+  const params = paramsOf(request);
+  if (amount === 0 && refunded === 0 && params.amount) throw invalid("this call has no amount. Give it in the amount option, and not in the request");
+  const holds = purpose === "hold";
+  return paying(stripe, { ...params, amount: toStripe(amount, currency), currency, ...(holds && { capture_method: "manual" }) }, holds);
+}
+
+/** Charges the first payment's card, without that one's hold, fee or fixed transfer. */
+function adding(stripe: Stripe, first: Partial<Params>, amount: number, currency: string): Call {
+  const transfer = first.transfer_data && { ...first.transfer_data, amount: undefined };
+  return paying(stripe, { ...first, capture_method: undefined, application_fee_amount: undefined, transfer_data: transfer, amount, currency }, false);
 }
 
 function paramsOf(request: unknown): Partial<Params> {
@@ -70,25 +86,31 @@ async function once<T>(token: string, send: (options: Stripe.RequestOptions) => 
   try {
     return await send({ idempotencyKey: token, maxNetworkRetries: 0 });
   } catch (cause) {
-    const { type, code = "", statusCode, headers } = cause as Partial<Stripe.errors.StripeError>;
+    const { type, code = "", param, statusCode, headers } = cause as Partial<Stripe.errors.StripeError>;
     if (type === "StripeCardError") throw new Declined(`the card was declined (${code})`, { cause }); // Stripe stores this under the key.
     // Some 400s are stored and some are not. Only a replay, which the check will get, tells which.
-    const isFinal = type === "StripeInvalidRequestError" && (headers?.["idempotent-replayed"] !== undefined || BAD_PARAMETERS.test(code));
+    // One that names a parameter is about the request itself, and a send that had acted would have been replayed.
+    const isFinal = type === "StripeInvalidRequestError" && (headers?.["idempotent-replayed"] !== undefined || Boolean(param) || BAD_PARAMETERS.test(code));
     throw isFinal ? new Declined(`Stripe refused the request (${code || String(statusCode)})`, { cause }) : cause;
   }
 }
 
-function paying(stripe: Stripe, params: Params): Call {
+function paying(stripe: Stripe, params: Params, holds: boolean): Call {
+  const metadata = Object.entries(params.metadata ?? {});
+  if (metadata.length > 47 || metadata.some(([key, value]) => key.length > 40 || Array.from(String(value)).length > 500)) {
+    throw invalid("a payment's metadata can have 47 keys of 40 characters, with values of 500");
+  }
   if (!params.currency) throw invalid("a call to Stripe needs a currency");
   // Earlier refunds have used up the price.
   if (params.amount === 0) return { send: () => Promise.resolve({ id: "" }), find: () => Promise.resolve({ id: "" }) };
 
   /** A replay shows a payment as it first was, and a search lags, so one that has not succeeded is read afresh. */
-  async function receiptOf({ id, status }: Stripe.PaymentIntent): Promise<StripeReceipt> {
+  async function receiptOf({ id, status }: Stripe.PaymentIntent, failure = "the payment failed"): Promise<StripeReceipt> {
     if (status !== "succeeded") ({ status } = await stripe.paymentIntents.retrieve(id));
-    // It failed. Once it is cancelled, nothing can confirm it.
-    if (status === "requires_payment_method") ({ status } = await stripe.paymentIntents.cancel(id, { cancellation_reason: OWN_CANCELLATION }));
-    if (status === "canceled") throw new Declined("the payment failed");
+    const onlyHeld = status === "requires_capture" && !holds;
+    // Once it is cancelled, nothing can confirm it.
+    if (onlyHeld || UNPAID.includes(status)) ({ status } = await cancelPayment(stripe, id));
+    if (status === "canceled") throw new Declined(onlyHeld ? 'the request only holds the card, so give it the purpose "hold" or leave out its capture_method' : failure);
     if (status !== "succeeded" && status !== "requires_capture") throw new Error(`payment ${id} is ${status}`); // In doubt, until a check sees it end.
     return { id };
   }
@@ -97,7 +119,12 @@ function paying(stripe: Stripe, params: Params): Call {
     async send(token) {
       // Without a list of types, confirming needs a return URL.
       const whole: Params = { allowed_payment_method_types: ["card"], ...params, confirm: true, error_on_requires_action: true, metadata: { ...params.metadata, slot_token: token } };
-      return receiptOf(await once(token, (options) => stripe.paymentIntents.create(whole, options)));
+      return once(token, (options) => stripe.paymentIntents.create(whole, options)).then(receiptOf, (error: unknown) => {
+        // A declined payment stays, and its customer could still confirm it.
+        const declined = error instanceof Declined && (error.cause as Stripe.errors.StripeError).payment_intent;
+        if (!declined) throw error;
+        return receiptOf(declined, error.message);
+      });
     },
     async find(token) {
       const [hit] = (await stripe.paymentIntents.search({ query: `metadata['slot_token']:'${token}'` })).data;
@@ -125,17 +152,30 @@ function capturing(stripe: Stripe, id: string, amount: number): Call {
   return { send, find };
 }
 
-/** It needs no key, since a second release changes nothing. */
-function releasing(stripe: Stripe, id: string): Call {
+/** It needs no key, since a second release changes nothing. `isPaid` is what the ledger knows. */
+function releasing(stripe: Stripe, id: string, isPaid: boolean): Call {
+  function receiptOf({ status }: Stripe.PaymentIntent): StripeReceipt {
+    if (status !== "canceled" && !isPaid) throw new Declined("someone else has captured the hold");
+    return { id };
+  }
   return {
-    send: () => release(stripe, id).then(() => ({ id })),
-    find: async () => ((await stripe.paymentIntents.retrieve(id)).status === "requires_capture" ? undefined : { id }),
+    send: () => release(stripe, id).then(receiptOf),
+    find: () => stripe.paymentIntents.retrieve(id).then((payment) => (payment.status === "requires_capture" ? undefined : receiptOf(payment))),
   };
 }
 
 export async function release(stripe: Stripe, id: string): Promise<Stripe.PaymentIntent> {
   const payment = await stripe.paymentIntents.retrieve(id);
-  return payment.status === "requires_capture" ? stripe.paymentIntents.cancel(id, { cancellation_reason: OWN_CANCELLATION }) : payment;
+  return payment.status === "requires_capture" ? cancelPayment(stripe, id) : payment;
+}
+
+async function cancelPayment(stripe: Stripe, id: string): Promise<Stripe.PaymentIntent> {
+  await stripe.paymentIntents.update(id, { metadata: { cancelled_by_ledger: "true" } });
+  return stripe.paymentIntents.cancel(id, { cancellation_reason: "abandoned" });
+}
+
+export function isOwnCancellation(payment: Stripe.PaymentIntent): boolean {
+  return payment.cancellation_reason === "abandoned" && "cancelled_by_ledger" in payment.metadata;
 }
 
 function refunding(stripe: Stripe, payment: string, amount: number): Call {

@@ -2,12 +2,14 @@
 import type Stripe from "stripe";
 import { isCode } from "../errors.js";
 import type { Ledger } from "../ledger.js";
-import { hasFailed, OWN_CANCELLATION, refundsOf } from "./calls.js";
+import { hasFailed, isOwnCancellation, refundsOf } from "./calls.js";
+import { fromStripe } from "./units.js";
 
 export async function passOn(stripe: Stripe, ledger: Ledger, { type, data }: Stripe.Event): Promise<void> {
   try {
     if (type === "payment_intent.canceled" || type === "payment_intent.succeeded") await paymentEnded(ledger, await stripe.paymentIntents.retrieve(data.object.id));
     if (type === "refund.created" || type === "refund.updated" || type === "refund.failed") await refundMoved(stripe, ledger, await stripe.refunds.retrieve(data.object.id));
+    if (type === "charge.dispute.closed") await disputeClosed(stripe, ledger, await stripe.disputes.retrieve(data.object.id));
   } catch (error) {
     // Another ledger made it, or its task has shrunk to a tombstone.
     if (!isCode(error, "not_found", "task_closed")) throw error;
@@ -17,9 +19,9 @@ export async function passOn(stripe: Stripe, ledger: Ledger, { type, data }: Str
 async function paymentEnded(ledger: Ledger, payment: Stripe.PaymentIntent): Promise<void> {
   const { id, status, metadata: { slot_token: token, capture_token: captured } } = payment;
   if (!token) return;
-  if (status === "canceled" && payment.cancellation_reason !== OWN_CANCELLATION) await ledger.report(token, "ended");
+  if (status === "canceled" && !isOwnCancellation(payment)) await ledger.report(token, "ended");
   if (status === "succeeded" && payment.capture_method === "manual" && !captured) {
-    await ledger.record(token, "capture", { key: id, amount: payment.amount_received, receipt: { id }, releasesRest: true });
+    await ledger.record(token, "capture", { key: id, amount: fromStripe(payment.amount_received, payment.currency), receipt: { id }, releasesRest: true });
   }
 }
 
@@ -28,14 +30,25 @@ async function refundMoved(stripe: Stripe, ledger: Ledger, refund: Stripe.Refund
   const receipt = { id: refund.id, payment: typeof refund.payment_intent === "string" ? refund.payment_intent : "" };
   const failed = hasFailed(refund);
   if (cancelled) {
-    // The event may come again after the cancellation has been made anew.
-    const stillFailed = failed && (await refundsOf(stripe, receipt.payment)).every((other) => other.metadata?.slot_token !== cancelled || hasFailed(other));
-    if (stillFailed) await ledger.report(cancelled, "undo_failed");
+    // A later try, or a refund by hand, may have made up for it.
+    if (failed && (await keepsSome(stripe, receipt.payment))) await ledger.report(cancelled, "undo_failed");
   } else if (own) {
     if (failed) await ledger.report(own, "ended");
     else if (refund.status === "succeeded") await ledger.report(own, "confirmed", { receipt });
   } else if (receipt.payment) {
     const sale = (await stripe.paymentIntents.retrieve(receipt.payment)).metadata.slot_token;
-    if (sale) await ledger.record(sale, "refund", { key: refund.id, amount: refund.amount, receipt, failed });
+    if (sale) await ledger.record(sale, "refund", { key: refund.id, amount: fromStripe(refund.amount, refund.currency), receipt, failed });
   }
+}
+
+async function keepsSome(stripe: Stripe, payment: string): Promise<boolean> {
+  const returned = (await refundsOf(stripe, payment)).reduce((sum, refund) => sum + (hasFailed(refund) ? 0 : refund.amount), 0);
+  return returned < (await stripe.paymentIntents.retrieve(payment)).amount_received;
+}
+
+/** A dispute that is lost has returned the money for good, as a refund does. */
+async function disputeClosed(stripe: Stripe, ledger: Ledger, { id, status, amount, currency, payment_intent: payment }: Stripe.Dispute): Promise<void> {
+  if (status !== "lost" || typeof payment !== "string") return;
+  const sale = (await stripe.paymentIntents.retrieve(payment)).metadata.slot_token;
+  if (sale) await ledger.record(sale, "refund", { key: id, amount: fromStripe(amount, currency), receipt: { id, payment } });
 }

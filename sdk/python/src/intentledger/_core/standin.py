@@ -9,6 +9,7 @@ from dataclasses import replace
 from typing import Any, cast, get_args
 
 from protobuf import Message
+from xxhash import xxh64_digest
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import money_pb
@@ -24,7 +25,6 @@ from .level import FULL_LEVEL
 from .observer import Observer
 from .scope import Scope
 
-_TOKEN_LENGTH = 20
 _NO_CHANGES = "observe-only mode cannot cancel, replace, swap or amend an effect: use a protected client"
 _UNKNOWN_NEED = pb.Claim(intent=pb.Intent())
 """Shown in place of a need that was not found. Left out, it would make a total too low."""
@@ -111,7 +111,7 @@ class _StandIn:
                 raise Invalid("observe-only mode could not find what this call needs, so it cannot price it")
             return pb.ClaimResponse(granted=True, needs=needs)
         await self._refuse_change(r)
-        token = base64.b32encode(secrets.token_bytes(_TOKEN_LENGTH)).decode()[:_TOKEN_LENGTH]
+        token = _new_token(self._task)
         claim = pb.Claim(token=token, task=self._task, step=self._step, epoch=1, state=pb.ClaimState.CLAIMED)
         claim.intent, claim.provider, claim.request = r.intent, r.provider, r.request
         claim.budget, claim.amount = r.budget, r.amount
@@ -187,3 +187,8 @@ class _StandIn:
         if (claim := self._claims.get(r.token)) is None or claim.state != pb.ClaimState.COMMITTED:
             raise NotFound(f"observe-only mode keeps only this attempt's calls, and none has the token {r.token!r}")
         return claim
+
+
+def _new_token(task: str) -> str:
+    """It ends as the ledger's do, in the top of its task's hash, so that a webhook finds the call by the token."""
+    return (base64.b32encode(secrets.token_bytes(10))[:14] + base64.b32encode(xxh64_digest(task.encode()))[:6]).decode()

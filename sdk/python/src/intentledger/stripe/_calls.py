@@ -14,13 +14,15 @@ import stripe
 from .._model import Amended, Claim
 from .._values import Pending
 from ..errors import Declined, Invalid
+from ._units import to_stripe
 
 Receipt = dict[str, str]
 Made = Receipt | Pending[Receipt]
 
 FAILED = "failed", "canceled"
-OWN_CANCELLATION: Final = "abandoned"
-"""The reason that a webhook takes for this provider's own."""
+_OWN_CANCELLATION: Final = "cancelled_by_ledger"
+"""The key in a payment's metadata by which a webhook knows this provider's own cancellation."""
+_UNPAID = "requires_payment_method", "requires_confirmation", "requires_action"
 
 # These depend on the parameters alone, so no send of the same request can have acted.
 _BAD_PARAMETERS = "parameter_", "amount_too_small", "amount_too_large"
@@ -47,25 +49,46 @@ def planned(client: stripe.StripeClient, claim: Claim | None) -> Call:
     if part.purpose == "capture" and part.held and not part.releases_rest:
         raise Invalid("Stripe gives up the rest of a hold when it captures a part, so give releases_rest=True")
     if part.purpose == "release" or (part.purpose == "capture" and not part.amount):
-        return _Release(client, payment)
+        captures = (earlier for earlier in claim.amended if earlier.purpose == "capture" and not earlier.part.failed)
+        return _Release(client, payment, is_paid=claim.amended[0].purpose != "hold" or any(captures))
+    amount = to_stripe(abs(part.amount), part.currency)
     if part.purpose == "capture":
-        return _Capture(client, payment, part.amount)
+        return _Capture(client, payment, amount)
     if part.purpose == "add" and part.amount >= 0:
-        first = claim.original_request
-        return _Payment(client, first | {"amount": part.amount, "currency": part.currency or first["currency"]})
-    return _Refund(client, _payment_with(claim, abs(part.amount)), abs(part.amount))
+        return _addition(client, _params(claim.original_request), amount, part.currency)
+    return _Refund(client, _payment_with(claim, abs(part.amount)), amount)
+
+
+def _params(request: object) -> dict[str, Any]:
+    if not isinstance(request, dict) or "payment_method" not in request:
+        raise Invalid('the request of a charge or a hold must be its parameters, such as {"payment_method": "pm_1"}')
+    return request
+
+
+def _addition(client: stripe.StripeClient, first: dict[str, Any], amount: int, currency: str) -> Call:
+    """Charges the first payment's card, without that one's hold, fee or fixed transfer."""
+    params = _without(first, "capture_method", "application_fee_amount")
+    if "transfer_data" in params:
+        params["transfer_data"] = _without(params["transfer_data"], "amount")
+    return _Payment(client, params | {"amount": amount, "currency": currency or first["currency"]}, may_hold=False)
+
+
+def _without(params: dict[str, Any], *names: str) -> dict[str, Any]:
+    return {name: value for name, value in params.items() if name not in names}
 
 
 def _opening(client: stripe.StripeClient, claim: Claim) -> Call:
     """A claim that states no purpose is a charge, whose request has its amount and currency."""
-    params = claim.request
-    if not isinstance(params, dict) or "payment_method" not in params:
-        raise Invalid('the request of a charge or a hold must be its parameters, such as {"payment_method": "pm_1"}')
+    params = _params(claim.request)
     if claim.purpose:
-        params = params | {"amount": claim.part.amount, "currency": claim.currency}
+        if not claim.part.amount and not claim.refunded and (params.get("amount") or claim.amount_unknown):
+            raise Invalid("this call has no amount. Give it in the amount option, and not in the request")
+        params = params | {"amount": to_stripe(claim.part.amount, claim.currency), "currency": claim.currency}
     if not params.get("currency") or "amount" not in params or (claim.amended and not claim.purpose):
         raise Invalid("a call to Stripe needs a purpose, an amount and a currency")
-    return _Payment(client, params | ({"capture_method": "manual"} if claim.purpose == "hold" else {}))
+    if claim.purpose == "hold":
+        params = params | {"capture_method": "manual"}
+    return _Payment(client, params, may_hold=claim.purpose != "charge")
 
 
 def payment_of(part: Claim | Amended) -> str:
@@ -103,8 +126,9 @@ def _declining() -> Iterator[None]:
         raise Declined(f"the card was declined ({e.code})") from e
     except stripe.InvalidRequestError as e:
         # Some 400s are stored and some are not. Only a replay, which the check will get, tells which.
+        # One that names a parameter is about the request itself, and a send that had acted would have been replayed.
         stored = any(name.lower() == "idempotent-replayed" for name in e.headers or ())
-        if stored or (e.code or "").startswith(_BAD_PARAMETERS):
+        if stored or e.param or (e.code or "").startswith(_BAD_PARAMETERS):
             raise Declined(f"Stripe refused the request ({e.code or e.http_status})") from e
         raise
 
@@ -121,6 +145,12 @@ def refunds_of(client: stripe.StripeClient, payment: str) -> list[stripe.Refund]
 class _Payment:
     client: stripe.StripeClient
     params: dict[str, Any]
+    may_hold: bool
+
+    def __post_init__(self) -> None:
+        metadata = self.params.get("metadata", {})
+        if len(metadata) > 47 or any(len(key) > 40 or len(str(value)) > 500 for key, value in metadata.items()):
+            raise Invalid("a payment's metadata can have 47 keys of 40 characters, with values of 500")
 
     def send(self, token: str) -> Made:
         if not self.params["amount"]:  # Earlier refunds have used up the price.
@@ -133,7 +163,12 @@ class _Payment:
             "metadata": self.params.get("metadata", {}) | {"slot_token": token},
         }
         with _declining():
-            payment = self.client.v1.payment_intents.create(params, _once(token))
+            try:
+                payment = self.client.v1.payment_intents.create(params, _once(token))
+            except stripe.CardError as e:  # The payment stays, and its customer could still confirm it.
+                if e.error is None or not (declined := e.error.payment_intent):
+                    raise
+                return self._receipt(declined, f"the card was declined ({e.code})")
         return self._receipt(payment)
 
     def find(self, token: str) -> Made | None:
@@ -142,15 +177,18 @@ class _Payment:
         hits = self.client.v1.payment_intents.search({"query": f"metadata['slot_token']:'{token}'"}).data
         return self._receipt(hits[0]) if hits else None
 
-    def _receipt(self, payment: stripe.PaymentIntent) -> Receipt:
+    def _receipt(self, payment: stripe.PaymentIntent, failure: str = "the payment failed") -> Receipt:
         """A replay shows a payment as it first was, and a search lags, so one that has not succeeded is read afresh."""
         api = self.client.v1.payment_intents
         if payment.status != "succeeded":
             payment = api.retrieve(payment.id)
-        if payment.status == "requires_payment_method":  # It failed. Once it is cancelled, nothing can confirm it.
-            payment = api.cancel(payment.id, {"cancellation_reason": OWN_CANCELLATION})
+        if payment.status == "requires_capture" and not self.may_hold:
+            failure = 'the request only holds the card, so give it the purpose "hold" or leave out its capture_method'
+            payment = _cancel(self.client, payment.id)
+        if payment.status in _UNPAID:  # Once it is cancelled, nothing can confirm it.
+            payment = _cancel(self.client, payment.id)
         if payment.status == "canceled":
-            raise Declined("the payment failed")
+            raise Declined(failure)
         if payment.status not in ("succeeded", "requires_capture"):
             raise RuntimeError(f"payment {payment.id} is {payment.status}")  # In doubt, until a check sees it end.
         return {"id": payment.id}
@@ -184,21 +222,35 @@ class _Capture:
 class _Release:
     client: stripe.StripeClient
     payment: str
+    is_paid: bool
+    """As far as the ledger knows."""
 
     def send(self, token: str) -> Made:
         """It needs no key, since a second release changes nothing."""
-        release(self.client, self.payment)
-        return {"id": self.payment}
+        return self._receipt(release(self.client, self.payment))
 
     def find(self, token: str) -> Made | None:
-        is_held = self.client.v1.payment_intents.retrieve(self.payment).status == "requires_capture"
-        return None if is_held else {"id": self.payment}
+        payment = self.client.v1.payment_intents.retrieve(self.payment)
+        return None if payment.status == "requires_capture" else self._receipt(payment)
+
+    def _receipt(self, payment: stripe.PaymentIntent) -> Receipt:
+        if payment.status != "canceled" and not self.is_paid:
+            raise Declined("someone else has captured the hold")
+        return {"id": self.payment}
 
 
 def release(client: stripe.StripeClient, name: str) -> stripe.PaymentIntent:
     payment = client.v1.payment_intents.retrieve(name)
-    params: Any = {"cancellation_reason": OWN_CANCELLATION}
-    return client.v1.payment_intents.cancel(name, params) if payment.status == "requires_capture" else payment
+    return _cancel(client, name) if payment.status == "requires_capture" else payment
+
+
+def _cancel(client: stripe.StripeClient, name: str) -> stripe.PaymentIntent:
+    client.v1.payment_intents.update(name, {"metadata": {_OWN_CANCELLATION: "true"}})
+    return client.v1.payment_intents.cancel(name, {"cancellation_reason": "abandoned"})
+
+
+def is_own_cancellation(payment: stripe.PaymentIntent) -> bool:
+    return payment.cancellation_reason == "abandoned" and bool(tag(payment, _OWN_CANCELLATION))
 
 
 @dataclass(frozen=True)

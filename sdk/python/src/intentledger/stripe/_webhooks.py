@@ -9,7 +9,8 @@ import stripe
 
 from .._blocking import Ledger
 from ..errors import NotFound, TaskClosed
-from ._calls import FAILED, OWN_CANCELLATION, refunds_of, tag
+from ._calls import FAILED, is_own_cancellation, refunds_of, tag
+from ._units import from_stripe
 
 
 def handle(client: stripe.StripeClient, ledger: Ledger, event: stripe.Event) -> None:
@@ -18,15 +19,17 @@ def handle(client: stripe.StripeClient, ledger: Ledger, event: stripe.Event) -> 
             _payment_ended(ledger, client.v1.payment_intents.retrieve(event.data.object["id"]))
         elif event.type in ("refund.created", "refund.updated", "refund.failed"):
             _refund_moved(client, ledger, client.v1.refunds.retrieve(event.data.object["id"]))
+        elif event.type == "charge.dispute.closed":
+            _dispute_closed(client, ledger, client.v1.disputes.retrieve(event.data.object["id"]))
 
 
 def _payment_ended(ledger: Ledger, payment: stripe.PaymentIntent) -> None:
     if not (token := tag(payment, "slot_token")):
         return
-    if payment.status == "canceled" and payment.cancellation_reason != OWN_CANCELLATION:
+    if payment.status == "canceled" and not is_own_cancellation(payment):
         ledger.report(token, "ended")
     elif payment.status == "succeeded" and payment.capture_method == "manual" and not tag(payment, "capture_token"):
-        amount, receipt = payment.amount_received, {"id": payment.id}
+        amount, receipt = from_stripe(payment.amount_received, payment.currency), {"id": payment.id}
         ledger.record(token, "capture", key=payment.id, amount=amount, receipt=receipt, releases_rest=True)
 
 
@@ -42,7 +45,17 @@ def _refund_moved(client: stripe.StripeClient, ledger: Ledger, refund: stripe.Re
         elif refund.status == "succeeded":
             ledger.report(token, "confirmed", receipt=receipt)
     elif payment and (token := tag(client.v1.payment_intents.retrieve(payment), "slot_token")):
-        ledger.record(token, "refund", key=refund.id, amount=refund.amount, receipt=receipt, failed=failed)
+        amount = from_stripe(refund.amount, refund.currency)
+        ledger.record(token, "refund", key=refund.id, amount=amount, receipt=receipt, failed=failed)
+
+
+def _dispute_closed(client: stripe.StripeClient, ledger: Ledger, dispute: stripe.Dispute) -> None:
+    """A dispute that is lost has returned the money for good, as a refund does."""
+    if dispute.status != "lost" or not (payment := str(dispute.payment_intent or "")):
+        return
+    if token := tag(client.v1.payment_intents.retrieve(payment), "slot_token"):
+        amount = from_stripe(dispute.amount, dispute.currency)
+        ledger.record(token, "refund", key=dispute.id, amount=amount, receipt={"id": dispute.id, "payment": payment})
 
 
 def _keeps_some(client: stripe.StripeClient, payment: str) -> bool:
