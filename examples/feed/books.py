@@ -47,11 +47,19 @@ STATEMENTS = {
 }
 
 
+def storable(fields: dict[str, object]) -> dict[str, object]:
+    """A name in the ledger may hold a NUL, which PostgreSQL's text cannot."""
+    return {
+        name: value.replace("\0", "\N{SYMBOL FOR NULL}") if isinstance(value, str) else value
+        for name, value in fields.items()
+    }
+
+
 def take(db: psycopg.Connection, event: FeedEvent) -> None:
     for statement in STATEMENTS[event.kind]:
-        db.execute(statement, vars(event))
+        db.execute(statement, storable(vars(event)))
     if event.entry:
-        db.execute(ENTRY, vars(event) | asdict(event.entry))
+        db.execute(ENTRY, storable(vars(event) | asdict(event.entry)))
 
 
 def copy_page(ledger: Ledger, db: psycopg.Connection) -> bool:

@@ -1,7 +1,11 @@
 package api
 
 import (
+	"crypto/tls"
+	"fmt"
 	"io"
+	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -38,4 +42,32 @@ func TestARequestWhoseBodyComesAfterItsKeysRevocationIsRefused(t *testing.T) {
 	request.Header.Set("Expect", "100-continue")
 	request.Body = &lateBody{request.Body, func() { a.root.call("Admin/RevokeKey", `{"name":"payer"}`) }}
 	a.payer.send(request).fails("unauthenticated", "revoked")
+}
+
+func TestALimitedKeyRenewsOnlyItsOwnAttempts(t *testing.T) {
+	a := newAgency(t)
+	theirs, own := a.payer.begin("trip", "pay", "a1"), a.hotel.begin("trip", "hotel", "a1")
+	for _, answer := range a.everyWay(a.hotel, "Ledger/Renew", fmt.Sprintf(`{"attempts":[%s,%s]}`, own, theirs)) {
+		fenced := answer.get("fenced") + answer.get("renew.fenced")
+		if !strings.Contains(answer.text, `"pay"`) || strings.Contains(fenced, "hotel") { // A slow partition leaves either one unreached.
+			t.Errorf("the hotel agent's renewal of both steps is answered %s", answer.text)
+		}
+	}
+	a.payer.ok("Ledger/Renew", `{"attempts":[%s]}`, theirs).has("fenced", "")
+}
+
+func TestALimitsChangeIsOnRecordThoughItsCallerHangsUp(t *testing.T) {
+	a := newAgency(t)
+	for n, made := 0, 0; made < 10; n++ {
+		name := fmt.Sprintf("card/%03d", n)
+		conn := must(tls.Dial("tcp", a.root.addr, a.root.trust))
+		must(0, a.root.request("Review/SetAccount", fmt.Sprintf(`{"name":%q,"limit":9000000,"currency":"eur"}`, name)).Write(conn))
+		must(0, conn.CloseWrite())
+		_, _ = io.Copy(io.Discard, conn) // Until the node has done with it.
+		conn.Close()
+		if a.root.call("Review/GetAccount", `{"name":%q}`, name).status == http.StatusOK {
+			made++
+			a.want(0, name, "audit")
+		}
+	}
 }

@@ -61,7 +61,7 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 	if s.finishedAt == 0 {
 		m.unlistRetried(s) // What is listed of a finished step's effects is there on another's account.
 	}
-	if s.input == "" && (reopens || s.attempts == nil) {
+	if s.input == "" && (reopens || s.attempts == nil || s.attempts[0].imports && s.rank <= s.attempts[0].beganAt) {
 		s.input = string(r.Input)
 	}
 	if reopens {

@@ -339,7 +339,14 @@ func (m *record) checkSuccessions(p *plea) answer {
 	if beingReplaced != nil {
 		return m.refuse("CONFLICT", "another step is replacing the slot")
 	}
-	if slices.ContainsFunc(s.rivalries, func(c *claim) bool { return c.isOwnedByOther(s) && c.intent().Kind == p.Intent.Kind }) {
+	maySucceed := func(c *claim) bool {
+		if !c.isOwnedByOther(s) || c.intent().Kind != p.Intent.Kind {
+			return false
+		}
+		made := m.where(func(o *claim) bool { return o.by.step == c.owner() && o.intent().Kind == p.Intent.Kind && !o.in(void) })
+		return sameSubject(c.intent(), p.Intent) || c.owner().finishedAt == 0 || made != nil
+	}
+	if slices.ContainsFunc(s.rivalries, maySucceed) {
 		return m.refuse("CONFLICT", "another step owns the succession")
 	}
 	return answer{}

@@ -75,6 +75,14 @@ func (c slot) succeededByOtherThan(step string) bool {
 	return (c.state == cancelling || c.state == compensated) && c.commitSeq != 0 && c.cancelledBy != "" && c.cancelledBy != step
 }
 
+// maySucceed is false for another kind, and for another subject if the step that cancelled c has finished with no claim of that kind.
+func (t *task) maySucceed(c slot, want intent) bool {
+	made := t.any(func(o slot) bool {
+		return o.owner.Step == c.cancelledBy && o.intent.Kind == want.Kind && o.state != void
+	})
+	return c.intent.Kind == want.Kind && (overlap(c.intent, atAnyTime(want)) || !t.steps[stepIndex(c.cancelledBy)].done || made)
+}
+
 func (c *slot) learn(state string, receipt []byte, amount int) {
 	c.state, c.receipt, c.amount = state, string(receipt), amount
 }
@@ -222,7 +230,7 @@ func (t *task) ruleOn(req request, actual *task, cancelled []slot, beside []plan
 		atOdds(func(c slot) bool { return c == *exact && c.differsFrom(req) })
 		return ok, exact
 	}
-	succeeded := func(c slot) bool { return c.intent.Kind == want.Kind && c.succeededByOtherThan(by.Step) }
+	succeeded := func(c slot) bool { return c.succeededByOtherThan(by.Step) && t.maySucceed(c, want) }
 	isBeside := func(c slot) bool {
 		return slices.ContainsFunc(beside, func(p planned) bool { return p.Intent == c.intent })
 	}

@@ -30,10 +30,15 @@ func (d draft) audit(kind v1.AuditKind, namespace, subject, change string) {
 	}
 }
 
+// addRecord gives a record an id above all others. A new one's is at least its time, so that it is also above those which a
+// restore has lost, and which a reader may have copied. One from a backup keeps its id if it can.
 func (d draft) addRecord(r *v1.AuditRecord) {
+	if r.Id == 0 && d.Level >= wire.StrictLevel {
+		r.Id = uint64(max(d.unixMs, 0))
+	}
 	var all, ofKind, ofSubject recordGroup
 	for place, other := range d.Audit {
-		r.Id = max(r.Id, other.Id)
+		r.Id = max(r.Id, other.Id+1)
 		all.add(place, other)
 		if other.Kind != r.Kind || other.Namespace != r.Namespace {
 			continue
@@ -43,7 +48,7 @@ func (d draft) addRecord(r *v1.AuditRecord) {
 			ofSubject.add(place, other)
 		}
 	}
-	r.Id++
+	r.Id = max(r.Id, 1)
 	switch {
 	case ofSubject.count >= MaxRecordsOfSubject:
 		d.Audit[ofSubject.oldestPlace] = r
@@ -67,7 +72,7 @@ func (g *recordGroup) add(place int, r *v1.AuditRecord) {
 	}
 }
 
-// mergeAudit takes in the records of a backup, or of a history that was lost, oldest first. Those that are new get new ids.
+// mergeAudit takes in the records of a backup, or of a history that was lost, oldest first.
 func (d draft) mergeAudit(records []*v1.AuditRecord) {
 	content := func(r *v1.AuditRecord) *v1.AuditRecord {
 		r = r.CloneVT()
@@ -79,9 +84,8 @@ func (d draft) mergeAudit(records []*v1.AuditRecord) {
 		known[r.AtMs] = append(known[r.AtMs], r)
 	}
 	for _, r := range records {
-		r = content(r)
-		if !slices.ContainsFunc(known[r.AtMs], func(other *v1.AuditRecord) bool { return content(other).EqualVT(r) }) {
-			d.addRecord(r)
+		if !slices.ContainsFunc(known[r.AtMs], func(other *v1.AuditRecord) bool { return content(other).EqualVT(content(r)) }) {
+			d.addRecord(r.CloneVT())
 		}
 	}
 }
@@ -130,5 +134,26 @@ func valueInWords(m protoreflect.Message, field protoreflect.FieldDescriptor) st
 	if field.HasPresence() && !m.Has(field) {
 		return "none"
 	}
-	return m.Get(field).String()
+	if !field.IsList() {
+		return itemInWords(m.Get(field))
+	}
+	var items []string
+	for list := m.Get(field).List(); len(items) < list.Len(); {
+		items = append(items, itemInWords(list.Get(len(items))))
+	}
+	return "[" + strings.Join(items, ", ") + "]"
+}
+
+func itemInWords(value protoreflect.Value) string {
+	m, isMessage := value.Interface().(protoreflect.Message)
+	if !isMessage {
+		return value.String()
+	}
+	var parts []string
+	for i := range m.Descriptor().Fields().Len() {
+		if field := m.Descriptor().Fields().Get(i); m.Has(field) {
+			parts = append(parts, fmt.Sprintf("%s %s", field.Name(), valueInWords(m, field)))
+		}
+	}
+	return "{" + strings.Join(parts, ", ") + "}"
 }

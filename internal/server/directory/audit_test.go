@@ -64,3 +64,31 @@ func TestARecoveryKeepsBothHistoriesOfAKey(t *testing.T) {
 		t.Errorf("the log is %v", log)
 	}
 }
+
+func TestARecordMadeAfterARestoreHasAHigherIDThanAnyBefore(t *testing.T) {
+	at := func(base *wire.Directory, unixMs int64) draft {
+		d := auditedDraft(base, "root")
+		d.Level, d.unixMs = wire.StrictLevel, unixMs
+		return d
+	}
+	lastID := func(d draft) uint64 { return AuditLog(d.Directory)[len(d.Audit)-1].Id }
+	backedUp := auditedDraft(&wire.Directory{}, "root")
+	for size := range uint32(MaxRecordsOfSubject + 50) {
+		backedUp.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: "hotels", BatchSize: size})
+	}
+	lost, restored := at(backedUp.Directory, 1_800_000_000_000), at(&wire.Directory{}, 1_800_000_060_000)
+	lost.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: "cars"})
+	if restored.mergeAudit(AuditLog(backedUp.Directory)); lastID(restored) != lastID(backedUp) {
+		t.Errorf("record %d was restored as %d", lastID(backedUp), lastID(restored))
+	}
+	if restored.putKey(&wire.StoredKey{Key: &v1.Key{Name: "newcomer"}}); lastID(restored) <= lastID(lost) {
+		t.Errorf("a reader who has record %d skips the new one, %d", lastID(lost), lastID(restored))
+	}
+}
+
+func TestTheLogSaysWhichAccountRulesWereDropped(t *testing.T) {
+	before := &v1.SetProviderRequest{AccountRules: []*v1.AccountRule{{Provider: "bank", Account: "card/*"}}}
+	if got, want := changeInWords(before, &v1.SetProviderRequest{}), "account_rules from [{provider bank, account card/*}] to []"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -14,6 +14,7 @@ import (
 )
 
 func (v reviewService) SetAccount(ctx context.Context, r *v1.SetAccountRequest) (*v1.SetAccountResponse, error) {
+	ctx = context.WithoutCancel(ctx) // A caller who hangs up must not keep the change out of the audit log.
 	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_SetAccount{SetAccount: r}})
 	if err != nil {
 		return nil, err

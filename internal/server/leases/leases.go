@@ -53,6 +53,7 @@ type Attempt struct {
 type lease struct {
 	Attempt // zero once it has ended
 	length  time.Duration
+	keyID   uint32 // that began the attempt, once BegunBy has been asked
 	// At its last renewal: when it was to end, and for how long the node had been paused in all.
 	until, pausedBefore time.Duration
 	expired             bool // and its expiry is on its way through the log
@@ -96,6 +97,21 @@ func (t *Table) find(a Attempt) leaseID {
 		return a.Task.Lease
 	}
 	return t.more[a]
+}
+
+// BegunBy returns the id of the key that began a live attempt, or 0. It wakes the task only the first time.
+func (t *Table) BegunBy(a Attempt) uint32 {
+	if a.Task == nil {
+		return 0
+	}
+	held := t.leases.at(t.find(a))
+	if held == nil {
+		return 0
+	}
+	if held.keyID == 0 {
+		held.keyID = a.Task.Task.BegunBy(a.Step)
+	}
+	return held.keyID
 }
 
 // Warm touches what Renew will; see tasks.Warm.

@@ -76,17 +76,37 @@ func (t *factLog) keyOf(f *fact) uint32 {
 	return began.by.keyID
 }
 
-// A signedAttempt is the latest attempt of an unfinished step, if a key began it.
+// A signedAttempt is the latest attempt of an unfinished step, if a key began it or its fact has a note.
 type signedAttempt struct {
 	began offset
 	keyID uint32
 }
 
 func signedAttemptOf(began *fact) signedAttempt {
-	if began.by.keyID == 0 {
+	if began.by.keyID == 0 && len(began.payload) == 0 {
 		return signedAttempt{}
 	}
 	return signedAttempt{began.at, began.by.keyID}
+}
+
+// BegunBy returns the id of the key that began a step's live attempt, or 0. It reads no store.
+func (t *Task) BegunBy(step string) uint32 {
+	t.enter()
+	defer t.leave()
+	if s := t.steps.get(step); s != nil {
+		return s.signed.keyID
+	}
+	return 0
+}
+
+// latestNoted returns a step's latest attempt. It may be 0 if that has neither a key nor a note.
+func (t rulebook) latestNoted(s *step) offset {
+	if !s.done() {
+		return s.signed.began
+	}
+	var ended fact
+	t.readKind(s.result, factEnded, &ended)
+	return ended.attempt
 }
 
 // signedTag begins it in a step's record.

@@ -206,7 +206,7 @@ func deadlineWords(due *wire.Due) string {
 
 // showDeadline is part of GetTask.
 func (t presenter) showDeadline(r *v1.GetTaskResponse) {
-	r.Deadline = t.due.GetDeadline()
+	r.Deadline = t.due.GetDeadline().CloneVT()
 	if t.missesDeadline() {
 		r.Overdue = rulebook{t}.overdue()
 	}

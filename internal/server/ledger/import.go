@@ -126,11 +126,15 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 	return nil, x.refuse(v1.Reason_REASON_CONFLICT, []*claim{base}, "%v, and cannot be followed: %s", base, why)
 }
 
+// beginsImport is for a began fact. Every Begin has a lease.
+func (f *fact) beginsImport() bool { return f.leaseMs == 0 }
+
 // recordImport takes nil for base if the effect follows none.
 func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *claim, bases []*claim) *claim {
 	terms.fence, terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
 	handed := s.linked(linkRelies)
-	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:]), payload: x.importsSightNote(s)}, s, nil)
+	note := slices.Concat(x.inputNote(s, nil), x.importsSightNote(s))
+	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:]), payload: note}, s, nil)
 	for _, at := range handed { // The step's next attempt still counts on these.
 		if s.entry(at) == nil {
 			x.recordLink(s, linkRelies, x.claimAt(at))

@@ -19,23 +19,32 @@ func (t rulebook) hashInput(input []byte) []byte {
 	if len(input) == 0 {
 		return nil
 	}
-	value := t.env.requests.of(input, nil)
-	if !value.ok {
-		value.digest = sha256.Sum256(input)
+	// Before level 6, JSON that begins with white space is hashed as it is.
+	if value := t.env.requests.of(input, nil); value.ok && (input[0] > ' ' || t.env.Level >= wire.StrictLevel) {
+		return value.digest[:inputHashBytes]
 	}
-	return value.digest[:inputHashBytes]
+	return hashBytes(input)
 }
 
-// inputOf returns the hash that a step keeps, or nil. s may be nil.
-func (t rulebook) inputOf(s *step) []byte {
+func hashBytes(input []byte) []byte {
+	digest := sha256.Sum256(input)
+	return digest[:inputHashBytes]
+}
+
+// inputOf returns the hash that a step keeps, or nil. s may be nil. An import has no input, so
+// a step that began with one has each attempt pass the hash on to the next.
+func (t rulebook) inputOf(s *step) (hash []byte, isPassedOn bool) {
 	if s == nil || s.order() == 0 {
-		return nil
+		return nil, false
 	}
 	var began fact
-	var note wire.Note
 	t.readKind(s.order(), factBegan, &began)
+	if isPassedOn = began.beginsImport(); isPassedOn && t.latestNoted(s) != 0 {
+		t.readKind(t.latestNoted(s), factBegan, &began)
+	}
+	var note wire.Note
 	decodeNote(&began, &note)
-	return note.Input
+	return note.Input, isPassedOn
 }
 
 // inputDiffers reports whether a Begin is for another job than the one that first began its step.
@@ -43,18 +52,19 @@ func (t rulebook) inputDiffers(s *step, r *v1.BeginRequest) bool {
 	if len(r.Input) == 0 {
 		return false
 	}
-	kept := t.inputOf(s)
-	return len(kept) > 0 && !bytes.Equal(kept, t.hashInput(r.Input))
+	kept, _ := t.inputOf(s)
+	return len(kept) > 0 && !bytes.Equal(kept, t.hashInput(r.Input)) && !bytes.Equal(kept, hashBytes(r.Input))
 }
 
 // inputNote is what a began fact adds to its note. It is empty for most. An attempt that reopens a step takes its input over.
+// r is nil for an import.
 func (t rulebook) inputNote(s *step, r *v1.BeginRequest) []byte {
-	if s.epoch != 0 && r.Reopen == 0 {
+	input, isPassedOn := t.inputOf(s)
+	if s.epoch != 0 && r.GetReopen() == 0 && !isPassedOn {
 		return nil
 	}
-	input := t.inputOf(s)
 	if len(input) == 0 {
-		input = t.hashInput(r.Input)
+		input = t.hashInput(r.GetInput())
 	}
 	if len(input) == 0 || t.env.Level < wire.MoneyLevel {
 		return nil

@@ -45,6 +45,7 @@ const valuesKept = 512
 var valuesSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
 func (known *jsonValues) of(text, decimals []byte) jsonValue {
+	text = bytes.TrimLeft(text, " \t\r\n")
 	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' && (text[0] != '"' || len(decimals) == 0) {
 		return jsonValue{}
 	}

@@ -62,12 +62,7 @@ func (x *call) mayEnter(s *step) bool {
 
 // latestSight returns the key of a step's latest attempt, and its sight. A nil sight is that of all providers.
 func (t rulebook) latestSight(s *step) (keyID uint32, sight *wire.Sight) {
-	at := s.signed.began
-	if s.done() {
-		var ended fact
-		t.readKind(s.result, factEnded, &ended)
-		at = ended.attempt
-	}
+	at := t.latestNoted(s)
 	if s.epoch == 0 {
 		return 0, &wire.Sight{}
 	}
@@ -78,7 +73,7 @@ func (t rulebook) latestSight(s *step) (keyID uint32, sight *wire.Sight) {
 	var note wire.Note
 	t.readKind(at, factBegan, &began)
 	decodeNote(&began, &note)
-	if began.leaseMs == 0 { // An import, which gives its key no way into the step.
+	if began.beginsImport() { // That gives its key no way into the step.
 		return 0, note.Sight
 	}
 	return began.by.keyID, note.Sight
@@ -131,7 +126,7 @@ func (x *call) denialOfVerdict(v *claimVerdict) *v1.Error {
 
 // withhold is for a result that is encoded before the front door sees it.
 func (x *call) withhold(result *v1.Result) {
-	if x.scope != nil {
-		rights.Withhold(&v1.Key{Scope: x.scope}, result)
+	if x.scope != nil && result != nil {
+		result.Response = rights.Withheld(&v1.Key{Scope: x.scope}, result).Response
 	}
 }

@@ -115,6 +115,7 @@ func (t rulebook) claimsOfFinished(s *step) (own []offset) {
 		if at+reopenSearchBytes < s.result && t.version > 1 {
 			break
 		}
+		t.env.visits++
 		var f, began fact
 		t.read(at, &f)
 		if f.kind == factBegan && f.epoch == 1 && f.name == s.name {
@@ -167,16 +168,34 @@ func (t rulebook) succeededByOther(c *claim, s *step) bool {
 	return gone && c.commitSeq != 0 && c.cancelledBy != 0 && t.cancellerOf(c) != s.name
 }
 
-// lostSuccessions returns the effects of a kind that the step wanted to replace, and another has.
-func (t rulebook) lostSuccessions(s *step, kind string, dry *dryRun) (lost []*claim) {
+// lostSuccessions returns the first effects that the step wanted to replace, and another has, if a claim of a slot may be their successor.
+func (t rulebook) lostSuccessions(s *step, claimed *slot, dry *dryRun) (lost []*claim) {
 	wanted := slices.Clip(dry.cancelled)
 	for _, at := range s.linked(linkRival) {
 		wanted = append(wanted, t.claimAt(at))
 	}
+	var onlyCancelled []string // Steps.
 	for _, c := range wanted {
-		if c.heldSlot().kind == kind && t.succeededByOther(c, s) {
+		if c.heldSlot().kind != claimed.kind || !t.succeededByOther(c, s) || len(lost) == MaxRefusalClaims {
+			continue
+		}
+		switch owner := t.cancellerOf(c); {
+		case c.overlaps(new(claimed.atAnyTime())):
+			lost = append(lost, c)
+		case slices.Contains(onlyCancelled, owner):
+		case t.finishedWithout(t.findStep(owner), claimed.kind):
+			onlyCancelled = append(onlyCancelled, owner)
+		default: // Each of the two steps may be putting another subject in its place.
 			lost = append(lost, c)
 		}
 	}
 	return lost
+}
+
+// finishedWithout reports whether a step has finished, and made no effect of a kind.
+func (t rulebook) finishedWithout(s *step, kind string) bool {
+	return s.done() && !slices.ContainsFunc(t.claimsOfFinished(s), func(at offset) bool {
+		c := t.claimAt(at)
+		return c.heldSlot().kind == kind && c.state != void
+	})
 }

@@ -62,7 +62,7 @@ func (w *witness) expectNewClaim(r *v1.ClaimRequest, cancelled []*v1.Claim, besi
 			b.Reserved += p.Amount
 		}
 	}
-	succeeded := func(c *v1.Claim) bool { return c.Intent.Kind == r.Intent.Kind && w.succeededByOther(c, a.Step) }
+	succeeded := func(c *v1.Claim) bool { return w.succeededByOther(c, a.Step) && w.maySucceed(c, r.Intent) }
 	isBeside := func(c *v1.Claim) bool {
 		return slices.ContainsFunc(beside, func(p *v1.PlannedClaim) bool { return p.Intent.EqualVT(c.Intent) })
 	}
@@ -119,6 +119,13 @@ func (w *witness) owesAnyhow(c *v1.Claim, a *v1.Attempt) bool {
 
 func (w *witness) succeededByOther(c *v1.Claim, step string) bool {
 	return in(c, "CANCELLING", "COMPENSATED") && c.CommitSeq != 0 && w.canceller[c.Token] != "" && w.canceller[c.Token] != step
+}
+
+// maySucceed is false for another kind, and for another subject if the step that cancelled c has finished with no claim of that kind.
+func (w *witness) maySucceed(c *v1.Claim, want *v1.Intent) bool {
+	owner := w.canceller[c.Token]
+	made := w.any(func(o *v1.Claim) bool { return o.Step == owner && o.Intent.Kind == want.Kind && !in(o, "VOID") })
+	return c.Intent.Kind == want.Kind && (overlap(c.Intent, &v1.Intent{Kind: want.Kind, Subject: want.Subject}) || !w.done[owner] || made)
 }
 
 // expectAtFinishedStep also reopens the step in the witness's record, if the request must.

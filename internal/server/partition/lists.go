@@ -5,13 +5,14 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
 )
 
 // The sub-agents of a wide task all list its effects, and a page takes milliseconds and reads the
 // store. So a leader keeps the last long page for as long as more requests wait for its task.
 type keptPage struct {
 	pageName
-	page *v1.ListEffectsResponse // Each answer gets a copy of its own.
+	page []byte // Encoded, so that each answer has messages of its own.
 }
 
 // A pageName means one page throughout a leadership.
@@ -35,12 +36,16 @@ func (l *leadership) readTask(key ledger.Key, op *v1.Op) *v1.Result {
 	}
 	name := pageName{task: task.Key(), end: task.End(), afterSeq: list.AfterSeq, limit: list.Limit}
 	if l.lastPage.pageName == name {
-		l.replica.ChargeRead(time.Duration(len(l.lastPage.page.Effects)) * sendEffectTime)
-		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: l.lastPage.page.CloneVT()}}
+		page := &v1.ListEffectsResponse{}
+		if err := page.UnmarshalVTUnsafe(l.lastPage.page); err != nil {
+			panic(err)
+		}
+		l.replica.ChargeRead(time.Duration(len(page.Effects)) * sendEffectTime)
+		return &v1.Result{Response: &v1.Result_ListEffects{ListEffects: page}}
 	}
 	result := task.Read(op)
 	if page := result.GetListEffects(); len(page.GetEffects()) >= leastKeptEffects {
-		l.lastPage = keptPage{name, page.CloneVT()}
+		l.lastPage = keptPage{name, wire.Encode(page)}
 	}
 	return result
 }

@@ -52,7 +52,7 @@ func (p *Partition) Serve(q *call.Request) {
 	case *v1.Op_Renew:
 		// A deposed leader would call its successor's attempts fenced, so that word waits
 		// until a majority has confirmed this one.
-		if response := p.lead.renew(q.Command.Namespace, op.Renew); len(response.Fenced) == 0 {
+		if response := p.lead.renew(q.Command, op.Renew); len(response.Fenced) == 0 {
 			q.Answer(renewed(response))
 		} else {
 			p.read(q)
@@ -189,7 +189,7 @@ func (p *Partition) Read(q *call.Request) {
 			Recount: p.desk.LatestRecount(), WholeBeforeMs: p.wholeBeforeMs(p.committedHold),
 		})
 	case op.GetRenew() != nil:
-		q.Answer(renewed(p.lead.renew(q.Command.Namespace, op.GetRenew())))
+		q.Answer(renewed(p.lead.renew(q.Command, op.GetRenew())))
 	default:
 		p.answerRead(q, &wire.Reply{Result: p.lead.readTask(q.Task, op)})
 	}

@@ -97,13 +97,12 @@ func TestACrowdThatListsOneTaskGetsCopiesOfOnePageUntilTheTaskChanges(t *testing
 	g.bookTrip(leastKeptEffects)
 	crowd := g.sendMany(2000, func(int) any { return &v1.ListEffectsRequest{Task: "trip"} })
 	later := g.send(&v1.ListEffectsRequest{Task: "trip", AfterSeq: 1})
-	g.await(crowd[:2]...)
-	first, second := crowd[0].result.GetListEffects().Effects[0].Claim, crowd[1].result.GetListEffects().Effects[0].Claim
+	g.await(crowd[:3]...)
+	first, second := crowd[1].result.GetListEffects().Effects[0].Claim, crowd[2].result.GetListEffects().Effects[0].Claim
 	if unsafe.StringData(first.Token) != unsafe.StringData(second.Token) {
 		t.Error("the page was made twice")
 	}
-	first.Reset()
-	if kept := g.leader().partition.lead.lastPage.page; second.Token == "" || kept.Effects[0].Claim.Token == "" {
+	if first.Reset(); second.Token == "" {
 		t.Error("a change to one answer shows in others")
 	}
 	g.bookTrip(1)

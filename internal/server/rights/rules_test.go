@@ -147,7 +147,7 @@ func TestEveryPayloadOfEveryAnswerIsWithheld(t *testing.T) {
 				continue
 			}
 			answer := p.with(protoreflect.ValueOfBytes([]byte("card 4242")))
-			if Withhold(key, answer); strings.Contains(string(must(proto.Marshal(answer))), "4242") {
+			if strings.Contains(string(must(proto.Marshal(Withheld(key, answer)))), "4242") {
 				t.Fatalf("%s can show any provider's %s; see to it in withhold.go", method.Name(), p.leaf())
 			}
 			withheld++
@@ -226,8 +226,20 @@ func BenchmarkClaim(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for key := (&v1.Key{Role: agent, Scope: scope}); b.Loop(); {
 				_ = Check(key, request)
-				Withhold(key, result)
+				Withheld(key, result)
 			}
 		})
+	}
+}
+
+func TestWithholdingLeavesTheAnswerAsItWas(t *testing.T) {
+	page := &v1.ListEffectsResponse{Effects: []*v1.Effect{
+		{Seq: 1, Claim: &v1.Claim{Provider: "hotels", Receipt: []byte("room")}},
+		{Seq: 2, Claim: &v1.Claim{Provider: "bank", Receipt: []byte("card")}},
+	}}
+	before, want := page.CloneVT(), page.CloneVT()
+	want.Effects[1].Claim = &v1.Claim{Provider: "bank", PayloadsLeftOut: true}
+	if shown := Withheld(&v1.Key{Scope: scopeOf("claim:hotels")}, page); !shown.EqualVT(want) || !page.EqualVT(before) {
+		t.Errorf("the key is shown %v, and others %v", shown, page)
 	}
 }

@@ -9,62 +9,86 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// Withhold takes the payloads that a key may not see out of an answer that its caller has just made. It finds claims
-// and events wherever they are, so a new kind of answer is covered. A test fails if an answer gets a payload anywhere else.
+// Withheld returns an answer without the payloads that a key may not see. It finds claims and events wherever
+// they are, so a new kind of answer is covered. A test fails if an answer gets a payload anywhere else.
+// It writes to no part of the answer, which others may be reading, and copies only the messages that must differ.
 //
 // A step's decisions and result are not withheld from its own attempts, since the ledger lets no key into a step
 // whose payloads it may not see.
-func Withhold(key *v1.Key, answer any) {
-	if !SeesAll(key.Scope) {
-		withhold(key, reflect.ValueOf(answer))
-	}
-}
-
-// Withheld is Withhold for an answer that others may be reading. It writes only to a copy.
 func Withheld[M proto.Message](key *v1.Key, answer M) M {
 	if !SeesAll(key.Scope) {
-		answer = proto.CloneOf(answer)
-		withhold(key, reflect.ValueOf(answer))
+		if cut := withheld(key, reflect.ValueOf(answer)); cut.IsValid() {
+			return cut.Interface().(M)
+		}
 	}
 	return answer
 }
 
-func withhold(key *v1.Key, v reflect.Value) {
+// withheld returns the zero Value if all of v may be shown.
+func withheld(key *v1.Key, v reflect.Value) (cut reflect.Value) {
 	switch {
 	case v.IsNil():
 	case v.Kind() == reflect.Interface: // A oneof.
-		withhold(key, v.Elem())
+		return withheld(key, v.Elem())
 	case v.Kind() == reflect.Slice:
 		for i := range v.Len() {
-			withhold(key, v.Index(i))
+			if item := withheld(key, v.Index(i)); item.IsValid() {
+				if !cut.IsValid() {
+					cut = reflect.AppendSlice(reflect.Zero(v.Type()), v)
+				}
+				cut.Index(i).Set(item)
+			}
 		}
-	case v.Type() == reflect.TypeFor[*v1.Claim]():
-		withholdFromClaim(key, v.Interface().(*v1.Claim))
-	case v.Type() == reflect.TypeFor[*v1.Event]():
-		withholdFromEvent(key, v.Interface().(*v1.Event))
 	default:
-		for _, i := range nestedFields(v.Type()) {
-			withhold(key, v.Elem().Field(i))
+		return withheldFromMessage(key, v)
+	}
+	return cut
+}
+
+func withheldFromMessage(key *v1.Key, v reflect.Value) (cut reflect.Value) {
+	switch m := v.Interface().(type) {
+	case *v1.Claim:
+		if len(m.Request)+len(m.Receipt)+len(m.Amended) > 0 && !Sees(key.Scope, m.Provider) {
+			cut = shallowCopy(v)
+			m = cut.Interface().(*v1.Claim)
+			m.Request, m.Receipt, m.Amended, m.PayloadsLeftOut = nil, nil, nil, true
+		}
+		return cut
+	case *v1.Event:
+		if len(m.Payload) > 0 && !seesPayloadOf(key, m) {
+			cut = shallowCopy(v)
+			m = cut.Interface().(*v1.Event)
+			m.Payload, m.PayloadWithheld = nil, true
 		}
 	}
-}
-
-func withholdFromClaim(key *v1.Key, c *v1.Claim) {
-	if len(c.Request)+len(c.Receipt)+len(c.Amended) > 0 && !Sees(key.Scope, c.Provider) {
-		c.Request, c.Receipt, c.Amended, c.PayloadsLeftOut = nil, nil, nil, true
+	for _, i := range nestedFields(v.Type()) {
+		if field := withheld(key, v.Elem().Field(i)); field.IsValid() {
+			if !cut.IsValid() {
+				cut = shallowCopy(v)
+			}
+			cut.Elem().Field(i).Set(field)
+		}
 	}
+	return cut
 }
 
-// withholdFromEvent shows a decision or a step's result only to the key that wrote it. Either may quote any provider.
-func withholdFromEvent(key *v1.Key, e *v1.Event) {
-	shown := e.Actor == key.Name
+// seesPayloadOf shows a decision or a step's result only to the key that wrote it. Either may quote any provider.
+func seesPayloadOf(key *v1.Key, e *v1.Event) bool {
 	if e.Claim != nil {
-		withholdFromClaim(key, e.Claim)
-		shown = Sees(key.Scope, e.Claim.Provider)
+		return Sees(key.Scope, e.Claim.Provider)
 	}
-	if !shown && len(e.Payload) > 0 {
-		e.Payload, e.PayloadWithheld = nil, true
+	return e.Actor == key.Name
+}
+
+// shallowCopy shares the payloads, which a clone would copy.
+func shallowCopy(message reflect.Value) reflect.Value {
+	copied := reflect.New(message.Type().Elem())
+	for i := range copied.Elem().NumField() {
+		if field := copied.Elem().Field(i); field.CanSet() {
+			field.Set(message.Elem().Field(i))
+		}
 	}
+	return copied
 }
 
 var nested sync.Map // Of []int, by the type of a message.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -46,8 +47,9 @@ func New(address, secret string) (*Receiver, error) {
 
 // Deliver posts a JSON body until the receiver has accepted it, or ctx ends. It tells failed of each other outcome.
 func (r *Receiver) Deliver(ctx context.Context, body []byte, failed func(error)) error {
+	id := "msg_" + rand.Text() // A receiver skips an id that it knows, and a later message may have the same body.
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		err := r.post(ctx, body)
+		err := r.post(ctx, id, body)
 		if err == nil {
 			return nil
 		}
@@ -63,13 +65,12 @@ func (r *Receiver) Deliver(ctx context.Context, body []byte, failed func(error))
 // A redirect would be followed with a GET, whose success would pass for a delivery.
 var client = &http.Client{Timeout: answerWithin, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-func (r *Receiver) post(ctx context.Context, body []byte) error {
+func (r *Receiver) post(ctx context.Context, id string, body []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	sum := sha256.Sum256(body)
-	id, now := fmt.Sprintf("msg_%x", sum[:16]), strconv.FormatInt(time.Now().Unix(), 10)
+	now := strconv.FormatInt(time.Now().Unix(), 10)
 	request.Header = http.Header{
 		"Content-Type": {"application/json"}, "Webhook-Id": {id}, "Webhook-Timestamp": {now}, "Webhook-Signature": {r.sign(id, now, body)},
 	}

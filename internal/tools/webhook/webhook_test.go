@@ -1,6 +1,10 @@
 package webhook
 
-import "testing"
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
 
 const secret = "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw"
 
@@ -20,5 +24,21 @@ func TestUnsafeSettingsAreRefused(t *testing.T) {
 		if _, err := New(c[0], c[1]); err == nil {
 			t.Errorf("%q is taken", c)
 		}
+	}
+}
+
+func TestOnlyTheRepeatOfAPostHasItsID(t *testing.T) {
+	var ids []string
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ids = append(ids, r.Header.Get("Webhook-Id")); len(ids) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	r, err := New(server.URL, secret)
+	for i := 0; i < 2 && err == nil; i++ {
+		err = r.Deliver(t.Context(), []byte("{}"), func(error) {})
+	}
+	if server.Close(); err != nil || len(ids) != 3 || ids[0] != ids[1] || ids[1] == ids[2] {
+		t.Errorf("a post, its repeat and a later one with the same body have the ids %v (%v)", ids, err)
 	}
 }

@@ -60,7 +60,7 @@ def test_the_tables_stay_exact_through_kills_and_a_restore(binary, tmp_path, mon
                             copier.kill()
                 command(binary, address, f"backup --to {tmp_path}/backup")
                 move(ledger, "trip-0", "refund", 80, key="return-1")
-                move(ledger, "lost", "charge", 7)
+                move(ledger, "lost\0", "charge", 7)
                 eventually(lambda: books.copy_page(ledger, db))
         assert total("entries") == (6, 1927)
 
