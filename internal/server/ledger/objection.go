@@ -52,6 +52,10 @@ func (x *call) object(s *step, o *objection) *v1.Result {
 	if o.kind == laterEffect && o.onlyAmended { // Nothing has taken the request's place, and nobody will try it again.
 		x.droppedStep, x.droppedFor = s, append(x.droppedFor, o.claims[0])
 	}
+	return x.wordObjection(s, o)
+}
+
+func (x *call) wordObjection(s *step, o *objection) *v1.Result {
 	if !x.answer {
 		return nil
 	}

@@ -57,7 +57,7 @@ func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 			return !t.owes(s, c) || t.owesImport(s, c.at) || v.dry.accountsFor(c)
 		})
 	case paysForAll(r):
-		owed = slices.DeleteFunc(t.owedClaims(s, "", &v.dry), func(c *claim) bool { return !t.isBooking(c) })
+		owed = t.firstOwed(s, "", func(c *claim) bool { return t.isBooking(c) && !v.dry.accountsFor(c) })
 	}
 	if len(owed) == 0 || t.knowsPrice(r, v) {
 		return nil
@@ -130,6 +130,9 @@ func (t rulebook) mayPayOldPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 			continue
 		}
 		if c := t.claimOf(e); c.heldSlot() == v.slot {
+			if t.atStrictLevel() && t.hasMadeRoom(s, c) { // Its replacement has cancelled it.
+				return false
+			}
 			return c.state == compensated && c.flags&(flagCancelOnLoss|flagEnded) == flagCancelOnLoss && !t.isBooking(c) && !t.onlyHeld(c)
 		}
 	}
