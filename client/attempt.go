@@ -56,7 +56,8 @@ type flight struct {
 	seen    string // The attempt's view when it was made. A refusal that its caller gets meanwhile does not renew it.
 	calling bool   // It holds a grant, so Release must wait for it. Under Attempt.mu.
 
-	cancelled atomic.Pointer[Claim] // The effect that its claim has begun to cancel, to make room.
+	cancelled atomic.Pointer[Claim]    // The effect that its claim has begun to cancel, to make room.
+	guarded   atomic.Pointer[[]Effect] // What it will claim, while its guard runs.
 }
 
 func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *Attempt {

@@ -41,7 +41,7 @@ func (a *Attempt) Revise(ctx context.Context, key string, value []byte) ([]byte,
 }
 
 // Note is Revise with no write of its own: the decision is journaled along with the next
-// grant, and so before that call is made. If there is none, Finish journals it.
+// grant, and so before that call is made. If there is none, Finish or Pause journals it.
 func (a *Attempt) Note(key string, value []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

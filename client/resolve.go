@@ -45,7 +45,7 @@ func (a *Attempt) Cancel(ctx context.Context, token string) (*Claim, error) {
 
 func (a *Attempt) cancelEffect(ctx context.Context, token string, turn *v1.TurnRef) (gone *Claim, err error) {
 	ctx, span := startSpan(ctx, "cancel", &a.step)
-	defer func() { span.end(err); a.outcomes.cancelled(token, gone, err) }()
+	defer func() { span.end(err); a.outcomes.cancelled(token, err) }()
 	span.set("token", token)
 	return a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, StandsAlone: a.step.StandsAlone, Turn: turn})
 }

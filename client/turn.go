@@ -81,7 +81,7 @@ func (a *Attempt) openTurn(ctx context.Context, calls []TurnCall, results []Batc
 		if call.Effect == nil {
 			continue
 		}
-		if results[i].Err = approve(f.ctx, call.Effect.Before); results[i].Err != nil {
+		if results[i].Err = f.approve(call.Effect.Before, call.Effect); results[i].Err != nil {
 			req.Calls[i].End = v1.TurnCallEnd_TURN_CALL_END_FAILED
 			if a.standIn == nil { // The others will be withheld, so nobody need approve them.
 				break
@@ -120,22 +120,6 @@ func (o *outcomes) unmade(call TurnCall, err error) {
 	case call.Effect != nil:
 		o.performed(call.Effect, Performed{}, err)
 	case call.Cancel != "":
-		o.cancelled(call.Cancel, nil, err)
+		o.cancelled(call.Cancel, err)
 	}
-}
-
-// Pause stores a question to a person, with what the attempt has seen of its task, and releases the step. Give the
-// approval to whoever answers, and run the step again with it as Step.Approval. If what the step counts on
-// has changed by then, that run is ErrStale. A later pause under the same key makes this approval stale too.
-func (a *Attempt) Pause(ctx context.Context, key string) (approval string, err error) {
-	if err := a.idle(ctx); err != nil {
-		return "", err
-	}
-	req := &v1.PauseTurnRequest{Attempt: a.ref, Key: key, Seen: a.LedgerView()}
-	res, err := a.do(ctx, &v1.Op{Request: &v1.Op_PauseTurn{PauseTurn: req}})
-	if err != nil {
-		return "", err
-	}
-	_ = a.Release(ctx) // If it fails, the lease's expiry does the same.
-	return res.GetPauseTurn().GetTurn(), nil
 }

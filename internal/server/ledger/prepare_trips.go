@@ -89,6 +89,7 @@ func (c *checker) callOutcome(outcome *v1.CallOutcome) {
 		c.intent(".", outcome.Intent)
 	}
 	c.text(".token", outcome.GetToken(), MaxNameBytes)
+	c.text(".terms.key", outcome.GetTerms().GetKey(), MaxNameBytes)
 	each(c, ".in_the_way", outcome.GetInTheWay(), MaxRefusalClaims, func(token string) { c.name("", token) })
 }
 

@@ -37,6 +37,19 @@ func (c *checker) turnCalls(calls []*v1.TurnCall, first func(*v1.TurnCall)) {
 
 func (c *checker) storedCall(call *v1.TurnCall) {
 	c.name(".id", call.GetId())
+	c.askAndEnd(call)
+}
+
+func (c *checker) pausedCall(call *v1.TurnCall) {
+	if call.GetId() != "" || call.GetClaim() == nil {
+		c.name(".id", call.GetId())
+	}
+	c.text(".wording", call.GetWording(), MaxNameBytes)
+	c.count(".shown", len(call.GetShown()), maxShownAmounts)
+	c.askAndEnd(call)
+}
+
+func (c *checker) askAndEnd(call *v1.TurnCall) {
 	if asksOf(call) > 1 {
 		c.fail("", "must have at most one of claim, cancel and keep")
 	}
@@ -71,7 +84,7 @@ func (c *checker) pauseTurn(r *v1.PauseTurnRequest) {
 	c.name("key", r.GetKey())
 	c.view("seen", r.GetSeen())
 	c.payload("memo", r.GetMemo())
-	c.turnCalls(r.GetCalls(), c.storedCall)
+	c.turnCalls(r.GetCalls(), c.pausedCall)
 }
 
 // turnRef lets nil pass.

@@ -32,6 +32,10 @@ const (
 	MaxPausedBytes = 8 << 20
 	// maxApprovedAttempts bounds the earlier tries whose work an approval's view includes.
 	maxApprovedAttempts = 128
+	// A step forgets its oldest learned terms past this.
+	maxLearnedTerms = MaxTurnCalls
+	// maxShownAmounts bounds TurnCall.shown.
+	maxShownAmounts = 64
 )
 
 // A turnBook is what an unfinished step remembers of its turns. Most steps have none, and its methods are safe on nil.
@@ -104,6 +108,10 @@ func (s *step) foldTurn(f *fact) {
 	b.Open = slices.DeleteFunc(b.Open, func(u *wire.OpenedTurn) bool { return slices.Contains(told.Forgets, u.At) })
 	b.Paused = slices.DeleteFunc(b.Paused, func(p *wire.PausedState) bool { return slices.Contains(told.Forgets, p.At) })
 	b.Rejected = append(b.Rejected, told.Rejected...)
+	if now := told.Learned; now != nil {
+		b.Learned = slices.DeleteFunc(b.Learned, func(old *wire.CallTerms) bool { return old.Wording == now.Wording && sameAsk(old, now) })
+		b.Learned = append(b.Learned[max(0, len(b.Learned)+1-maxLearnedTerms):], now)
+	}
 	switch kind := told.Kind.(type) {
 	case *wire.TurnFact_Opened:
 		kind.Opened.At, kind.Opened.Terms = uint64(f.at), nil

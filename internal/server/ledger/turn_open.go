@@ -29,7 +29,10 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 		if o.question = u.question(r.Approval); o.question == nil {
 			return nil
 		}
-		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.View), u.step.began))
+		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.viewFor(r.Calls)), u.step.began))
+		if u.env.Level >= wire.StrictLevel {
+			o.turn.Question = o.question.At
+		}
 	}
 	for _, asked := range r.Calls {
 		c := callNamed(o.turn.Calls, asked.Id)
@@ -40,6 +43,7 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 			c.OpenEnded = true
 		}
 		c.OpenEnded, c.End = c.OpenEnded || asked.OpenEnded, max(c.End, asked.End)
+		c.Edited = asked.Edited && o.turn.Question != 0
 		if o.question.answerTo(asked.Id) == callRejected {
 			c.End = callRejected
 		}
@@ -68,10 +72,10 @@ func (o *opening) isNotAsApproved(asked *v1.TurnCall) bool {
 	wasAsked := false
 	for _, then := range o.question.Calls {
 		if then.Id == asked.Id {
-			wasAsked, now[0].Since = true, then.Since
-			if now[0].EqualVT(then) {
+			if then.Unmade == nil || sameTerms(then, now[0]) { // What is not known yet is judged at the claim.
 				return false
 			}
+			wasAsked = true
 		}
 	}
 	return wasAsked
@@ -192,9 +196,7 @@ func (x *call) completeVerdicts(o *opening, stored *wire.OpenedTurn, passes bool
 		switch {
 		case passes || verdict.Code != 0 || c.GetOnlyHanded():
 		case c.GetEnd() != callRejected && o.isNotAsApproved(asked):
-			failure = x.refuse(v1.Reason_REASON_STALE, nil, "call %s is now %s, which is not what a person was asked about",
-				asked.Id, termsInWords(o.termsOf([]*v1.TurnCall{asked})[0])).GetError()
-			failure.Refusal.Advice = "Not done: its terms have changed since it was approved. Ask for it again."
+			failure = x.refuseOtherTerms(o.termsOf([]*v1.TurnCall{asked})[0]).GetError()
 		default:
 			failure = x.refuseWithheld(asked.Id, c).GetError()
 		}

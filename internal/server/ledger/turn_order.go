@@ -217,7 +217,7 @@ func (x *call) unknownTurnCall(ref *v1.TurnRef) *v1.Result {
 }
 
 var claimInTurn = &inTurn[*v1.ClaimRequest]{
-	ref: (*v1.ClaimRequest).GetTurn, rule: (*call).claim, waits: rulebook.claimWaits, seq: stepTurns.seqForClaim, with: claimWith,
+	ref: (*v1.ClaimRequest).GetTurn, rule: (*call).claimAsApproved, waits: rulebook.claimWaits, seq: stepTurns.seqForClaim, with: claimWith,
 	onlyHanded: func(t rulebook, r *v1.ClaimRequest) bool { return t.judgeClaim(r).ruling == claimExists },
 	note: func(u stepTurns, r *v1.ClaimRequest, result *v1.Result, c *wire.CallProgress) {
 		if r.Dry == nil {
@@ -230,7 +230,7 @@ var claimInTurn = &inTurn[*v1.ClaimRequest]{
 
 var groupInTurn = &inTurn[*v1.ClaimAllRequest]{
 	ref:  func(r *v1.ClaimAllRequest) *v1.TurnRef { return r.Claims[0].Turn },
-	rule: (*call).claimAll, waits: rulebook.groupWaits,
+	rule: (*call).groupAsApproved, waits: rulebook.groupWaits,
 	seq: func(stepTurns, *v1.ClaimAllRequest) uint64 { return 0 }, // A group changes no effect.
 	with: func(r *v1.ClaimAllRequest, _ uint64, view string) *v1.ClaimAllRequest {
 		own := &v1.ClaimAllRequest{WaitMs: r.WaitMs}

@@ -76,6 +76,9 @@ func (u stepTurns) termsOf(calls []*v1.TurnCall) (all []*wire.CallTerms) {
 			terms.Provider = r.Provider
 			if r.Terms != nil {
 				terms.Money = &v1.Terms{Purpose: r.Terms.Purpose, Currency: r.Terms.Currency, Key: r.Terms.Key}
+				if u.env.Level >= wire.StrictLevel {
+					terms.Money.Of = r.Terms.Of
+				}
 			}
 			if !call.Unpriced {
 				terms.Amount = &r.Amount
@@ -92,16 +95,23 @@ func (u stepTurns) termsOf(calls []*v1.TurnCall) (all []*wire.CallTerms) {
 
 // termsInWords is like "payment at bank for 300" or "the cancellation of TOKEN".
 func termsInWords(terms *wire.CallTerms) string {
+	if terms.Unmade == nil {
+		return "on terms that are not known"
+	}
 	if terms.Unmade.Intent == nil {
 		return "the cancellation of " + terms.Unmade.Token
 	}
 	asked := claim{}
 	asked.slot = slotOf(terms.Unmade.Intent)
-	words := asked.what() + " at " + terms.Provider
-	if terms.GetAmount() != 0 {
-		words += strings.TrimRight(fmt.Sprintf(" for %d %s", terms.GetAmount(), terms.Money.GetCurrency()), " ")
+	return asked.what() + " at " + terms.Provider + amountInWords(terms)
+}
+
+// amountInWords is like " for 300 usd", and empty if the call has no amount.
+func amountInWords(terms *wire.CallTerms) string {
+	if terms.GetAmount() == 0 {
+		return ""
 	}
-	return words
+	return strings.TrimRight(fmt.Sprintf(" for %d %s", terms.GetAmount(), terms.Money.GetCurrency()), " ")
 }
 
 // showTurnFact is nil for a call that has only started or succeeded, which the events of its claim show.
@@ -135,7 +145,11 @@ func (t presenter) showTurnFact(f *fact, e *v1.Event) *v1.Event {
 
 func allInWords(calls []*wire.CallTerms) (words []string) {
 	for _, terms := range calls {
-		words = append(words, "call "+terms.Id+" is "+termsInWords(terms))
+		if terms.Id == "" {
+			words = append(words, termsInWords(terms))
+		} else if terms.Unmade != nil || terms.Wording != 0 {
+			words = append(words, "call "+terms.Id+" is "+termsInWords(terms))
+		}
 	}
 	return words
 }

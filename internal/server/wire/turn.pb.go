@@ -36,6 +36,7 @@ type TurnFact struct {
 	Kind          isTurnFact_Kind `protobuf_oneof:"kind"`
 	Forgets       []uint64        `protobuf:"varint,5,rep,packed,name=forgets,proto3" json:"forgets,omitempty"` // Turns that the step no longer has.
 	Rejected      []*CallTerms    `protobuf:"bytes,6,rep,name=rejected,proto3" json:"rejected,omitempty"`       // Calls of an open turn that a person has said no to.
+	Learned       *CallTerms      `protobuf:"bytes,7,opt,name=learned,proto3" json:"learned,omitempty"`         // What an approved call asked for, whose question had no amount for it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +128,13 @@ func (x *TurnFact) GetRejected() []*CallTerms {
 	return nil
 }
 
+func (x *TurnFact) GetLearned() *CallTerms {
+	if x != nil {
+		return x.Learned
+	}
+	return nil
+}
+
 type isTurnFact_Kind interface {
 	isTurnFact_Kind()
 }
@@ -164,6 +172,7 @@ type OpenedTurn struct {
 	Terms         []*CallTerms           `protobuf:"bytes,4,rep,name=terms,proto3" json:"terms,omitempty"`                                   // Only in the fact.
 	At            uint64                 `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`                                        // Only in a step's record.
 	Refused       bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`                              // It did not pass its dry run, or had a failed call from the start.
+	Question      uint64                 `protobuf:"varint,7,opt,name=question,proto3" json:"question,omitempty"`                            // The paused turn that it answers, if any.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +249,13 @@ func (x *OpenedTurn) GetRefused() bool {
 	return false
 }
 
+func (x *OpenedTurn) GetQuestion() uint64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
 type CallProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -248,8 +264,9 @@ type CallProgress struct {
 	OnlyHanded    bool                   `protobuf:"varint,4,opt,name=only_handed,json=onlyHanded,proto3" json:"only_handed,omitempty"`  // Its turn did not pass, and it may still fetch the effect that differs.
 	End           v1.TurnCallEnd         `protobuf:"varint,5,opt,name=end,proto3,enum=intentledger.v1.TurnCallEnd" json:"end,omitempty"` // As far as that is recorded. A claim's state may say more.
 	Started       bool                   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
-	Claim         uint64                 `protobuf:"varint,7,opt,name=claim,proto3" json:"claim,omitempty"` // The one that it was granted or handed last.
-	Seq           uint64                 `protobuf:"varint,8,opt,name=seq,proto3" json:"seq,omitempty"`     // The attempt's highest for the effects that it is about, when it started.
+	Claim         uint64                 `protobuf:"varint,7,opt,name=claim,proto3" json:"claim,omitempty"`   // The one that it was granted or handed last.
+	Seq           uint64                 `protobuf:"varint,8,opt,name=seq,proto3" json:"seq,omitempty"`       // The attempt's highest for the effects that it is about, when it started.
+	Edited        bool                   `protobuf:"varint,9,opt,name=edited,proto3" json:"edited,omitempty"` // It is not held to the terms in the turn's question.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,15 +357,26 @@ func (x *CallProgress) GetSeq() uint64 {
 	return 0
 }
 
+func (x *CallProgress) GetEdited() bool {
+	if x != nil {
+		return x.Edited
+	}
+	return false
+}
+
 // What a call asks for.
 type CallTerms struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Unmade        *v1.CallOutcome        `protobuf:"bytes,2,opt,name=unmade,proto3" json:"unmade,omitempty"` // What a Finish is judged by, if the call is never made.
-	Provider      string                 `protobuf:"bytes,3,opt,name=provider,proto3" json:"provider,omitempty"`
-	Amount        *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // Absent if it comes from the call's needs.
-	Money         *v1.Terms              `protobuf:"bytes,6,opt,name=money,proto3" json:"money,omitempty"`          // Its purpose, currency and key.
-	Since         uint64                 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`         // An effect that was granted from this offset on makes it good.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Unmade   *v1.CallOutcome        `protobuf:"bytes,2,opt,name=unmade,proto3" json:"unmade,omitempty"` // What a Finish is judged by, if the call is never made. Absent if nobody knows what it asks for.
+	Provider string                 `protobuf:"bytes,3,opt,name=provider,proto3" json:"provider,omitempty"`
+	Amount   *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // Absent if it comes from the call's needs.
+	Money    *v1.Terms              `protobuf:"bytes,6,opt,name=money,proto3" json:"money,omitempty"`          // Its purpose, currency, key and of.
+	Since    uint64                 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`         // An effect that was granted from this offset on makes it good.
+	// The rest is for a question.
+	Wording       uint64  `protobuf:"fixed64,7,opt,name=wording,proto3" json:"wording,omitempty"` // Hashed.
+	Shown         []int64 `protobuf:"varint,8,rep,packed,name=shown,proto3" json:"shown,omitempty"`
+	View          string  `protobuf:"bytes,9,opt,name=view,proto3" json:"view,omitempty"` // On which it was first asked. Empty: the question's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,11 +453,32 @@ func (x *CallTerms) GetSince() uint64 {
 	return 0
 }
 
+func (x *CallTerms) GetWording() uint64 {
+	if x != nil {
+		return x.Wording
+	}
+	return 0
+}
+
+func (x *CallTerms) GetShown() []int64 {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+func (x *CallTerms) GetView() string {
+	if x != nil {
+		return x.View
+	}
+	return ""
+}
+
 // A paused turn.
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	View          string                 `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
+	View          string                 `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"` // The oldest of its calls'.
 	Calls         []*CallTerms           `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
 	Undone        []*CallTerms           `protobuf:"bytes,4,rep,name=undone,proto3" json:"undone,omitempty"` // Earlier calls of its conversation that were never made.
 	Memo          []byte                 `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
@@ -615,6 +664,7 @@ type StepTurns struct {
 	Paused        []*PausedState         `protobuf:"bytes,2,rep,name=paused,proto3" json:"paused,omitempty"`
 	Resumed       *TurnResumed           `protobuf:"bytes,3,opt,name=resumed,proto3" json:"resumed,omitempty"`   // By the live attempt.
 	Rejected      []*CallTerms           `protobuf:"bytes,4,rep,name=rejected,proto3" json:"rejected,omitempty"` // In the live attempt's open turns.
+	Learned       []*CallTerms           `protobuf:"bytes,5,rep,name=learned,proto3" json:"learned,omitempty"`   // Oldest first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +723,13 @@ func (x *StepTurns) GetResumed() *TurnResumed {
 func (x *StepTurns) GetRejected() []*CallTerms {
 	if x != nil {
 		return x.Rejected
+	}
+	return nil
+}
+
+func (x *StepTurns) GetLearned() []*CallTerms {
+	if x != nil {
+		return x.Learned
 	}
 	return nil
 }
@@ -757,15 +814,16 @@ var File_wire_turn_proto protoreflect.FileDescriptor
 
 const file_wire_turn_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/turn.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"\xc8\x02\n" +
+	"\x0fwire/turn.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"\x80\x03\n" +
 	"\bTurnFact\x127\n" +
 	"\x06opened\x18\x01 \x01(\v2\x1d.intentledger.wire.OpenedTurnH\x00R\x06opened\x125\n" +
 	"\x06paused\x18\x02 \x01(\v2\x1b.intentledger.wire.QuestionH\x00R\x06paused\x12:\n" +
 	"\aresumed\x18\x03 \x01(\v2\x1e.intentledger.wire.TurnResumedH\x00R\aresumed\x124\n" +
 	"\x05moved\x18\x04 \x01(\v2\x1c.intentledger.wire.CallMovedH\x00R\x05moved\x12\x18\n" +
 	"\aforgets\x18\x05 \x03(\x04R\aforgets\x128\n" +
-	"\brejected\x18\x06 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejectedB\x06\n" +
-	"\x04kind\"\xe5\x01\n" +
+	"\brejected\x18\x06 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejected\x126\n" +
+	"\alearned\x18\a \x01(\v2\x1c.intentledger.wire.CallTermsR\alearnedB\x06\n" +
+	"\x04kind\"\x81\x02\n" +
 	"\n" +
 	"OpenedTurn\x12\x1d\n" +
 	"\n" +
@@ -774,7 +832,8 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\rapproved_view\x18\x03 \x01(\tR\fapprovedView\x122\n" +
 	"\x05terms\x18\x04 \x03(\v2\x1c.intentledger.wire.CallTermsR\x05terms\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x04R\x02at\x12\x18\n" +
-	"\arefused\x18\x06 \x01(\bR\arefused\"\xe4\x01\n" +
+	"\arefused\x18\x06 \x01(\bR\arefused\x12\x1a\n" +
+	"\bquestion\x18\a \x01(\x04R\bquestion\"\xfc\x01\n" +
 	"\fCallProgress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1d\n" +
@@ -785,14 +844,18 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end\x12\x18\n" +
 	"\astarted\x18\x06 \x01(\bR\astarted\x12\x14\n" +
 	"\x05claim\x18\a \x01(\x04R\x05claim\x12\x10\n" +
-	"\x03seq\x18\b \x01(\x04R\x03seq\"\xd9\x01\n" +
+	"\x03seq\x18\b \x01(\x04R\x03seq\x12\x16\n" +
+	"\x06edited\x18\t \x01(\bR\x06edited\"\x9d\x02\n" +
 	"\tCallTerms\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06unmade\x18\x02 \x01(\v2\x1c.intentledger.v1.CallOutcomeR\x06unmade\x12\x1a\n" +
 	"\bprovider\x18\x03 \x01(\tR\bprovider\x12\x1b\n" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12,\n" +
 	"\x05money\x18\x06 \x01(\v2\x16.intentledger.v1.TermsR\x05money\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x04R\x05sinceB\t\n" +
+	"\x05since\x18\x05 \x01(\x04R\x05since\x12\x18\n" +
+	"\awording\x18\a \x01(\x06R\awording\x12\x14\n" +
+	"\x05shown\x18\b \x03(\x03R\x05shown\x12\x12\n" +
+	"\x04view\x18\t \x01(\tR\x04viewB\t\n" +
 	"\a_amount\"\xae\x01\n" +
 	"\bQuestion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
@@ -805,12 +868,13 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\rapproved_view\x18\x02 \x01(\tR\fapprovedView\"V\n" +
 	"\tCallMoved\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x125\n" +
-	"\x05calls\x18\x02 \x03(\v2\x1f.intentledger.wire.CallProgressR\x05calls\"\xea\x01\n" +
+	"\x05calls\x18\x02 \x03(\v2\x1f.intentledger.wire.CallProgressR\x05calls\"\xa2\x02\n" +
 	"\tStepTurns\x121\n" +
 	"\x04open\x18\x01 \x03(\v2\x1d.intentledger.wire.OpenedTurnR\x04open\x126\n" +
 	"\x06paused\x18\x02 \x03(\v2\x1e.intentledger.wire.PausedStateR\x06paused\x128\n" +
 	"\aresumed\x18\x03 \x01(\v2\x1e.intentledger.wire.TurnResumedR\aresumed\x128\n" +
-	"\brejected\x18\x04 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejected\"\x9c\x01\n" +
+	"\brejected\x18\x04 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejected\x126\n" +
+	"\alearned\x18\x05 \x03(\v2\x1c.intentledger.wire.CallTermsR\alearned\"\x9c\x01\n" +
 	"\vPausedState\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
@@ -851,24 +915,26 @@ var file_wire_turn_proto_depIdxs = []int32{
 	5,  // 2: intentledger.wire.TurnFact.resumed:type_name -> intentledger.wire.TurnResumed
 	6,  // 3: intentledger.wire.TurnFact.moved:type_name -> intentledger.wire.CallMoved
 	3,  // 4: intentledger.wire.TurnFact.rejected:type_name -> intentledger.wire.CallTerms
-	2,  // 5: intentledger.wire.OpenedTurn.calls:type_name -> intentledger.wire.CallProgress
-	3,  // 6: intentledger.wire.OpenedTurn.terms:type_name -> intentledger.wire.CallTerms
-	9,  // 7: intentledger.wire.CallProgress.end:type_name -> intentledger.v1.TurnCallEnd
-	10, // 8: intentledger.wire.CallTerms.unmade:type_name -> intentledger.v1.CallOutcome
-	11, // 9: intentledger.wire.CallTerms.money:type_name -> intentledger.v1.Terms
-	3,  // 10: intentledger.wire.Question.calls:type_name -> intentledger.wire.CallTerms
-	3,  // 11: intentledger.wire.Question.undone:type_name -> intentledger.wire.CallTerms
-	2,  // 12: intentledger.wire.CallMoved.calls:type_name -> intentledger.wire.CallProgress
-	1,  // 13: intentledger.wire.StepTurns.open:type_name -> intentledger.wire.OpenedTurn
-	8,  // 14: intentledger.wire.StepTurns.paused:type_name -> intentledger.wire.PausedState
-	5,  // 15: intentledger.wire.StepTurns.resumed:type_name -> intentledger.wire.TurnResumed
-	3,  // 16: intentledger.wire.StepTurns.rejected:type_name -> intentledger.wire.CallTerms
-	2,  // 17: intentledger.wire.PausedState.answered:type_name -> intentledger.wire.CallProgress
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 5: intentledger.wire.TurnFact.learned:type_name -> intentledger.wire.CallTerms
+	2,  // 6: intentledger.wire.OpenedTurn.calls:type_name -> intentledger.wire.CallProgress
+	3,  // 7: intentledger.wire.OpenedTurn.terms:type_name -> intentledger.wire.CallTerms
+	9,  // 8: intentledger.wire.CallProgress.end:type_name -> intentledger.v1.TurnCallEnd
+	10, // 9: intentledger.wire.CallTerms.unmade:type_name -> intentledger.v1.CallOutcome
+	11, // 10: intentledger.wire.CallTerms.money:type_name -> intentledger.v1.Terms
+	3,  // 11: intentledger.wire.Question.calls:type_name -> intentledger.wire.CallTerms
+	3,  // 12: intentledger.wire.Question.undone:type_name -> intentledger.wire.CallTerms
+	2,  // 13: intentledger.wire.CallMoved.calls:type_name -> intentledger.wire.CallProgress
+	1,  // 14: intentledger.wire.StepTurns.open:type_name -> intentledger.wire.OpenedTurn
+	8,  // 15: intentledger.wire.StepTurns.paused:type_name -> intentledger.wire.PausedState
+	5,  // 16: intentledger.wire.StepTurns.resumed:type_name -> intentledger.wire.TurnResumed
+	3,  // 17: intentledger.wire.StepTurns.rejected:type_name -> intentledger.wire.CallTerms
+	3,  // 18: intentledger.wire.StepTurns.learned:type_name -> intentledger.wire.CallTerms
+	2,  // 19: intentledger.wire.PausedState.answered:type_name -> intentledger.wire.CallProgress
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wire_turn_proto_init() }

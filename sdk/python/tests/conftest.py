@@ -20,8 +20,9 @@ ROOT = Path(__file__).parents[3]
 
 def free_ports(count):
     """The first of a run of free ports, below those that the kernel hands out."""
+    low, high = map(int, os.environ.get("BLACKBOX_PORTS", "12000-30000").split("-"))
     while True:
-        base = random.randrange(12000, 30000)
+        base = random.randrange(low, high - count)
         try:
             with ExitStack() as held:
                 for port in range(base, base + count):

@@ -10,6 +10,7 @@ export const ADVICE = {
   swapKept: "The new one was made, but the provider will not undo the old one, so both stand. Tell the user.",
   swapUnresolved: "The new one was made, and the old one, below, is still being cancelled. Do not book again.",
   withheld: "Not done: another action of this turn was refused. Deal with that first, then ask again if need be.",
+  awaitsAnswer: "Not done: another call of this turn had yet to be answered. Read that answer, and ask for this again if it should still be done.",
   awaitsApproval: "Not done yet: another action of this turn awaits an approval. If that is given, this is done too, and its answer comes with that one's.",
   guardAhead: "Not done: another action must go first, and is still under way or awaits its approval. Ask again once that has its answer.",
   partlyApproved: "Not done: another action of this turn has not been approved along with it. Ask again for all that is still wanted.",

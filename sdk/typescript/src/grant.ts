@@ -65,10 +65,11 @@ export class GrantState {
     private readonly life: Life,
     private readonly flight: Flight,
   ) {
-    // The ledger does not say which kind the provider is, so the stricter one is assumed.
-    const assumed = group.some(({ needsToken, unread }) => needsToken || unread) ? "idempotent" : undefined;
+    // The ledger does not say which kind the provider is, so the stricter one is assumed. A grant that is marked unread
+    // is always treated so, even if the kind has been learnt since it was asked for.
+    const assumed = group.some(({ needsToken, unread }) => unread || (needsToken && !kind)) ? "idempotent" : undefined;
     // An observed tool may still send a key of its own, so an unread token proves nothing.
-    this.#kind = life.observed ? undefined : (kind ?? assumed);
+    this.#kind = life.observed ? undefined : (assumed ?? kind);
   }
 
   grantFor({ claim, needs, payloads }: Granted): Grant {

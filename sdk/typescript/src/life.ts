@@ -40,6 +40,8 @@ export class Flight extends Stop {
 const MAX_LOST_BEGINS = 3;
 /** The first cluster level at which every node knows all that this SDK can send. */
 export const FULL_LEVEL = 5;
+/** The first at which a question can hold a claim that no tool call makes. */
+export const STRICT_LEVEL = 6;
 const LATE_RENEWAL_MS = 5_000;
 
 const LOST_EARLY = new LedgerError("fenced", "FENCED: the lease ran out before its grant had come");

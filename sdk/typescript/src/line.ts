@@ -55,6 +55,12 @@ export class Line {
     return this.#places.has(current.getStore() as Place);
   }
 
+  /** What the call asks for whose guard the caller is, if any. */
+  get unclaimed(): readonly Plan[] {
+    const place = current.getStore();
+    return place && this.isInCall && !place.answered ? place.plans : [];
+  }
+
   async hold<T>(plans: readonly Plan[], work: (place: Place) => Promise<T>): Promise<T> {
     const place = { arrival: this.#arrivals++, plans, outer: current.getStore(), answered: false, waiting: false };
     this.#places.add(place);

@@ -69,7 +69,6 @@ export class Conversation {
       told: [...this.told],
       outcomes: outcomes.all,
       malformed: [...outcomes.malformed],
-      unmade: outcomes.unmade,
       turnRefused: refused,
       order: members.map(({ id }) => id),
       awaited: members.filter(({ state }) => state === "paused").map(({ id }) => id),
@@ -110,12 +109,11 @@ export class Conversation {
   async #resume(pause: Pause) {
     const { life, outcomes, resolver } = this.attempt.parts;
     outcomes.all = pause.outcomes;
-    outcomes.unmade = pause.unmade ?? [];
     for (const tool of pause.malformed) outcomes.malformed.add(tool);
     for (const token of pause.told) this.told.add(token);
     await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
     await this.#restoreDrift();
-    this.called ||= pause.told.length + pause.outcomes.length + outcomes.unmade.length > 0;
+    this.called ||= pause.told.length + pause.outcomes.length > 0;
     const begun = await life.fly(undefined, (signal) => life.beginAgain(signal, pause.approval));
     life.seen = this.#resumedView = begun.view;
     return begun;

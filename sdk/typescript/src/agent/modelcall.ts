@@ -23,7 +23,7 @@ export class ModelCall implements ToolCall {
   constructor(
     readonly conversation: Conversation,
     private readonly turn: Turn,
-    private readonly member: Member,
+    readonly member: Member,
     readonly signal: AbortSignal | undefined,
     /** For a sub-agent's call: the tool call in which that agent runs. */
     private readonly outer?: ToolCall,

@@ -4,10 +4,10 @@ import { create, fromJson, type JsonValue, toJson } from "@bufbuild/protobuf";
 import type { Attempt } from "../attempt.js";
 import { encode, json } from "../codec.js";
 import { must } from "../errors.js";
-import { CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
+import { CallEnd, CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js";
+import { type FollowUp, wireTerms } from "../money.js";
 import { type CallOutcome, isFailure } from "../outcomes.js";
-import type { FollowUpCall } from "../plan.js";
-import { wireAsk, wireId } from "./call.js";
+import { pausedCalls } from "../question.js";
 import type { Member } from "./turn.js";
 
 /** Tells this adapter's paused turns from others. Release 0.6.0 stored the same memos as decisions, under keys that begin so. */
@@ -20,7 +20,6 @@ export interface Memo {
   told: string[];
   outcomes: CallOutcome[];
   malformed: string[];
-  unmade?: FollowUpCall[];
   /** A call of the turn that paused was refused, so those that await approval must not be sent either. */
   turnRefused: boolean;
   /** The ids of that turn's calls, in the model's order. */
@@ -29,6 +28,12 @@ export interface Memo {
   awaited: string[];
   /** Those that were not sent because another awaits approval. Each input is as the model wrote it. Messages pass through browsers, so they are no source for these. */
   deferred: { id: string; tool: string; input: unknown }[];
+}
+
+interface StoredMemo extends Omit<Memo, "outcomes"> {
+  outcomes: JsonValue[];
+  /** Release 0.7.0 stored failed follow-ups apart. */
+  unmade?: { intent: { kind: string; subject?: string }; purpose: FollowUp; key: string }[];
 }
 
 export interface Pause extends Memo {
@@ -42,12 +47,11 @@ export async function storePause(attempt: Attempt, memo: Memo, waiting: readonly
   const outcomes = memo.outcomes.map((outcome) => toJson(CallOutcomeSchema, create(CallOutcomeSchema, outcome)));
   const request = {
     key: KEYS + createHash("sha256").update(JSON.stringify(memo.marks)).digest("hex"),
-    calls: waiting.flatMap(({ id, ask }) => (ask ? wireAsk(ask).map((entry) => ({ ...entry, id: wireId(id) })) : [])),
     memo: encode(json, "pause", { ...memo, outcomes }),
   };
   await life.fly(undefined, async (flight) => {
     await journal.flush(flight);
-    must(await life.send("pauseTurn", { ...request, seen: flight.seen }, flight));
+    must(await life.send("pauseTurn", { ...request, calls: await pausedCalls(life, flight, waiting), seen: flight.seen }, flight));
   });
 }
 
@@ -55,8 +59,9 @@ export async function storePause(attempt: Attempt, memo: Memo, waiting: readonly
 function pausesOf({ parts: { begun } }: Attempt): Pause[] {
   const decided = begun.decisions.toSorted((a, b) => Number(a.epoch - b.epoch)).map(({ key, value }) => ({ key, memo: value, id: undefined }));
   return [...decided, ...begun.paused].filter(({ key }) => key.startsWith(KEYS)).map(({ id, memo }) => {
-    const stored = json.decode(memo) as Omit<Memo, "outcomes"> & { outcomes: JsonValue[] };
-    return { ...stored, approval: id, outcomes: stored.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)) };
+    const { unmade = [], ...stored } = json.decode(memo) as StoredMemo;
+    const followUps = unmade.map(({ intent, ...terms }) => ({ end: CallEnd.FAILED, intent, terms: wireTerms(terms) }));
+    return { ...stored, approval: id, outcomes: [...stored.outcomes.map((outcome) => fromJson(CallOutcomeSchema, outcome)), ...followUps] };
   });
 }
 
@@ -69,5 +74,5 @@ export function recallPause(attempt: Attempt, marks: ReadonlySet<string>, answer
   const own = pauses.findLast((earlier) => earlier.marks.some((mark) => marks.has(mark)));
   if (own || !answers) return own;
   const outcomes = pauses.flatMap((pause) => pause.outcomes).filter(isFailure);
-  return { approval: undefined, marks: [], told: [], outcomes, malformed: pauses.flatMap((pause) => pause.malformed), unmade: pauses.flatMap((pause) => pause.unmade ?? []), turnRefused: false, order: [], awaited: [], deferred: [] };
+  return { approval: undefined, marks: [], told: [], outcomes, malformed: pauses.flatMap((pause) => pause.malformed), turnRefused: false, order: [], awaited: [], deferred: [] };
 }

@@ -36,6 +36,10 @@ export interface Member {
   missed?: boolean;
   /** It was not sent, because another call awaits an approval. The resume sends it. */
   deferred?: boolean;
+  /** The application answers it after the run. That answer may be a person's no, which only the model can read. */
+  awaitsAnswer?: boolean;
+  /** It runs an agent, whose model chooses the terms. So they are not compared with those that were approved. */
+  delegates?: boolean;
 }
 
 interface Verdict {
@@ -93,6 +97,9 @@ export class Turn {
     await abortable(this.#opening, signal);
     const { ref, refusal, handed } = this.#verdicts.get(member) as Verdict;
     if (refusal) throw refusal;
+    if (!handed && this.members.some(({ awaitsAnswer }) => awaitsAnswer)) {
+      throw new LedgerError("withheld", "not sent, because another call of the same turn awaits its answer", { advice: ADVICE.awaitsAnswer });
+    }
     if (!this.members.some(({ state }) => state === "paused")) return ref;
     // Nothing tells a charge from its booking, so neither may go while a person could still deny the other.
     member.deferred = !handed;
@@ -129,7 +136,7 @@ export class Turn {
     const ids = listed.map(({ id }, i) => wireId(listed.findIndex((other) => other.id === id) === i ? id : `${id}/${i}`));
     const calls = listed.flatMap((member, i) => {
       const { ask, state, isProtected, openEnded = !isProtected } = member;
-      return wireAsk(ask).map((entry) => ({ ...entry, id: ids[i], end: this.#endOf(member), openEnded, queued: state === "waiting" }));
+      return wireAsk(ask).map((entry) => ({ ...entry, id: ids[i], end: this.#endOf(member), openEnded, edited: member.delegates, queued: state === "waiting" }));
     });
     for (let again = true; again; ) {
       const request = { calls, requestId: randomUUID(), seen: flight.seen, approval: this.options.approval, within };

@@ -12,6 +12,7 @@ export interface AskedCall {
   toolName: string;
   input: unknown;
   invalid?: boolean;
+  providerExecuted?: boolean;
 }
 
 export interface Toolbox {

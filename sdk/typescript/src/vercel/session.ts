@@ -118,7 +118,7 @@ export class Session {
     const waited = isOfPause ? await deferredCalls(deferred, this.settings) : [];
     this.#deferred = waited.filter(({ invalid }) => !invalid);
     this.#asked = [...answered.map(({ call }) => call), ...waited].sort((a, b) => order.indexOf(a.toolCallId) - order.indexOf(b.toolCallId));
-    const denied = onRecord ? answered.filter(({ call, approved }) => !approved && this.#memberOf(call).ask) : [];
+    const denied = onRecord ? answered.filter(({ approved }) => !approved) : [];
     for (const { call } of denied) await this.conversation.rejected(call.toolCallId);
   }
 
@@ -147,7 +147,7 @@ export class Session {
 
   #memberOf(call: AskedCall): Member {
     const member = memberOf(this.attempt, this.settings, call);
-    return { ...member, state: this.#blocked.get(member.id) ?? member.state };
+    return { ...member, state: this.#blocked.get(member.id) ?? member.state, awaitsAnswer: member.state === "ended" && !call.providerExecuted };
   }
 
   #adaptTool(name: string, tool: Tool): Tool {

@@ -33,6 +33,7 @@ export const subagentHooks: Telemetry = {
   onStart(event) {
     const outer = currentToolCall.getStore();
     if (!(outer instanceof ModelCall)) return;
+    outer.member.delegates = true;
     const agents = started.get(outer) ?? new Map<string, Subagent>();
     started.set(outer, agents.set(event.callId, { outer, toolbox: { tools: (event as Toolbox).tools } }));
   },

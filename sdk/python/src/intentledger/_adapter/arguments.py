@@ -39,3 +39,15 @@ def _arguments(claim: Claim, schemas: Schemas) -> str:
             own = {name: value for name, value in request.items() if name in names}
             return json.dumps(own, ensure_ascii=False, separators=(",", ":")) if own else ""
     return ""
+
+
+def normalized(arguments: str) -> str:
+    """A store may reorder keys and respell numbers, as a jsonb column does. A model may write what is not JSON."""
+    try:
+        return json.dumps(json.loads(arguments, parse_float=_number), sort_keys=True)
+    except ValueError:
+        return arguments
+
+
+def _number(text: str) -> float:
+    return int(number) if (number := float(text)).is_integer() else number

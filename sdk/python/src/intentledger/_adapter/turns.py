@@ -12,6 +12,7 @@ from .._core.turn import Member, Phase, Turn, Unapproved
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._protect import has_guard, plan_of
 from .._tool_call import tool_call_of
+from .arguments import normalized
 from .tools import cancel_effect, keep_effect
 
 
@@ -24,6 +25,8 @@ class Planned(NamedTuple):
     """The Python function behind the tool, if there is one."""
     arguments: Callable[[], Mapping[str, Any]]
     """Gives them as the function would get them."""
+    written: str
+    """The arguments as the model wrote them."""
     guarded: bool = False
     """The framework may refuse it as it starts."""
     answered: bool = False
@@ -48,9 +51,10 @@ def member_of(attempt: BaseAttempt, call: Planned) -> Member:
     member = Member(call.id, call.tool, is_protected(call.function), failed=call.refused, pause=call.pause)
     member.guarded = call.guarded or has_guard(call.function)
     member.rejected, member.deferred, member.edited = call.rejected, call.deferred, call.edited
+    member.written = normalized(call.written)
     if call.answered or call.refused or call.pause:
         member.phase = Phase.ENDED
-    # It may not be foreseeable, as when its intent needs an injected argument. The turn then waits for it to start.
+    # It may not be foreseeable, as when a middleware adds an argument. The turn then waits for it to start.
     with suppress(Exception):
         member.asks = _asks(attempt, call)
     return member

@@ -63,7 +63,7 @@ class Place:
         return [self] if self.guard is None else [self, *self.guard.with_guards()]
 
 
-def _may_change(change: Effect, needed: pb.Intent | None) -> bool:
+def may_meet(change: Effect, needed: pb.Intent | None) -> bool:
     own = change.intent
     if needed is None or own.kind.casefold() != needed.kind.casefold():
         return False
@@ -116,7 +116,7 @@ class DriftGuard:
         def goes_first(other: Place) -> bool:
             if other.concern > place.concern:
                 return True
-            return other.change is not None and any(_may_change(other.change, intent) for intent in needed)
+            return other.change is not None and any(may_meet(other.change, intent) for intent in needed)
 
         if needed or self.owed:
             place.after = frozenset(filter(goes_first, self._places.copy().difference(place.with_guards())))

@@ -2,11 +2,9 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import get_args
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Intent, Needs
-from .._money import FollowUp
 from .makers import Maker
 
 
@@ -19,16 +17,10 @@ class Effect:
     """Completes `request` from the effects that it needs. It runs the caller's code, so not on the core's thread."""
     maker: Maker | None = None
     """Its function, if the caller has not stated what the call is."""
+    view: str = ""
+    """The view that it is held to, in place of its attempt's."""
 
     @property
     def needs_token(self) -> bool:
         """This process knows that no call can be made at its provider without the token."""
         return self.request.start_unread != pb.StartUnread.IF_NEEDED
-
-    @property
-    def follow_up(self) -> str:
-        """Its purpose and key, or "" if it is no capture, release, addition or refund."""
-        if (terms := self.request.terms) is None:
-            return ""
-        purpose = terms.purpose.name.lower()
-        return f"{purpose} {terms.key}" if purpose in get_args(FollowUp) else ""

@@ -33,7 +33,8 @@ async def save(a: AttemptState, scope: Scope) -> None:
 def earlier(a: AttemptState) -> dict[str, Saved]:
     """What earlier attempts saved and have not forgotten, by key, in the order that the calls ended."""
     forgotten = {key for name, d in a.decisions.items() if name.startswith(_FORGOTTEN) for key in decode(d.value)}
-    stored = {key: decode(d.value) for key, d in a.decisions.items() if key.startswith(_CALL) and key not in forgotten}
+    saved = a.earlier_decisions.items()
+    stored = {key: decode(d.value) for key, d in saved if key.startswith(_CALL) and key not in forgotten}
     return {
         key: Saved(value["place"], Entry.restored(value["entry"])) for key, value in stored.items() if "entry" in value
     }

@@ -8,6 +8,8 @@ from ..errors import Invalid
 
 FULL_LEVEL = 5
 """The first at which every node knows all that this SDK can send."""
+STRICT_LEVEL = 6
+"""The first at which a question can hold a claim that no tool call makes."""
 
 
 def refuse_old_node(begun: pb.BeginResponse) -> None:

@@ -76,6 +76,8 @@ class Member:
     """Its framework has said that it starts only once others have ended."""
     edited: bool = False
     """Its arguments are no longer the model's."""
+    written: str = ""
+    """Its arguments as the model wrote them, as normalized JSON."""
     phase: Phase = Phase.QUEUED
     failed: bool = False
     rejected: bool = False
@@ -152,8 +154,10 @@ class Turn:
     async def admit(self, a: AttemptState, scope: Scope, member: Member, asks: Sequence[Ask]) -> Member | None:
         """Returns when the member may send. The result is the stored call that it sends as, which may be its parent."""
         if member.under_way:
-            member.edited = member.edited or (bool(member.asks) and not same_terms(member.asks, asks))
-            member.asks = asks
+            # A guard's own call comes first, and is no edit of the call that was approved.
+            if not (self.approval and member.asks and a.guards.is_running((member.tool, member.id))):
+                member.edited = member.edited or (bool(member.asks) and not same_terms(member.asks, asks))
+                member.asks = asks
             member.move(Phase.READY)
         elif member.phase is not Phase.ENDED:
             member.asks = [*member.asks, *asks]
@@ -175,7 +179,10 @@ class Turn:
         return next((m.pause for m in earlier if m.pause and not isinstance(m.pause, Withheld)), None)
 
     async def _admit_parent(self, a: AttemptState, scope: Scope, asks: Sequence[Ask]) -> Member | None:
-        return None if self.parent is None else await self.parent.turn.admit(a, scope, self.parent, asks)
+        if self.parent is None:
+            return None
+        self.parent.edited = True  # A yes to running an agent names no terms. That agent's model chooses them.
+        return await self.parent.turn.admit(a, scope, self.parent, asks)
 
     async def _stop_of(self, a: AttemptState, scope: Scope, member: Member) -> BaseException | None:
         await scope.wait(self._opening.acquire())

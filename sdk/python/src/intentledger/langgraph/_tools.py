@@ -41,9 +41,9 @@ class _Call:
     def __init__(self, attempt: BaseAttempt, node: ToolNode, call: ModelCall, runtime: ToolRuntime) -> None:
         self._attempt, self._state, self._call = attempt, attempt._state, call
         self._tools, self._tool = node.tools_by_name, node.tools_by_name.get(call["name"])
-        self._told = told(runtime.state) if self._state.drift.owed else set()
+        self._told = told(messages_of(runtime.state, node._messages_key)) if self._state.drift.owed else set()
         self._answers = _answers_for(runtime)
-        self._member = _turns.join(attempt, call, node, runtime.state)
+        self._member = _turns.join(attempt, call, node, runtime)
         self._pause: BaseException | None = None
         self._output: Any = None
 

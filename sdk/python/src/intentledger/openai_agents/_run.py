@@ -53,8 +53,11 @@ async def run_agent(
         ran = await _run(current, agent, input, on_event, rest)
         if ran.interruptions or ran.checkpoint_reason is not None:
             calls = calls_of(ran.raw_responses[-1]) if ran.raw_responses else []
-            asked = {item.call_id for item in ran.interruptions}
-            waiting = [planned_for(ran.last_agent, call) for call in calls if call.call_id in asked]
+            waiting = [
+                planned_for(item.agent, item.raw_item, ran.context_wrapper)
+                for item in ran.interruptions
+                if isinstance(item.raw_item, ResponseFunctionToolCall)
+            ]
             await conversation.pause(_waiting(calls, ran.interruptions), waiting)
             return Run(paused=True, native=ran)
         if current.cut_off:

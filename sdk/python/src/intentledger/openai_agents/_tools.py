@@ -117,9 +117,10 @@ class _Invoker(_FailureHandlingFunctionToolInvoker):
         prepares = self.has_policy and isinstance(invoker, _FailureHandlingFunctionToolInvoker)
         return invoker.prepare_arguments(input, tool_name) if prepares else None  # type: ignore[attr-defined]
 
-    def arguments(self, text: str) -> dict[str, Any]:
-        self._schema = self._schema or function_schema(self.function, strict_json_schema=False).params_pydantic_model
-        return dict(self._schema.model_validate_json(text or "{}"))
+    def arguments(self, text: str, context: RunContextWrapper[Any]) -> dict[str, Any]:
+        schema = self._schema = self._schema or function_schema(self.function, strict_json_schema=False)
+        injected = {next(iter(schema.signature.parameters)): context} if schema.takes_context else {}
+        return dict(schema.params_pydantic_model.model_validate_json(text or "{}")) | injected
 
     async def __call__(self, ctx: ToolContext[Any], input: str) -> Any:
         current, member = _join(ctx)

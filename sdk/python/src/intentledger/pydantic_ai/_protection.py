@@ -4,6 +4,7 @@ An agent that a tool runs gets none of its caller's capabilities. So this also w
 goes through, to add one there. Outside the tool calls of a protected run it is as it was.
 """
 
+import inspect
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import wraps
@@ -71,6 +72,8 @@ class Protection(AbstractCapability[Any]):
     brief: bool = False
     rejected: Sequence[str] = ()
     """The ids of the resumed calls that a person has said no to."""
+    edited: Sequence[str] = ()
+    """Of those whose arguments a person has changed."""
     stream: StreamedRunResult[Any, Any] | None = None
     """Set once `run_stream` has reached its last message, whose calls run before any hook or history shows it."""
     ended_on_a_preamble: bool = False
@@ -84,6 +87,8 @@ class Protection(AbstractCapability[Any]):
     """The calls of the turn that have been approved. All are validated before any runs, so the rest were denied."""
     _malformed: set[str] = field(default_factory=set)
     _must_replan: bool = False
+    _context: Any = None
+    """The run's latest, for the tools that take one."""
 
     def __post_init__(self) -> None:
         self._turns = turns.Turns(self.attempt)
@@ -102,7 +107,7 @@ class Protection(AbstractCapability[Any]):
         self, ctx: RunContext[Any], request_context: ModelRequestContext
     ) -> ModelRequestContext:
         self._turns.close()
-        self._tools, self._asked_the_model = _tools_of(ctx), True
+        self._tools, self._context, self._asked_the_model = _tools_of(ctx), ctx, True
         self._message, self._approved, self._malformed = None, set(), set()
         if self.conversation is None or not (briefing := self.conversation.briefing(self._schemas)):
             return request_context
@@ -134,7 +139,7 @@ class Protection(AbstractCapability[Any]):
         args: Any,
         handler: Callable[[Any], Awaitable[dict[str, Any]]],
     ) -> dict[str, Any]:
-        self._tools = _tools_of(ctx)
+        self._tools, self._context = _tools_of(ctx), ctx
         if ctx.tool_call_approved:  # On a resume, or by a handler within this run.
             self._approved.add(call.tool_call_id)
             self._must_replan = True
@@ -222,16 +227,21 @@ class Protection(AbstractCapability[Any]):
             return self._as_first_asked(call)
         if call.tool_name in self._tools and self._tools[call.tool_name].tool_def.kind == "external":
             return planned._replace(answered=True)
-        return planned._replace(refused=call.tool_call_id not in self._approved)
+        return planned._replace(refused=call.tool_call_id not in self._approved, edited=planned.id in self.edited)
 
     def planned(self, call: ToolCallPart) -> turns.Planned:
         tool: Any = self._tools.get(call.tool_name)
+        function, written = _function_of(tool), call.args_as_json_str()
 
         def arguments() -> Any:
-            return tool.args_validator.validate_json(call.args_as_json_str())
+            own = tool.args_validator.validate_json(written)
+            if _schema_of(tool).takes_ctx:
+                context = replace(self._context, tool_call_id=call.tool_call_id, tool_name=call.tool_name)
+                own[next(iter(inspect.signature(_schema_of(tool).function).parameters))] = context
+            return own
 
         # The framework validates every call before it runs any, but a toolset may ask for an approval later.
-        return turns.Planned(call.tool_call_id, call.tool_name, _function_of(tool), arguments, _may_ask(tool))
+        return turns.Planned(call.tool_call_id, call.tool_name, function, arguments, written, _may_ask(tool))
 
 
 def _may_ask(tool: Any) -> bool:
@@ -250,11 +260,14 @@ def _tools_of(ctx: RunContext[Any]) -> dict[str, Any]:
 
 
 def _function_of(tool: Any) -> object:
+    return getattr(_schema_of(tool), "function", None)
+
+
+def _schema_of(tool: Any) -> Any:
     """Pydantic AI has no public way from a run's tool to its function."""
     while hasattr(tool, "source_tool"):
         tool = tool.source_tool
-    schema = getattr(getattr(tool, "call_func", None), "__self__", None)
-    return getattr(schema, "function", None)
+    return getattr(getattr(tool, "call_func", None), "__self__", None)
 
 
 def _briefed(messages: Sequence[ModelMessage], briefing: str) -> list[ModelMessage]:

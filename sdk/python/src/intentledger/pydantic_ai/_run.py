@@ -35,7 +35,7 @@ async def run_agent(
     async with conversing(ledger, task, step, options) as conversation:
         if isinstance(conversation, Finished):
             return Run(conversation.result)
-        protection = Protection(conversation.attempt, conversation, brief, _rejected(options))
+        protection = _protection(conversation, brief, options)
         ran = await agent.run(prompt, **_with(protection, options))
         run = Run(native=ran)
         await _end(protection, run, ran.output, ran.all_messages(), lambda: result(ran))
@@ -62,7 +62,7 @@ async def stream_agent(
         if isinstance(conversation, Finished):
             yield Run(conversation.result)
             return
-        protection = Protection(conversation.attempt, conversation, brief, _rejected(options))
+        protection = _protection(conversation, brief, options)
         async with agent.run_stream(prompt, **_with(protection, options)) as stream:
             protection.stream = stream
             run = Run(native=stream)
@@ -96,7 +96,7 @@ async def iter_agent(
         if isinstance(conversation, Finished):
             yield Run(conversation.result)
             return
-        protection = Protection(conversation.attempt, conversation, brief, _rejected(options))
+        protection = _protection(conversation, brief, options)
         async with agent.iter(prompt, **_with(protection, options)) as nodes:
             run = Run(native=nodes)
             yield run
@@ -110,9 +110,11 @@ async def iter_agent(
         await _end(protection, run, ran.output, ran.all_messages(), lambda: ran.output)
 
 
-def _rejected(options: Mapping[str, Any]) -> list[str]:
+def _protection(conversation: Conversation, brief: bool, options: Mapping[str, Any]) -> Protection:
     answers = getattr(options.get("deferred_tool_results"), "approvals", {})
-    return [call_id for call_id, answer in answers.items() if answer is False or isinstance(answer, ToolDenied)]
+    rejected = [call_id for call_id, answer in answers.items() if answer is False or isinstance(answer, ToolDenied)]
+    edited = [call_id for call_id, answer in answers.items() if getattr(answer, "override_args", None) is not None]
+    return Protection(conversation.attempt, conversation, brief, rejected, edited)
 
 
 def _with(protection: Protection, options: Mapping[str, Any]) -> dict[str, Any]:
