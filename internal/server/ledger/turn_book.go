@@ -108,7 +108,7 @@ func (s *step) foldTurn(f *fact) {
 	b.Open = slices.DeleteFunc(b.Open, func(u *wire.OpenedTurn) bool { return slices.Contains(told.Forgets, u.At) })
 	b.Paused = slices.DeleteFunc(b.Paused, func(p *wire.PausedState) bool { return slices.Contains(told.Forgets, p.At) })
 	b.Rejected = append(b.Rejected, told.Rejected...)
-	if now := told.Learned; now != nil {
+	for _, now := range told.Learned {
 		b.Learned = slices.DeleteFunc(b.Learned, func(old *wire.CallTerms) bool { return old.Wording == now.Wording && sameAsk(old, now) })
 		b.Learned = append(b.Learned[max(0, len(b.Learned)+1-maxLearnedTerms):], now)
 	}
@@ -126,6 +126,9 @@ func (s *step) foldTurn(f *fact) {
 		b.Paused = append(b.Paused, &wire.PausedState{At: uint64(f.at), Key: xxhash.Sum64String(kind.Paused.Key), Size: uint32(len(f.payload))})
 	case *wire.TurnFact_Resumed:
 		b.Resumed = kind.Resumed
+		if p := b.paused(offset(b.Resumed.Turn)); p != nil && b.Resumed.TakesUp {
+			p.TakenUp = true
+		}
 		if p := b.paused(offset(b.Resumed.Turn)); p != nil && b.Resumed.ApprovedView != "" {
 			p.Attempts = append(p.Attempts[max(0, len(p.Attempts)+1-maxApprovedAttempts):], uint64(f.attempt))
 		}

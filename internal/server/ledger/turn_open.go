@@ -55,7 +55,7 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 func (o *opening) dryRun() *v1.CheckTurnRequest {
 	r := o.request
 	ended := func(c *wire.CallProgress) bool { return c.End != callUnderWay }
-	if slices.ContainsFunc(o.turn.Calls, ended) || slices.ContainsFunc(r.Calls, o.isNotAsApproved) {
+	if slices.ContainsFunc(o.turn.Calls, ended) || o.env.Level < wire.StrictLevel && slices.ContainsFunc(r.Calls, o.isNotAsApproved) {
 		return nil
 	}
 	asks := slices.DeleteFunc(slices.Clone(r.Calls), func(c *v1.TurnCall) bool { return asksOf(c) == 0 })
@@ -106,7 +106,8 @@ func (x *call) openTurn(r *v1.OpenTurnRequest) *v1.Result {
 		if judged.GetError() != nil {
 			return judged
 		}
-		response.Passes = judged.GetCheckTurn().Passes
+		// A call whose terms have changed is judged too. Its caller must hear of a changed room, or it would ask again on the old view.
+		response.Passes = judged.GetCheckTurn().Passes && !slices.ContainsFunc(r.Calls, o.isNotAsApproved)
 		o.takeVerdicts(judged.GetCheckTurn().Verdicts)
 	}
 	stored := firstThat(s.turns.state().GetOpen(), func(u *wire.OpenedTurn) bool { return u.RequestId == o.turn.RequestId })
@@ -160,6 +161,9 @@ func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
 	}
 	if o.question != nil {
 		x.answerQuestion(s, o.question, o.turn.Calls)
+		if !passes {
+			told.Learned = lessonsOf(o.question.Calls, o.turn.Terms...)
+		}
 	}
 	x.recordTurn(s, told)
 	return nil

@@ -273,10 +273,10 @@ func (t rulebook) needsOutdated(s *step, seen string, needs []*v1.Need, bases []
 }
 
 // addAdditions adds the unseen effects that meet a need, if it was met without them. A caller who
-// waited for a need to be met at all has been told nothing that is untrue.
+// waited for a need to be met at all has been told nothing that is untrue. But a person who was asked before it was met has not seen its price.
 func (o *objection) addAdditions(t rulebook, s *step, bases []*claim, need *slot) {
 	var added []*claim
-	wasMet, handed := false, 0
+	wasMet, handed := s.turns.state().GetResumed() != nil && t.env.Level >= wire.StrictLevel, 0
 	for _, c := range bases {
 		switch {
 		case !c.overlaps(need):

@@ -118,3 +118,51 @@ def test_a_retry_that_falls_back_to_its_own_second_choice_finishes(ledger, task,
     with ledger.begin(task, "change") as attempt:
         station = change(attempt)
     assert ledger.run(task, "change", change) == station
+
+
+@pytest.mark.parametrize("then", ["nothing", "repeat", "other key", "other sale", "new sale", "cancel", "retry"])
+@pytest.mark.parametrize("names_its_sale", [False, True])
+@pytest.mark.parametrize("refused_by", ["the bank", "a guard"])
+@pytest.mark.parametrize("purpose", ["refund", "capture"])
+def test_a_step_finishes_only_if_the_bank_owes_no_failed_follow_up(
+    ledger, task, hotel, purpose, refused_by, names_its_sale, then
+):
+    def call(purpose, night=3, key="", cents=80, refuses="", **options):
+        intent, guard = il.Intent("payment", span=(night, night + 1)), lambda: refuses != "a guard"
+        options |= {"purpose": purpose, "key": key, "amount": cents, "request": lambda: cents}
+
+        @il.protect(provider=hotel.provider, intent=intent, before=guard, **options)
+        def send(grant):
+            return decline(grant) if refuses else hotel.book(grant, f"{purpose} {night} {key}") and grant.token
+
+        return send()
+
+    def work(attempt):
+        with pytest.raises(il.NotPerformed):
+            call(purpose, key="a", refuses=refused_by, of=sale if names_its_sale else None)
+        {
+            "nothing": lambda: None,
+            "repeat": lambda: call(opens, cents=300),
+            "other key": lambda: call(purpose, key="b"),
+            "other sale": lambda: call(opens, night=9, cents=300) and call(purpose, night=9, key="a"),
+            "new sale": lambda: call(opens, cents=450, if_differs="replace"),
+            "cancel": lambda: attempt.cancel(sale),
+            "retry": lambda: call(purpose, key="a"),
+        }[then]()
+
+    opens = "charge" if purpose == "refund" else "hold"
+    sale, finished = ledger.run(task, "pay", lambda _: call(opens, cents=300)), False
+    with suppress(il.Unmet):
+        finished = ledger.run(task, "follow up", work) is None
+    books = [line for line in hotel.standing() if " 3 " in line]
+    assert finished == (not books or f"{purpose} 3 a" in books)
+
+
+def test_a_hold_does_not_make_a_declined_charge_good(ledger, task, hotel):
+    def work(attempt):
+        with pytest.raises(il.NotPerformed):
+            attempt.perform(PAYMENT, decline, provider=hotel.provider, purpose="charge", amount=300)
+        attempt.perform(PAYMENT, hotel.book, provider=hotel.provider, purpose="hold", amount=1)
+
+    with pytest.raises(il.Unmet):
+        ledger.run(task, "pay", work)

@@ -56,7 +56,7 @@ export class Conversation {
   neverMade({ tool, ask }: Member): void {
     const { outcomes } = this.attempt.parts;
     this.called = true;
-    for (const plan of ask?.plans ?? []) if (!outcomes.leftUnmade(plan)) outcomes.missed(plan.intent, plan.changes);
+    for (const plan of ask?.plans ?? []) if (!outcomes.leftUnmade(plan)) outcomes.missed(plan.intent, plan.changes, undefined, plan.slot.terms);
     if (ask?.cancel) outcomes.missed(undefined, ask.cancel);
     else if (!ask) outcomes.malformed.add(tool);
   }

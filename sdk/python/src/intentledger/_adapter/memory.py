@@ -9,6 +9,7 @@ from .._core import resolve
 from .._core.attempt import AttemptState
 from .._core.claim import patiently
 from .._core.scope import Scope
+from .._core.step import OLDEST_VIEW
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import intent_message
 from ..errors import Conflict, Differs, Drift, NotPerformed, Undone, Unresolved
@@ -45,7 +46,7 @@ async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any], turn: 
     a.calls.shown.update(known.get("shown", ()))
     a.calls.briefed.update(known.get("briefed", ()))
     await keep_owed(a, scope, a.calls.held())
-    if not (turn or view):
+    if not turn and view in ("", OLDEST_VIEW):
         await _refuse_if_changed(a, scope)
     with a.flight(scope):
         await _renew_refusals(a, scope)

@@ -84,14 +84,14 @@ def enclosing_call(attempt: BaseAttempt) -> Member | None:
     return None if call is None else call.member
 
 
-def record_failure(a: AttemptState, member: Member, *, waiting: bool = False) -> None:
+def record_failure(a: AttemptState, member: Member, *, waiting: bool = False, place: object = None) -> None:
     """For a tool call that did not give the model its effects, though no protected call has said so."""
     outcomes = [outcome for outcome in map(failure, member.asks) if outcome is not None]
     if member.protected and not member.asks:
         outcomes.append(pb.CallOutcome(end=pb.CallEnd.FAILED))
     change = any(map(is_change, member.asks))
     for outcome in outcomes:
-        a.calls.add(Entry(outcome, member.tool, member.id, change, waiting), a.calls.locate())
+        a.calls.add(Entry(outcome, member.tool, member.id, change, waiting), place or a.calls.locate())
 
 
 def end(a: AttemptState, member: Member, *, failed: bool = False, pause: BaseException | None = None) -> None:

@@ -51,17 +51,15 @@ def turn_call(ask: Ask) -> pb.TurnCall:
     return pb.TurnCall(cancel=ask.token) if isinstance(ask, Cancel) else pb.TurnCall(keep=ask.token)
 
 
-def follow_up(effect: Effect) -> pb_money.Terms | None:
-    """Its terms, if it is a capture, release, addition or refund."""
-    terms = effect.request.terms
-    return terms if terms is not None and terms.purpose in _FOLLOW_UPS else None
+def is_follow_up(terms: pb_money.Terms | None) -> bool:
+    return terms is not None and terms.purpose in _FOLLOW_UPS
 
 
 def is_change(ask: Ask) -> bool:
     """Whether it may cancel, replace, swap or amend an effect."""
     if not isinstance(ask, Effect):
         return isinstance(ask, Cancel)
-    if follow_up(ask) is not None:
+    if is_follow_up(ask.request.terms):
         return True
     return ask.request.follows is not None or ask.request.if_differs not in (pb.IfDiffers.REFUSE, pb.IfDiffers.KEEP)
 
@@ -70,5 +68,5 @@ def failure(ask: Ask) -> pb.CallOutcome | None:
     """What the ledger is told of a call that failed. A failed keep leaves nothing to be made good."""
     if isinstance(ask, Effect):
         base = "" if ask.request.follows is None else ask.request.follows.token
-        return pb.CallOutcome(end=pb.CallEnd.FAILED, intent=ask.request.intent, token=base, terms=follow_up(ask))
+        return pb.CallOutcome(end=pb.CallEnd.FAILED, intent=ask.request.intent, token=base, terms=ask.request.terms)
     return pb.CallOutcome(end=pb.CallEnd.CANCEL_FAILED, token=ask.token) if isinstance(ask, Cancel) else None

@@ -42,7 +42,8 @@ class _Call:
         self._attempt, self._state, self._call = attempt, attempt._state, call
         self._tools, self._tool = node.tools_by_name, node.tools_by_name.get(call["name"])
         self._told = told(messages_of(runtime.state, node._messages_key)) if self._state.drift.owed else set()
-        self._answers = _answers_for(runtime)
+        self._scratchpad = runtime.config.get("configurable", {}).get("__pregel_scratchpad")
+        self._answers = _answers_in(self._scratchpad)
         self._member = _turns.join(attempt, call, node, runtime)
         self._pause: BaseException | None = None
         self._output: Any = None
@@ -77,6 +78,9 @@ class _Call:
         if isinstance(error, GraphInterrupt):
             self._pause = error
         elif calls.is_for_the_model(error):
+            # A yes that was delivered twice may be left over. In a subgraph it would answer the model's next question.
+            if self._member.turn.approval and self._scratchpad is not None:
+                self._scratchpad.get_null_resume(True)
             text = calls.refusal(running, error, _turns.schemas_of(self._tools))
             self._output = ToolMessage(text, name=self._call["name"], tool_call_id=self._call["id"], status="error")
         else:
@@ -107,9 +111,9 @@ class _Call:
         return tuple(value) if isinstance(value, list) and len(value) == 2 else (value, None)
 
 
-def _answers_for(runtime: ToolRuntime) -> list[Any]:
+def _answers_in(scratchpad: Any) -> list[Any]:
     """The answers that `interrupt` has to give in this task. LangGraph has no public way to them."""
-    if (scratchpad := runtime.config.get("configurable", {}).get("__pregel_scratchpad")) is None:
+    if scratchpad is None:
         return []
     for_any_task = scratchpad.get_null_resume(False)
     return [*scratchpad.resume] if for_any_task is None else [*scratchpad.resume, for_any_task]

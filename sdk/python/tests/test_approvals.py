@@ -1,0 +1,137 @@
+"""Crosses the ways to ask a person with the shapes of tools, the changes during a pause and the faults of a delivery.
+
+The bank's books are the judge. They may show only the price that was in force when a question that got a yes was asked.
+"""
+
+from contextlib import suppress
+
+import approval_desks as desks
+import pytest
+
+import intentledger as il
+
+ROOM = il.Intent("lodging")
+TAKE_A_LATE_YES = [desks.OpenAI, desks.OpenAISubAgent, desks.Pydantic]
+DESKS = [
+    *TAKE_A_LATE_YES,
+    *(desks.Graph, desks.GraphWithGuard, desks.RetriedNode, desks.EditedBreakpoint, desks.Subgraph),
+    *(desks.AsyncSubgraph, desks.GraphSubAgent, desks.HiddenGraph, desks.StreamedGraph, desks.AsyncStreamedGraph),
+    *(desks.StepInsideAGraph, desks.PlainCode),
+]
+SHAPES = ["plain", "no needs", "context", "priced from needs", "wrapped"]
+
+
+class Death(BaseException):
+    pass
+
+
+class Trip:
+    def __init__(self, ledger, task, hotel, bank, desk, shape):
+        self.ledger, self.task, self.hotel, self.desk = ledger, task, hotel, desk(ledger, task)
+        self.fee, self.doomed = 10, False
+        self.book(300)
+        self.desk.build(self.tool(bank, shape))
+
+    def book(self, cents):
+        def work(attempt):
+            options = {"purpose": "book", "amount": cents, "request": cents, "if_differs": "swap"}
+            attempt.perform(ROOM, self.hotel.book, provider=self.hotel.provider, **options)
+
+        self.room = cents
+        self.ledger.run(self.task, f"book at {cents}", work)
+
+    def currency(self):
+        if self.doomed:
+            raise Death
+        return ""
+
+    def price(self, room):
+        return room + self.fee
+
+    def tool(self, bank, shape):
+        options = {"intent": il.Intent("payment"), "needs": [ROOM], "amount": lambda: self.price(self.room)}
+        options |= {
+            "no needs": {"needs": [], "amount": lambda: self.price(300)},
+            "context": {"intent": lambda ctx: il.Intent("payment", self.desk.traveller(ctx))},
+            "priced from needs": {"amount": lambda needs: self.price(il.total(needs))},
+        }.get(shape, {})
+        options["currency"] = self.currency
+        protect = il.protect(provider=bank.provider, purpose="charge", before=self.desk.before, **options)
+
+        def with_context(grant, ctx: self.desk.Context) -> str:
+            return bank.charge(grant.token, (self.room, grant.amount))
+
+        def plain(grant) -> str:
+            return with_context(grant, None)
+
+        charge = protect(with_context if shape == "context" else plain)
+
+        def wrapped() -> str:
+            return charge()
+
+        pay = wrapped if shape == "wrapped" else charge
+        pay.__name__, pay.__doc__ = "pay", "Charge the card."
+        return pay
+
+
+@pytest.mark.parametrize("fault", ["none", "delivered again", "dies after the yes"])
+@pytest.mark.parametrize("change", ["none", "fee", "room"])
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("desk", DESKS)
+def test_a_yes_pays_only_what_was_asked(ledger, task, hotel, bank, desk, shape, change, fault):
+    trip = Trip(ledger, task, hotel, bank, desk, shape)
+
+    def on_offer():
+        return trip.room, trip.price(300 if shape == "no needs" else trip.room)
+
+    assert trip.desk.start()
+    asked = [on_offer()]
+    if change == "fee":
+        trip.fee = 600
+    elif change == "room":
+        trip.book(900)
+    if fault == "delivered again":
+        trip.desk.deliver_again()
+    elif fault == "dies after the yes":
+        trip.doomed = True
+        with pytest.raises((Death, BaseExceptionGroup)):
+            trip.desk.answer(True)
+        trip.doomed = False
+
+    while len(asked) <= 2:
+        try:
+            paused = trip.desk.answer(True)
+        except il.Stale:  # Code with no model does not ask again by itself.
+            paused = trip.desk.start()
+        if not paused:
+            break
+        assert not bank.charges
+        asked.append(on_offer())
+
+    assert list(bank.charges.values()) == asked[-1:]
+    # Nobody can foresee what a plain tool will charge, unless the protected function itself asks.
+    is_foreseen = shape != "wrapped" or desk.before is not None
+    assert len(asked) == (1 if change == "none" and is_foreseen else 2)
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("desk", TAKE_A_LATE_YES)
+def test_a_late_yes_pays_nothing_after_a_no(ledger, task, hotel, bank, desk, shape):
+    trip = Trip(ledger, task, hotel, bank, desk, shape)
+    trip.fee = 0  # So that even a plain tool's charge would pass.
+    assert trip.desk.start()
+    for yes in False, True:
+        with suppress(il.Unmet):
+            assert trip.desk.answer(yes)
+    assert not bank.charges
+
+
+@pytest.mark.parametrize("desk", TAKE_A_LATE_YES)
+def test_a_no_holds_for_the_same_question_of_another_delivery(ledger, task, hotel, bank, desk):
+    desk = Trip(ledger, task, hotel, bank, desk, "plain").desk
+    first = desk.start() and desk.question
+    assert desk.start()
+    for question, yes in (desk.question, False), (first, True):
+        with pytest.raises(il.Unmet):
+            desk.run(question, yes)
+    assert not bank.charges

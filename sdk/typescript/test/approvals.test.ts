@@ -1,0 +1,94 @@
+// What a yes may pay, and what makes a failure good. The providers' books are the judge.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { tool } from "ai";
+import { type Attempt, Declined, type Grant, type LedgerError } from "intentledger";
+import { z } from "zod";
+import { answering, harbour, ledger, pay, request, suites, trip, yes } from "./agency.js";
+import type { Call } from "./model.js";
+
+const [room, payment] = [{ kind: "lodging" }, { kind: "payment" }];
+const toolApproval = { charge: "user-approval" };
+const charge: Call = ["charge", {}];
+const inputSchema = z.object({});
+const decline = () => Promise.reject(new Declined("no"));
+
+for (const { it } of suites) {
+  for (const shape of ["plain", "priced from needs", "wrapped"]) {
+    for (const change of ["nothing", "fee", "room"]) {
+      it(`a yes to a ${shape} charge pays what was asked, after a change of ${change}`, async ({ hotel, bank, step, run }) => {
+        let [price, fee] = [300, 10];
+        const charged: number[] = [];
+        const book = () => ledger.run({ ...step, step: `book ${price}` }, async (a) => void (await a.perform({ intent: room, provider: hotel, amount: price, ifDiffers: "swap", call: hotel.book })));
+        const call = (_: object, grant: Grant) => (charged.push(grant.amount), bank.book(grant));
+        const own = ledger.protect({ intent: payment, provider: bank, needs: [room], amount: (_: object, basis) => fee + (shape === "priced from needs" ? basis.total : price), call });
+        const options = { toolApproval, tools: { charge: tool({ inputSchema, execute: shape === "wrapped" ? (input) => own(input) : own }) } };
+        await book();
+        let messages = answering(await run([[charge]], options), yes);
+        if (change === "fee") fee = 600;
+        if (change === "room") price = 900;
+        await book();
+        if (change !== "nothing" || shape === "wrapped") {
+          messages = answering(await run([[charge]], { ...options, messages }), yes, messages);
+          assert.deepEqual(charged, []);
+        }
+        assert.deepEqual([(await run(["paid"], { ...options, messages })).result, charged], ["paid", [price + fee]]);
+      });
+    }
+  }
+
+  it("a room and its charge with a fee need one yes", async ({ step, tools, run }) => {
+    const options = { toolApproval, tools: tools({ amount: 300 }, { needs: [room], amount: (_, { total }) => total + 9 }) };
+    await run(["paid"], { ...options, messages: answering(await run([[harbour, pay]], options), yes) });
+    assert.equal((await ledger.standing(step.task)).totals.payment, 309);
+  });
+
+  it("a closure pays the amount in its arguments on one yes, but not after a no", async ({ bank, tools, run }) => {
+    const own = tools().charge;
+    const options = { toolApproval, tools: { charge: { ...own, execute: (...given: Parameters<typeof own.execute>) => own.execute(...given) } } };
+    const [paused, requires] = [await run([[pay]], options), [payment]];
+    for (const answer of [false, true]) await assert.rejects(run(["done"], { ...options, messages: answering(paused, () => answer) }, { requires }), { code: "unmet" });
+    assert.equal(bank.calls, 0);
+    await run(["paid"], { ...options, messages: answering(await run([[pay]], options), yes) });
+    assert.equal(bank.calls, 1);
+  });
+
+  it("a charge waits for the answer to a tool without execute", async ({ bank, tools, run }) => {
+    const { paused } = await run([[["confirm", {}], pay]], { tools: { ...tools(), confirm: tool({ inputSchema }) } });
+    assert.deepEqual([paused, bank.calls], [true, 0]);
+  });
+
+  it("a second delivery does not finish over a call that waits", async ({ bank, run }) => {
+    const paused = await run([[pay]], { toolApproval });
+    await assert.rejects(run(["hello"], { messages: [request] }, { requires: [] }), { code: "unmet" });
+    await run(["paid"], { toolApproval, messages: answering(paused, yes) });
+    assert.equal(bank.calls, 1);
+  });
+}
+
+test("a pause in a guard holds its call to its amount", async () => {
+  const { hotel, step, stay } = await trip();
+  const paused = await ledger.run(step, (a) => a.perform({ ...stay, amount: 300, before: () => a.pause() })).catch((error: unknown) => error);
+  await assert.rejects(ledger.run({ ...step, approval: (paused as LedgerError).approval }, (a) => a.perform({ ...stay, amount: 900 })), { code: "stale" });
+  assert.equal(hotel.calls, 0);
+});
+
+test("a stay in June does not make good a refund for May", async () => {
+  const { step, stay } = await trip();
+  const during = (from: number) => ({ ...stay, intent: { ...room, span: { from, to: from + 3 } }, amount: 80 });
+  const work = async (a: Attempt) => {
+    await a.perform({ ...during(5), purpose: "book" });
+    await assert.rejects(a.perform({ ...during(5), purpose: "refund", key: "noise", call: decline }), { code: "not_performed" });
+    await a.perform({ ...during(36), purpose: "book" });
+  };
+  await assert.rejects(ledger.run(step, work), { code: "unmet" });
+});
+
+test("a hold does not make a declined charge good", async () => {
+  const { step, stay } = await trip();
+  const work = async (a: Attempt) => {
+    await assert.rejects(a.perform({ ...stay, intent: payment, purpose: "charge", amount: 300, call: decline }), { code: "not_performed" });
+    await a.perform({ ...stay, intent: payment, purpose: "hold", amount: 1 });
+  };
+  await assert.rejects(ledger.run(step, work), { code: "unmet" });
+});
