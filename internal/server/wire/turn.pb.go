@@ -36,7 +36,7 @@ type TurnFact struct {
 	Kind          isTurnFact_Kind `protobuf_oneof:"kind"`
 	Forgets       []uint64        `protobuf:"varint,5,rep,packed,name=forgets,proto3" json:"forgets,omitempty"` // Turns that the step no longer has.
 	Rejected      []*CallTerms    `protobuf:"bytes,6,rep,name=rejected,proto3" json:"rejected,omitempty"`       // Calls of an open turn that a person has said no to.
-	Learned       *CallTerms      `protobuf:"bytes,7,opt,name=learned,proto3" json:"learned,omitempty"`         // What an approved call asked for, whose question had no amount for it.
+	Learned       []*CallTerms    `protobuf:"bytes,7,rep,name=learned,proto3" json:"learned,omitempty"`         // What approved calls asked for, whose question had no amount for them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,7 +128,7 @@ func (x *TurnFact) GetRejected() []*CallTerms {
 	return nil
 }
 
-func (x *TurnFact) GetLearned() *CallTerms {
+func (x *TurnFact) GetLearned() []*CallTerms {
 	if x != nil {
 		return x.Learned
 	}
@@ -556,6 +556,7 @@ type TurnResumed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Turn          uint64                 `protobuf:"varint,1,opt,name=turn,proto3" json:"turn,omitempty"`                                    // 0 for an approval whose id is lost.
 	ApprovedView  string                 `protobuf:"bytes,2,opt,name=approved_view,json=approvedView,proto3" json:"approved_view,omitempty"` // Set if all of the attempt is judged on it.
+	TakesUp       bool                   `protobuf:"varint,3,opt,name=takes_up,json=takesUp,proto3" json:"takes_up,omitempty"`               // Set from level 6 on. See PausedState.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +603,13 @@ func (x *TurnResumed) GetApprovedView() string {
 		return x.ApprovedView
 	}
 	return ""
+}
+
+func (x *TurnResumed) GetTakesUp() bool {
+	if x != nil {
+		return x.TakesUp
+	}
+	return false
 }
 
 // Calls of an open turn have started or ended, or those of a paused one have been answered.
@@ -737,10 +745,11 @@ func (x *StepTurns) GetLearned() []*CallTerms {
 type PausedState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`                 // Hashed.
-	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                // Of its fact.
-	Answered      []*CallProgress        `protobuf:"bytes,4,rep,name=answered,proto3" json:"answered,omitempty"`         // DONE: approved, and opened as a turn. Or REJECTED.
-	Attempts      []uint64               `protobuf:"varint,5,rep,packed,name=attempts,proto3" json:"attempts,omitempty"` // Those that ran wholly on its approval, and asked nothing new.
+	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`                       // Hashed.
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                      // Of its fact.
+	Answered      []*CallProgress        `protobuf:"bytes,4,rep,name=answered,proto3" json:"answered,omitempty"`               // DONE: approved, and opened as a turn. Or REJECTED.
+	Attempts      []uint64               `protobuf:"varint,5,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`       // Those that ran wholly on its approval, and asked nothing new.
+	TakenUp       bool                   `protobuf:"varint,6,opt,name=taken_up,json=takenUp,proto3" json:"taken_up,omitempty"` // Some attempt has carried it on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +819,13 @@ func (x *PausedState) GetAttempts() []uint64 {
 	return nil
 }
 
+func (x *PausedState) GetTakenUp() bool {
+	if x != nil {
+		return x.TakenUp
+	}
+	return false
+}
+
 var File_wire_turn_proto protoreflect.FileDescriptor
 
 const file_wire_turn_proto_rawDesc = "" +
@@ -822,7 +838,7 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\x05moved\x18\x04 \x01(\v2\x1c.intentledger.wire.CallMovedH\x00R\x05moved\x12\x18\n" +
 	"\aforgets\x18\x05 \x03(\x04R\aforgets\x128\n" +
 	"\brejected\x18\x06 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejected\x126\n" +
-	"\alearned\x18\a \x01(\v2\x1c.intentledger.wire.CallTermsR\alearnedB\x06\n" +
+	"\alearned\x18\a \x03(\v2\x1c.intentledger.wire.CallTermsR\alearnedB\x06\n" +
 	"\x04kind\"\x81\x02\n" +
 	"\n" +
 	"OpenedTurn\x12\x1d\n" +
@@ -862,10 +878,11 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\x04view\x18\x02 \x01(\tR\x04view\x122\n" +
 	"\x05calls\x18\x03 \x03(\v2\x1c.intentledger.wire.CallTermsR\x05calls\x124\n" +
 	"\x06undone\x18\x04 \x03(\v2\x1c.intentledger.wire.CallTermsR\x06undone\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\fR\x04memo\"F\n" +
+	"\x04memo\x18\x05 \x01(\fR\x04memo\"a\n" +
 	"\vTurnResumed\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12#\n" +
-	"\rapproved_view\x18\x02 \x01(\tR\fapprovedView\"V\n" +
+	"\rapproved_view\x18\x02 \x01(\tR\fapprovedView\x12\x19\n" +
+	"\btakes_up\x18\x03 \x01(\bR\atakesUp\"V\n" +
 	"\tCallMoved\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x125\n" +
 	"\x05calls\x18\x02 \x03(\v2\x1f.intentledger.wire.CallProgressR\x05calls\"\xa2\x02\n" +
@@ -874,13 +891,14 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x03(\v2\x1e.intentledger.wire.PausedStateR\x06paused\x128\n" +
 	"\aresumed\x18\x03 \x01(\v2\x1e.intentledger.wire.TurnResumedR\aresumed\x128\n" +
 	"\brejected\x18\x04 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejected\x126\n" +
-	"\alearned\x18\x05 \x03(\v2\x1c.intentledger.wire.CallTermsR\alearned\"\x9c\x01\n" +
+	"\alearned\x18\x05 \x03(\v2\x1c.intentledger.wire.CallTermsR\alearned\"\xb7\x01\n" +
 	"\vPausedState\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12;\n" +
 	"\banswered\x18\x04 \x03(\v2\x1f.intentledger.wire.CallProgressR\banswered\x12\x1a\n" +
-	"\battempts\x18\x05 \x03(\x04R\battemptsB#Z!intentledger/internal/server/wireb\x06proto3"
+	"\battempts\x18\x05 \x03(\x04R\battempts\x12\x19\n" +
+	"\btaken_up\x18\x06 \x01(\bR\atakenUpB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_turn_proto_rawDescOnce sync.Once

@@ -27,7 +27,6 @@ func (m *TurnFact) CloneVT() *TurnFact {
 		return (*TurnFact)(nil)
 	}
 	r := new(TurnFact)
-	r.Learned = m.Learned.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isTurnFact_Kind }).CloneVT()
 	}
@@ -42,6 +41,13 @@ func (m *TurnFact) CloneVT() *TurnFact {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Rejected = tmpContainer
+	}
+	if rhs := m.Learned; rhs != nil {
+		tmpContainer := make([]*CallTerms, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Learned = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -238,6 +244,7 @@ func (m *TurnResumed) CloneVT() *TurnResumed {
 	r := new(TurnResumed)
 	r.Turn = m.Turn
 	r.ApprovedView = m.ApprovedView
+	r.TakesUp = m.TakesUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,6 +333,7 @@ func (m *PausedState) CloneVT() *PausedState {
 	r.At = m.At
 	r.Key = m.Key
 	r.Size = m.Size
+	r.TakenUp = m.TakenUp
 	if rhs := m.Answered; rhs != nil {
 		tmpContainer := make([]*CallProgress, len(rhs))
 		for k, v := range rhs {
@@ -391,8 +399,22 @@ func (this *TurnFact) EqualVT(that *TurnFact) bool {
 			}
 		}
 	}
-	if !this.Learned.EqualVT(that.Learned) {
+	if len(this.Learned) != len(that.Learned) {
 		return false
+	}
+	for i, vx := range this.Learned {
+		vy := that.Learned[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CallTerms{}
+			}
+			if q == nil {
+				q = &CallTerms{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -740,6 +762,9 @@ func (this *TurnResumed) EqualVT(that *TurnResumed) bool {
 	if this.ApprovedView != that.ApprovedView {
 		return false
 	}
+	if this.TakesUp != that.TakesUp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -914,6 +939,9 @@ func (this *PausedState) EqualVT(that *PausedState) bool {
 			return false
 		}
 	}
+	if this.TakenUp != that.TakenUp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -963,15 +991,17 @@ func (m *TurnFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.Learned != nil {
-		size, err := m.Learned.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Learned) > 0 {
+		for iNdEx := len(m.Learned) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Learned[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3a
 	}
 	if len(m.Rejected) > 0 {
 		for iNdEx := len(m.Rejected) - 1; iNdEx >= 0; iNdEx-- {
@@ -1533,6 +1563,16 @@ func (m *TurnResumed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakesUp {
+		i--
+		if m.TakesUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ApprovedView) > 0 {
 		i -= len(m.ApprovedView)
 		copy(dAtA[i:], m.ApprovedView)
@@ -1719,6 +1759,16 @@ func (m *PausedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakenUp {
+		i--
+		if m.TakenUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Attempts) > 0 {
 		var pksize2 int
 		for _, num := range m.Attempts {
@@ -1792,9 +1842,11 @@ func (m *TurnFact) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Learned != nil {
-		l = m.Learned.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Learned) > 0 {
+		for _, e := range m.Learned {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2037,6 +2089,9 @@ func (m *TurnResumed) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TakesUp {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2125,6 +2180,9 @@ func (m *PausedState) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.TakenUp {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2462,10 +2520,8 @@ func (m *TurnFact) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Learned == nil {
-				m.Learned = &CallTerms{}
-			}
-			if err := m.Learned.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Learned = append(m.Learned, &CallTerms{})
+			if err := m.Learned[len(m.Learned)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3606,6 +3662,26 @@ func (m *TurnResumed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ApprovedView = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4142,6 +4218,26 @@ func (m *PausedState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attempts", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakenUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4496,10 +4592,8 @@ func (m *TurnFact) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Learned == nil {
-				m.Learned = &CallTerms{}
-			}
-			if err := m.Learned.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Learned = append(m.Learned, &CallTerms{})
+			if err := m.Learned[len(m.Learned)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5669,6 +5763,26 @@ func (m *TurnResumed) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ApprovedView = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6205,6 +6319,26 @@ func (m *PausedState) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Attempts", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakenUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

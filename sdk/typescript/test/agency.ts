@@ -8,7 +8,7 @@ import { z } from "zod";
 import { fixture, Hotel } from "./hotel.js";
 import { type Call, type Move, scripted } from "./model.js";
 
-export const { ledger, trip } = await fixture();
+export const { cluster, ledger, trip } = await fixture();
 
 export const staySchema = z.object({ hotel: z.string(), checkIn: z.string(), checkOut: z.string() });
 type Stay = z.infer<typeof staySchema>;

@@ -2,9 +2,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { tool } from "ai";
-import { type Attempt, Declined, type Grant, type LedgerError } from "intentledger";
+import { type Attempt, Declined, type Grant, Ledger, type LedgerError } from "intentledger";
 import { z } from "zod";
-import { answering, harbour, ledger, pay, request, suites, trip, yes } from "./agency.js";
+import { answering, cluster, harbour, ledger, pay, request, suites, trip, yes } from "./agency.js";
 import type { Call } from "./model.js";
 
 const [room, payment] = [{ kind: "lodging" }, { kind: "payment" }];
@@ -91,4 +91,13 @@ test("a hold does not make a declined charge good", async () => {
     await a.perform({ ...stay, intent: payment, purpose: "hold", amount: 1 });
   };
   await assert.rejects(ledger.run(step, work), { code: "unmet" });
+});
+
+test("a step of one call books once if its provider is served while its Begin is out", async () => {
+  const { hotel, step } = await trip();
+  const worker = new Ledger({ addrs: cluster.addrs });
+  const call = (grant: Grant) => hotel.book(grant).then(() => Promise.reject(new Error("the reply is lost")));
+  const booked = worker.perform(step, { intent: room, provider: hotel.name, call });
+  worker.serve(hotel);
+  assert.equal(await booked.finally(() => worker.close()), "room-1");
 });

@@ -232,7 +232,10 @@ class Turn:
             return None
         asks = [ask for member in stored for ask in member.asks]
         try:
-            within = None if any(m.failed for m in stored) else await self._admit_parent(a, scope, asks)
+            # An approved call is best refused in its own turn, where the ledger learns its terms for the next question.
+            is_alone = self.approval and self.parent is not None and len(self.parent.turn.members) == 1
+            has_failed = any(m.failed for m in stored)
+            within = None if has_failed else await self._admit_parent(a, scope, () if is_alone else asks)
             await adopt_inherited(a, scope)
             async with sending(a, scope, within) as ref:
                 await self._store(a, scope, stored, ref)
