@@ -87,5 +87,4 @@ The provider judges each grant from its own books. Five faults were planted by h
 ## What is left
 
 - The MCP proxy cannot see which calls belong to one turn, so it still orders them by arrival.
-- A LangGraph call that is rejected within a sub-agent, or by a node with no pause, is in no stored turn. The adapter finds it among the messages that the nodes were given, so a summary followed by a crash can still lose it.
-- An approval covers what a call `needs` and what its step counts on. A charge with no `needs` is not stale when another step changes the room.
+- [Approved terms](approved-terms.md) has what was added for calls that no adapter could foresee.

@@ -276,7 +276,7 @@ func (t rulebook) needsOutdated(s *step, seen string, needs []*v1.Need, bases []
 // waited for a need to be met at all has been told nothing that is untrue. But a person who was asked before it was met has not seen its price.
 func (o *objection) addAdditions(t rulebook, s *step, bases []*claim, need *slot) {
 	var added []*claim
-	wasMet, handed := s.turns.state().GetResumed() != nil && t.env.Level >= wire.StrictLevel, 0
+	wasMet, handed := len(o.claims) == 0 && s.turns.state().GetResumed() != nil && t.env.Level >= wire.StrictLevel, 0
 	for _, c := range bases {
 		switch {
 		case !c.overlaps(need):

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import approval_desks as desks
 import pytest
+import scripted_agents
 
 import intentledger as il
 
@@ -134,4 +135,15 @@ def test_a_no_holds_for_the_same_question_of_another_delivery(ledger, task, hote
     for question, yes in (desk.question, False), (first, True):
         with pytest.raises(il.Unmet):
             desk.run(question, yes)
+    assert not bank.charges
+
+
+def test_a_misspelt_tool_stops_its_turn(task, bank):
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    def pay(grant) -> str:
+        return bank.charge(grant.token, 900)
+
+    run = scripted_agents.OpenAI(task, False, [pay], [[("chnage_room", {}), ("pay", {})], "Done."])
+    with pytest.raises(il.Unmet):
+        run(run_config={"tool_not_found_behavior": "return_error_to_model"})
     assert not bank.charges
