@@ -16,10 +16,7 @@ from examples.python.hotels import book_hotel
 from intentledger import Intent, Ledger
 from intentledger.langgraph import run_graph, tool_node
 
-
-def pay(hotel: str) -> str:
-    """Charge the traveller for the hotel that is booked, if they agree."""
-    return approved_trip.pay(hotel) if interrupt(f"Pay for the {hotel}?") else "They said no."
+pay = approved_trip.payment(before=lambda hotel: interrupt(f"Pay for the {hotel}?"))
 
 
 def build(hotel: str) -> StateGraph[MessagesState]:

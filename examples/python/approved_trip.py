@@ -4,7 +4,7 @@ import re
 import subprocess
 import tempfile
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -24,10 +24,18 @@ BANK = Provider("idempotent", check=checks.idempotent(lambda c: _charge(c.token,
 PROVIDERS = [*hotels.PROVIDERS, BANK]
 
 
-@protect(provider=BANK, intent=Intent("payment"), amount=lambda hotel: CENTS[hotel], needs=[Intent("lodging")])
-def pay(grant: Grant, hotel: str) -> str:
-    """Charge the traveller for the hotel that is booked."""
-    return _charge(grant.token, CENTS[hotel])
+def payment(before: Callable[..., object] | None = None) -> Callable[..., str]:
+    room = Intent("lodging")
+
+    @protect(provider=BANK, intent=Intent("payment"), amount=lambda hotel: CENTS[hotel], needs=[room], before=before)
+    def pay(grant: Grant, hotel: str) -> str:
+        """Charge the traveller for the hotel that is booked."""
+        return _charge(grant.token, CENTS[hotel])
+
+    return pay
+
+
+pay = payment()
 
 
 def next_call(hotel: str, answers: Sequence[object]) -> tuple[str, dict[str, Any]] | None:

@@ -98,7 +98,7 @@ func (x *call) openTurn(r *v1.OpenTurnRequest) *v1.Result {
 	}
 	o := x.turnsOf(s).openingOf(r)
 	if o == nil {
-		return x.refuseUnknownTurn(s, r.Approval)
+		return x.refuseUnknownTurn(s.name, r.Approval)
 	}
 	response := &v1.OpenTurnResponse{Verdicts: o.verdicts}
 	if dry := o.dryRun(); dry != nil {

@@ -3,6 +3,7 @@
 The bank's books are the judge. They may show only the price that was in force when a question that got a yes was asked.
 """
 
+import itertools
 from contextlib import suppress
 
 import approval_desks as desks
@@ -147,3 +148,11 @@ def test_a_misspelt_tool_stops_its_turn(task, bank):
     with pytest.raises(il.Unmet):
         run(run_config={"tool_not_found_behavior": "return_error_to_model"})
     assert not bank.charges
+
+
+@pytest.mark.parametrize("desk", [*TAKE_A_LATE_YES, desks.Graph])
+def test_a_quote_that_keeps_moving_is_no_edit(ledger, task, hotel, bank, desk):
+    trip, quotes = Trip(ledger, task, hotel, bank, desk, "plain"), itertools.count(900)
+    assert trip.desk.start()
+    trip.price = lambda _: next(quotes)
+    assert trip.desk.answer(True) and not bank.charges

@@ -4,6 +4,7 @@ import asyncio
 import operator
 from contextlib import nullcontext, suppress
 from typing import Annotated, TypedDict
+from unittest.mock import patch
 
 import pytest
 from langchain_core.callbacks import BaseCallbackHandler
@@ -266,7 +267,8 @@ def test_a_graph_that_was_paused_with_no_view_goes_on_only_if_its_room_stands(ru
     graph = saved(books, ask, lambda: went_on.append(True))
     with ledger.begin(task, "trip") as attempt:  # Its calls are on record, but no pause and no view.
         attempt._state.calls.locate = _memory._place
-        graph.invoke({"log": []}, THREAD)
+        with patch("intentledger.langgraph._invocation._unattended", return_value=None):  # As under 0.7.0.
+            graph.invoke({"log": []}, THREAD)
     (token,) = tokens
     if gone == "cancelled by another step":
         ledger.run(task, "call-off", lambda attempt: attempt.cancel(token).state)

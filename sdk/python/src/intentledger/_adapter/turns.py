@@ -57,6 +57,7 @@ def member_of(attempt: BaseAttempt, call: Planned) -> Member:
     # It may not be foreseeable, as when a middleware adds an argument. The turn then waits for it to start.
     with suppress(Exception):
         member.asks = _asks(attempt, call)
+        member.planned = plan_of(call.function), call.arguments()
     return member
 
 

@@ -1,6 +1,5 @@
 """What a protected call can ask of the ledger: to make an effect, to cancel one or to keep one."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 from .._gen.intentledger.v1 import ledger_pb as pb
@@ -30,19 +29,6 @@ def put_in_turn(ask: Ask, ref: pb.TurnRef | None) -> None:
         ask.request.turn = ref
     else:
         ask.turn = ref
-
-
-def same_terms(some: Sequence[Ask], others: Sequence[Ask]) -> bool:
-    """Whether two lists agree in all that the ledger holds an approved call to."""
-
-    def terms(ask: Ask) -> object:
-        return (
-            (ask.intent, ask.request.provider, ask.request.amount, ask.request.terms, ask.request.follows)
-            if isinstance(ask, Effect)
-            else ask
-        )
-
-    return list(map(terms, some)) == list(map(terms, others))
 
 
 def turn_call(ask: Ask) -> pb.TurnCall:

@@ -6,7 +6,7 @@ is then stored, and all its calls are sent at once. The ledger holds them to the
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -16,7 +16,7 @@ import xxhash
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
 from ..errors import Drift, Invalid, LedgerError, NotFound, Refused, Undone, Withheld
-from .asks import Ask, same_terms, turn_call
+from .asks import Ask, turn_call
 from .attempt import AttemptState
 from .briefed import keep_briefed
 from .call import Unsent
@@ -78,6 +78,8 @@ class Member:
     """Its arguments are no longer the model's."""
     written: str = ""
     """Its arguments as the model wrote them, as normalized JSON."""
+    planned: tuple[object, Mapping[str, object]] | None = None
+    """The plan of its protected function, and the arguments that `asks` was foreseen from."""
     phase: Phase = Phase.QUEUED
     failed: bool = False
     rejected: bool = False
@@ -156,7 +158,6 @@ class Turn:
         if member.under_way:
             # A guard's own call comes first, and is no edit of the call that was approved.
             if not (self.approval and member.asks and a.guards.is_running((member.tool, member.id))):
-                member.edited = member.edited or (bool(member.asks) and not same_terms(member.asks, asks))
                 member.asks = asks
             member.move(Phase.READY)
         elif member.phase is not Phase.ENDED:
