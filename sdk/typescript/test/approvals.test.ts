@@ -19,7 +19,7 @@ for (const { it } of suites) {
       it(`a yes to a ${shape} charge pays what was asked, after a change of ${change}`, async ({ hotel, bank, step, run }) => {
         let [price, fee] = [300, 10];
         const charged: number[] = [];
-        const book = () => ledger.run({ ...step, step: `book ${price}` }, async (a) => void (await a.perform({ intent: room, provider: hotel, amount: price, ifDiffers: "swap", call: hotel.book })));
+        const book = () => ledger.run({ ...step, step: `book ${price}` }, async (a) => (await a.perform({ intent: room, provider: hotel, amount: price, ifDiffers: "swap", call: hotel.book })).receipt);
         const call = (_: object, grant: Grant) => (charged.push(grant.amount), bank.book(grant));
         const own = ledger.protect({ intent: payment, provider: bank, needs: [room], amount: (_: object, basis) => fee + (shape === "priced from needs" ? basis.total : price), call });
         const options = { toolApproval, tools: { charge: tool({ inputSchema, execute: shape === "wrapped" ? (input) => own(input) : own }) } };
