@@ -25,10 +25,16 @@ Examples:
   intentledger restore --from /backups/ledger --check
   intentledger restore --from /backups/ledger --addr 10.0.0.1:7400 --ca certs/ca.crt --key-file certs/first.key`
 
-const afterRestore = `The %[3]s's time is %[1]s. Whatever the old cluster did after that is not on record.
+// nextSteps takes the time before which a copy has every write, unless mayLackOlder.
+func nextSteps(kindOfCopy, wholeBefore string, mayLackOlder bool, addrs string) string {
+	return fmt.Sprintf(afterRestore, wholeBefore, addrs, kindOfCopy, either(mayLackOlder, ", and older tasks may be missing too", ""),
+		either(mayLackOlder, "for its whole books", "what was made since "+wholeBefore))
+}
+
+const afterRestore = `The %[3]s's time is %[1]s. Whatever the old cluster did after that is not on record%[4]s.
 The cluster is held: it grants no claim, repeats no call and cancels nothing. Next:
   1. Make sure that the old cluster stays stopped.
-  2. Ask each provider what was made since %[1]s, and record it:  intentledger reconcile --apply
+  2. Ask each provider %[5]s, and record that:  intentledger reconcile --apply
   3. Settle the claims that are still open:  intentledger claims, intentledger settle
   4. intentledger release-hold --addr %[2]s --accept-data-loss
   5. Back the new cluster up to a new folder.
@@ -99,6 +105,6 @@ func runRestore(ctx context.Context, args []string) error {
 	}
 	fmt.Printf("%s cluster %s: %d nodes, %d partitions.\n",
 		either(restored.Resumed, "Finished restoring", "Restored"), restored.Routes.Cluster, len(restored.Routes.Members), len(restored.Routes.Routes))
-	fmt.Printf(afterRestore, backupTime, node.addrs, "backup")
+	fmt.Print(nextSteps("backup", backupTime, m.MayLackOlder, node.addrs))
 	return nil
 }

@@ -46,12 +46,12 @@ func runSalvage(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	printLosses(salvaged)
+	printLosses(salvaged, clock(folder.Manifest().Time.UnixMilli()))
 	fmt.Printf("Salvaged %d tasks, and closed %d of them. Next, on empty nodes: intentledger restore --from %s\n", progress.Tasks.Load(), len(salvaged.Closed), *to)
 	return nil
 }
 
-func printLosses(salvaged backup.Salvaged) {
+func printLosses(salvaged backup.Salvaged, wholeBefore string) {
 	for _, err := range salvaged.Unreadable {
 		fmt.Println(plain("Could not read " + err.Error()))
 	}
@@ -62,13 +62,19 @@ func printLosses(salvaged backup.Salvaged) {
 		if doubt.Share > 0 {
 			fmt.Printf("Partition %d may lack tasks of any age: no folder is sound for %.3g%% of its names.\n", doubt.Partition, 100*doubt.Share)
 		}
+		if doubt.Lacked != "" {
+			fmt.Printf("Partition %d may lack tasks of any age: %s.\n", doubt.Partition, plain(doubt.Lacked))
+		}
 		if doubt.Minority {
 			fmt.Printf("Partition %d may lack its last writes: most of its replicas' logs are missing or cut short.\n", doubt.Partition)
 		}
 	}
+	if salvaged.CatalogInDoubt {
+		fmt.Println("The keys and settings may lack their last changes. Check them before you confirm a key or release the hold.")
+	}
 	if len(salvaged.Doubts) > 0 {
 		fmt.Println("Compare the restored ledger with the providers' whole books before you release its hold.")
 	} else {
-		fmt.Println("No other task lacks anything that these folders' nodes had acknowledged.")
+		fmt.Printf("No other task lacks anything that was acknowledged before %s. These folders cannot show whether the ledger served after that.\n", wholeBefore)
 	}
 }

@@ -208,7 +208,8 @@ restore: the ledger serves reads at once, and is held until you have reconciled 
 intentledger release-hold. Every API key but yours is suspended until you confirm it.
 
 This cannot stop a first cluster that is only cut off. If that comes back, run this again with
---from, which seals it for good and sends its workers on.
+--from, which seals it for good and sends its workers on. That exits with 1 unless every
+partition has logged its seal. If --from leads to any other cluster, nothing is changed.
 
 Example:
   intentledger standby promote --addr 10.0.1.1:7400 --accept-data-loss`
@@ -224,8 +225,8 @@ func runStandbyPromote(ctx context.Context, args []string) error {
 		return f.mistake("a promotion loses the writes that the standby lacks. If the first cluster runs, use intentledger standby switch. If not, add --accept-data-loss")
 	}
 	return pair.withStandby(ctx, func(s *backup.Standby) error {
-		if err := pair.lookForRival(ctx, s); errors.Is(err, backup.ErrRival) {
-			return fmt.Errorf("%w. Nothing was changed", err)
+		if err := pair.lookForRival(ctx, s); err != nil {
+			return fmt.Errorf("%w. Nothing was changed. Leave --from out only if you know that no other cluster serves this ledger", err)
 		}
 		arrival, err := s.Promote(ctx)
 		switch {
@@ -236,17 +237,18 @@ func runStandbyPromote(ctx context.Context, args []string) error {
 			return nil
 		}
 		fmt.Printf("Cluster %s has taken over. ", s.Routes.Cluster)
-		fmt.Printf(afterRestore, clock(arrival.WholeBeforeMs), pair.standby.addrs, "standby")
+		fmt.Print(nextSteps("standby", clock(arrival.WholeBeforeMs), false, pair.standby.addrs))
 		if s.Client.Key() != "" {
 			fmt.Println("The other API keys are suspended. Revoke those that you do not trust, and run intentledger key confirm --all.")
 		}
 		if *pair.from == "" {
 			return nil
 		}
-		if err = pair.withFirst(ctx, s.Options, func(from backup.Options) error { return s.Retire(ctx, from) }); err == nil {
-			fmt.Println("The first cluster is sealed for good, and sends its workers here.")
+		if err := pair.withFirst(ctx, s.Options, func(from backup.Options) error { return s.Retire(ctx, from) }); err != nil {
+			return fmt.Errorf("the first cluster may still grant: %w. Before you release the hold, start its nodes and run this again, or make sure that all of them stay stopped", err)
 		}
-		return err
+		fmt.Println("The first cluster is sealed for good, and sends its workers here.")
+		return nil
 	})
 }
 

@@ -55,6 +55,9 @@ func runVouch(ctx context.Context, args []string) error {
 		if !*accept {
 			return errors.New("nothing was changed; to go ahead, add --accept-data-loss")
 		}
+		if client.Key() != "" {
+			fmt.Println("If the directory is among them, the other API keys are suspended. Revoke those that you do not trust, and run intentledger key confirm --all.")
+		}
 		return nil
 	})
 }

@@ -694,7 +694,8 @@ type PartitionStatus struct {
 	Leader        uint64                 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	MovingTo      []uint64               `protobuf:"varint,5,rep,packed,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"` // The members that will hold it, while replicas move.
-	Hold          HoldState              `protobuf:"varint,6,opt,name=hold,proto3,enum=intentledger.v1.HoldState" json:"hold,omitempty"` // Known only while it is serving.
+	Hold          HoldState              `protobuf:"varint,6,opt,name=hold,proto3,enum=intentledger.v1.HoldState" json:"hold,omitempty"` // Known only while it is serving, as is the next.
+	SealedFor     uint64                 `protobuf:"varint,170,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`   // The number of the Departure for which it has committed a seal, or 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +770,13 @@ func (x *PartitionStatus) GetHold() HoldState {
 		return x.Hold
 	}
 	return HoldState_HOLD_STATE_UNSPECIFIED
+}
+
+func (x *PartitionStatus) GetSealedFor() uint64 {
+	if x != nil {
+		return x.SealedFor
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -2062,14 +2070,16 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\vScrubStatus\x12\x1a\n" +
 	"\bprogress\x18\x01 \x01(\x01R\bprogress\x12-\n" +
 	"\x13last_finished_at_ms\x18\x02 \x01(\x03R\x10lastFinishedAtMs\x12\x14\n" +
-	"\x05finds\x18\x03 \x01(\x04R\x05finds\"\xea\x01\n" +
+	"\x05finds\x18\x03 \x01(\x04R\x05finds\"\x8a\x02\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12:\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1e.intentledger.v1.ReplicaStatusR\breplicas\x12\x1b\n" +
 	"\tmoving_to\x18\x05 \x03(\x04R\bmovingTo\x12.\n" +
-	"\x04hold\x18\x06 \x01(\x0e2\x1a.intentledger.v1.HoldStateR\x04hold\"\xd1\x01\n" +
+	"\x04hold\x18\x06 \x01(\x0e2\x1a.intentledger.v1.HoldStateR\x04hold\x12\x1e\n" +
+	"\n" +
+	"sealed_for\x18\xaa\x01 \x01(\x04R\tsealedFor\"\xd1\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +

@@ -234,6 +234,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Serving = m.Serving
 	r.Leader = m.Leader
 	r.Hold = m.Hold
+	r.SealedFor = m.SealedFor
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -1085,6 +1086,9 @@ func (this *PartitionStatus) EqualVT(that *PartitionStatus) bool {
 		}
 	}
 	if this.Hold != that.Hold {
+		return false
+	}
+	if this.SealedFor != that.SealedFor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2286,6 +2290,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SealedFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedFor))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Hold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hold))
@@ -3787,6 +3798,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 	}
 	if m.Hold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Hold))
+	}
+	if m.SealedFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealedFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5861,6 +5875,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Hold |= HoldState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedFor", wireType)
+			}
+			m.SealedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedFor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10237,6 +10270,25 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Hold |= HoldState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedFor", wireType)
+			}
+			m.SealedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedFor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

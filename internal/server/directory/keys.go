@@ -120,7 +120,7 @@ func (d draft) auditKey(key *v1.Key, change string) {
 func (d draft) confirmKey(name string) *v1.Result {
 	i, known := d.ofKey[name]
 	switch {
-	case !known: // A first key is never suspended, and need not be stored.
+	case !known: // A first key is stored only once it is suspended or revoked.
 	case d.Keys[i].Key.Revoked:
 		return wire.Errorf(connect.CodeFailedPrecondition, "the key %q has been revoked, which cannot be undone", name)
 	case d.Keys[i].Key.Suspended:
@@ -177,15 +177,15 @@ func FirstKey(hash apikey.Hash) *wire.StoredKey {
 	}
 }
 
-// Keys returns a new list of the stored keys, and of the first keys that present members honour.
+// Keys returns a new list of the first keys that present members honour, and of the other stored keys.
 func Keys(d *wire.Directory) []*wire.StoredKey {
-	keys := slices.Clone(d.GetKeys())
+	keys, honoured := slices.Clone(d.GetKeys()), map[string]bool{}
 	for _, use := range d.GetFirstKeys() {
 		if slices.ContainsFunc(use.Members, func(id uint64) bool { return !d.Members[id-1].Removed }) {
-			keys = WithKey(keys, FirstKey(apikey.Hash(use.Hash)))
+			keys, honoured[string(use.Hash)] = WithKey(keys, FirstKey(apikey.Hash(use.Hash))), true
 		}
 	}
-	return keys
+	return slices.DeleteFunc(keys, func(k *wire.StoredKey) bool { return IsFirstKey(k.Key) && !k.Key.Revoked && !honoured[string(k.Hash)] })
 }
 
 // WithKey adds a key to a list, unless that has an entry for its secret.

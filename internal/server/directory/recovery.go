@@ -13,7 +13,7 @@ import (
 // leader logs a recovery before it serves anything else:
 //
 //  1. It waits to hear from every member, which brings the newest copy to its node.
-//  2. It merges that copy into its own state; see merge.go.
+//  2. It merges that copy into its own state; see merge.go. If changes may still be missing, it suspends the keys.
 //  3. It begins a generation. The version and every plan skip to a number that no history has used.
 //
 // A copy that turns up later is merged in the same way. A group that is not where the result
@@ -85,6 +85,7 @@ func (m *Machine) recover(d draft) {
 	for _, c := range m.unmergedCopies(own) {
 		d.merge(c, Includes(c, own.Version))
 	}
+	d.suspendKeysAfterLoss(m.newCauses(own))
 	// The directory cannot ask itself to be listed again while no node can find it.
 	if p, config := d.Placements[Group], m.replica.Config(); !members.Fits(config, p) {
 		relist(d.Directory, members.RelistOf(Group, config, nil, p))

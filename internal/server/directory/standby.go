@@ -30,14 +30,12 @@ func (d draft) copyCatalog(r *v1.CopyCatalogRequest) *v1.Result {
 	if r.Version <= d.Origin.CatalogVersion {
 		return nil
 	}
+	if err := CheckContinues(catalogOf(d.Directory), r.Catalog); err != nil {
+		return wire.Errorf(connect.CodeDataLoss, "%v", err)
+	}
 	d.Origin.CatalogVersion, d.Retentions = r.Version, r.Catalog.GetRetentions()
 	for _, p := range r.Catalog.GetProviders() {
-		provider := &wire.Provider{Namespace: p.Namespace, Settings: p.Settings}
-		if p.GetCanCancel() {
-			provider.Cancels = wire.Cancels_CANCELS_YES
-		} else if p.CanCancel != nil {
-			provider.Cancels = wire.Cancels_CANCELS_NO
-		}
+		provider := storedProvider(p)
 		d.Providers = put(d.Providers, d.ofProvider, nameOf(provider), provider)
 		d.extend(d.Directory)
 	}
@@ -51,6 +49,16 @@ func (d draft) copyCatalog(r *v1.CopyCatalogRequest) *v1.Result {
 		d.setFeed(setting) // The first cluster has kept to the same limit.
 	}
 	return nil
+}
+
+func storedProvider(p *v1.CatalogProvider) *wire.Provider {
+	provider := &wire.Provider{Namespace: p.Namespace, Settings: p.Settings}
+	if p.GetCanCancel() {
+		provider.Cancels = wire.Cancels_CANCELS_YES
+	} else if p.CanCancel != nil {
+		provider.Cancels = wire.Cancels_CANCELS_NO
+	}
+	return provider
 }
 
 func put[Name comparable, T any](list []T, places map[Name]int, name Name, element T) []T {
@@ -81,10 +89,8 @@ func (d draft) arrive(arrival *v1.Arrival) *v1.Result {
 		return wire.Errorf(connect.CodeFailedPrecondition, "the standby lacks the first cluster's providers and keys")
 	}
 	d.Origin.Arrival = arrival
-	for i, k := range d.Keys {
-		if arrival.Number == 0 && !k.Key.Revoked && k.Key.Name != d.actor { // It may have been revoked since it was copied.
-			d.editKey(i).Suspended = true
-		}
+	if arrival.Number == 0 {
+		d.suspendKeys(func(k *wire.StoredKey) bool { return k.Key.Name == d.actor })
 	}
 	return nil
 }

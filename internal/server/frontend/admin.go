@@ -47,7 +47,7 @@ func (a adminService) onNode(ctx context.Context, node string, cmd *wire.Command
 }
 
 func (a adminService) Vouch(ctx context.Context, r *v1.VouchRequest) (*v1.VouchResponse, error) {
-	reply, err := a.onNode(ctx, r.Node, &wire.Command{Kind: &wire.Command_Vouch{Vouch: r}})
+	reply, err := a.onNode(ctx, r.Node, &wire.Command{Kind: &wire.Command_Vouch{Vouch: r}, KeyId: requestOf(ctx).who.hash.ID()})
 	if err == nil && r.AcceptDataLoss {
 		a.s.log.Warn("vouched for a node, accepting the loss of data", "for", r.Node, "by", requestOf(ctx).who.key.Name)
 	}

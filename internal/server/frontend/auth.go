@@ -81,7 +81,8 @@ func (who *identity) choose(namespace string) error {
 // a keyless node.
 //
 // The first key, whose hash comes with the node's certificates, counts as being in the directory until
-// the directory has its own entry for it, which it gets on being revoked. Other nodes may have another.
+// the directory has its own entry for it, which it gets on being suspended or revoked. Other nodes may have another,
+// and this one never honours that.
 type keyring struct {
 	host  Host
 	first *wire.StoredKey
@@ -213,7 +214,10 @@ func (k *keyring) indexed() *keyIndex {
 	}
 	index = &keyIndex{of: d, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}, names: map[uint32]string{}}
 	for _, stored := range d.GetKeys() {
-		index.byHash[apikey.Hash(stored.Hash)] = stored.Key
+		if !directory.IsFirstKey(stored.Key) || stored.Key.Revoked || bytes.Equal(stored.Hash, k.first.Hash) {
+			index.byHash[apikey.Hash(stored.Hash)] = stored.Key
+		}
+		index.names[apikey.Hash(stored.Hash).ID()] = stored.Key.Name
 	}
 	for _, known := range directory.WithKey(directory.Keys(d), k.first) {
 		index.names[apikey.Hash(known.Hash).ID()] = known.Key.Name

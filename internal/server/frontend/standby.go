@@ -38,12 +38,25 @@ func (s *Server) endStreamsOnceMoved(ctx context.Context) {
 	}
 }
 
+// servedOnceMoved are the methods that tell where the ledger has gone, or look after the nodes. No key can be revoked
+// here any more, so none of them shows a task or a setting.
+var servedOnceMoved = []string{
+	ledgerv1connect.StreamExchangeProcedure, ledgerv1connect.StreamGetRoutesProcedure, ledgerv1connect.BackupReadCatalogProcedure,
+	ledgerv1connect.StandbyDepartProcedure, ledgerv1connect.StandbyTakeOverProcedure,
+	ledgerv1connect.StandbyCopyCatalogProcedure, ledgerv1connect.StandbyCopyTasksProcedure, // Their refusal ends a late relay.
+	ledgerv1connect.AdminInitProcedure, ledgerv1connect.AdminStatusProcedure, ledgerv1connect.AdminVouchProcedure,
+	ledgerv1connect.AdminReleaseHoldProcedure, ledgerv1connect.AdminDrainProcedure, ledgerv1connect.AdminRemoveProcedure,
+}
+
 // refuseWhileIdle stands before the unary methods. Partitions refuse by themselves, but a call
 // that asks several would list them as unreached, and not say why.
 func (s *Server) refuseWhileIdle(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
-		if why := standby.WhyIdle(s.host.Directory()); why != "" {
-			if service, _, _ := strings.Cut(spec.Procedure[1:], "/"); service == ledgerv1connect.LedgerName || service == ledgerv1connect.ReviewName {
+		d := s.host.Directory()
+		if why := standby.WhyIdle(d); why != "" {
+			service, _, _ := strings.Cut(spec.Procedure[1:], "/")
+			gone := d.Departure.GetState() == standby.Moved && !slices.Contains(servedOnceMoved, spec.Procedure)
+			if gone || service == ledgerv1connect.LedgerName || service == ledgerv1connect.ReviewName {
 				return connect.NewError(connect.CodeUnavailable, why)
 			}
 		}

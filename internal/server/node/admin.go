@@ -87,8 +87,8 @@ func (n *control) vouch(c *Call, request *v1.VouchRequest) {
 		n.AskNode(member.Id, c.Command, shard.Patiently, c.Finish)
 		return
 	}
-	accept := request.AcceptDataLoss
-	askShards(n, unlimited, func(s *shard.Shard, answer func([]string)) { answer(s.Vouch(accept)) }, func(risks [][]string) {
+	accept, keyID := request.AcceptDataLoss, c.Command.KeyId
+	askShards(n, unlimited, func(s *shard.Shard, answer func([]string)) { answer(s.Vouch(accept, keyID)) }, func(risks [][]string) {
 		c.Finish(&wire.Reply{Vouch: &v1.VouchResponse{Risks: slices.Concat(risks...)}})
 	})
 }

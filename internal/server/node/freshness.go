@@ -49,7 +49,9 @@ func (n *control) tickFreshness() {
 	case Borrowed:
 		n.readFromMajority()
 	case Stored:
-		if n.hasPeersNewest() {
+		if log := n.config.Disk.Log; n.config.Restored || log.Contradicted() || log.Copied() {
+			n.readFromMajority() // Its peers' disks may be old too, and only the directory's recovery suspends the keys.
+		} else if n.hasPeersNewest() {
 			n.setFreshness(Current)
 		}
 	case Current:

@@ -176,7 +176,7 @@ func warnOfHold(status *v1.StatusResponse) {
 
 // warnOfKeys names no key, since any caller may ask for the status.
 func (n *control) warnOfKeys(status *v1.StatusResponse) {
-	if slices.ContainsFunc(n.dir.Keys, func(k *wire.StoredKey) bool { return k.Key.GetSuspended() }) {
+	if slices.ContainsFunc(directory.Keys(n.dir.Directory), func(k *wire.StoredKey) bool { return k.Key.GetSuspended() }) {
 		status.Warnings = append(status.Warnings, "some API keys are suspended; see intentledger key list, and confirm or revoke each")
 	}
 }

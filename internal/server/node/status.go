@@ -122,7 +122,7 @@ func mergeReplica(into, from *v1.PartitionStatus) {
 		into.Replicas[i] = own
 	}
 	if from.Serving && own.Term > replicaAt(into, into.Leader).GetTerm() {
-		into.Serving, into.Leader, into.Hold = true, own.Node, from.Hold
+		into.Serving, into.Leader, into.Hold, into.SealedFor = true, own.Node, from.Hold, from.SealedFor
 	}
 }
 

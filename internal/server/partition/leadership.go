@@ -196,7 +196,7 @@ func (l *leadership) announce(announcements []*wire.Command) {
 func (l *leadership) status() *v1.StatusResponse {
 	status := &v1.StatusResponse{Partitions: []*v1.PartitionStatus{{
 		Replicas: []*v1.ReplicaStatus{{LiveAttempts: uint64(l.leases.Live())}},
-		Hold:     l.shownHold(),
+		Hold:     l.shownHold(), SealedFor: l.committedHold.SealedFor,
 	}}}
 	for _, p := range l.providers {
 		if queued, out, limit := l.queues[p].Status(); queued+out > 0 {

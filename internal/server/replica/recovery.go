@@ -99,12 +99,12 @@ func (r *Replica) Stranded(removed func(member uint64) bool) bool {
 }
 
 // Vouch lets the replica take part without the peers that do not answer. Whatever only
-// they and this replica's lost past held is gone, so the group is held.
-func (r *Replica) Vouch() {
+// they and this replica's lost past held is gone, so the group is held. It takes the id of the operator's key, or 0.
+func (r *Replica) Vouch(keyID uint32) {
 	if r.closed || r.standing.Newcomer() {
 		return
 	}
-	r.OweHold(r.host.Rand().Uint64())
+	r.OweHold(uint64(keyID)<<32 | r.host.Rand().Uint64()>>32)
 	if r.refetch.blocked {
 		r.log.Together(func() {
 			r.standing.Overrule()
@@ -122,6 +122,9 @@ func (r *Replica) Vouch() {
 		r.raft.RaiseTerm(term)
 	}
 }
+
+// VoucherOf returns the id of the key that vouched, if a cause of a hold came from Vouch. For any other it is random.
+func VoucherOf(cause uint64) uint32 { return uint32(cause >> 32) }
 
 // GiveUpLaterHistory is for a replica whose group has been found to go on from an old membership. It owes a hold,
 // and skips the terms that the lost history may have used, so that a disk which returns with that wins no election.

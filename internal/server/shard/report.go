@@ -113,7 +113,7 @@ func (s *Shard) Inspect(done func(*v1.StatusResponse)) {
 // AddLeadersView adds what a leader has said in reply to an Inspection. own may be nil.
 func AddLeadersView(status *v1.StatusResponse, p *v1.PartitionStatus, own *v1.ReplicaStatus, reply *wire.Reply) {
 	for _, led := range reply.Status.GetPartitions() {
-		p.Hold = led.Hold
+		p.Hold, p.SealedFor = led.Hold, led.SealedFor
 		if own != nil {
 			own.LiveAttempts = led.Replicas[0].LiveAttempts
 		}

@@ -9,7 +9,7 @@ import (
 
 // Vouch describes the risk of trusting each replica that waits for its peers' word. If the operator
 // accepts that, they wait no longer.
-func (s *Shard) Vouch(accept bool) (risks []string) {
+func (s *Shard) Vouch(accept bool, keyID uint32) (risks []string) {
 	for _, r := range s.replicas {
 		if !r.NeedsOperator() {
 			continue
@@ -19,7 +19,7 @@ func (s *Shard) Vouch(accept bool) (risks []string) {
 			directory.GroupName(r.Group()), r.WaitsFor(s.dir.Name)))
 		if accept {
 			s.Log.Warn("an operator vouched for this replica", "group", r.Group())
-			r.Vouch()
+			r.Vouch(keyID)
 		}
 	}
 	return risks
@@ -30,7 +30,7 @@ func (s *Shard) Vouch(accept bool) (risks []string) {
 func (s *Shard) vouchIfStranded(r *replica.Replica) {
 	if s.restored && r.Stranded(s.isUnheeded) {
 		s.Log.Warn("some of this group's voters are empty or removed, so it goes on from the restored copies that are left", "group", r.Group())
-		r.Vouch()
+		r.Vouch(0)
 	}
 	if excused := r.AdjustQuorum(s.isRemoved); len(excused) > 0 {
 		s.Log.Warn("most of this group's voters have been removed, so it goes on with the others", "group", r.Group())

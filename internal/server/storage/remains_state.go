@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -16,18 +15,21 @@ import (
 
 // A FoundRecord is some version of a record of some group. It is valid only while it is visited.
 type FoundRecord struct {
-	Key   []byte
-	Value []byte // Nil if it is lost.
-	Size  int    // Of the value. For a lost one it may be too low.
+	Space    uint32 // See FoundGroup.
+	Sequence uint64 // In a table, it is higher for a later version.
+	Key      []byte
+	Value    []byte // Nil if it is lost. Also nil for a table's pointer to a history file, whose record is visited by itself.
+	Size     int    // Of the value. If that is nil, it may be too low.
 }
 
 // A FoundGroup says how far a group's state had come, and where records may be missing beyond those that were found as lost.
 type FoundGroup struct {
+	Space   uint32 // Of its present records.
 	Mark    Point
 	Unknown []KeyRange
 }
 
-// ReadState visits every version of every record that the tables hold, deleted or not, in no order. It passes
+// ReadState visits every version of every record that the tables and history files hold, deleted or not, in no order. It passes
 // over holes and lost marks, which Open must not. It returns the groups whose marks can be read.
 //
 // Files that their parities can mend are copied into scratch, which must be an empty folder.
@@ -44,9 +46,7 @@ func (r *Remains) ReadState(scratch string, visit func(FoundRecord) error) (map[
 		repair: &repair{dir: links, originals: links.sub(originalsDir), options: kv.options},
 		values: newBlobValues(links), visit: visit, vital: map[string]vitalRecord{},
 	}
-	reader.handles = historyHandles{dir: links, open: map[historyID]*historyHandle{}}
 	defer reader.values.close()
-	defer reader.handles.closeAll()
 	if err := kv.await(kv.halted, reader.readAll); err != nil {
 		return nil, err
 	}
@@ -71,9 +71,6 @@ type stateReader struct {
 	visit  func(FoundRecord) error
 	vital  map[string]vitalRecord // The newest version of each.
 	lost   []KeyRange             // Of the KV's keys.
-
-	handles  historyHandles
-	editions map[historyID][]historyID // Of each history file that is left, by its first.
 }
 
 type vitalRecord struct {
@@ -83,19 +80,13 @@ type vitalRecord struct {
 }
 
 func (s *stateReader) readAll() error {
+	if err := s.readHistoryFiles(); err != nil {
+		return err
+	}
 	if _, err := s.prepare(); err != nil {
 		return err
 	}
 	s.lost = s.losses.Ranges
-	s.editions = map[historyID][]historyID{}
-	for _, name := range s.names {
-		if id, ok := parseHistoryName(strings.TrimSuffix(name, paritySuffix)); ok {
-			if _, known := s.sizes[id.name()]; !known {
-				first := historyID{space: id.space, number: id.number}
-				s.sizes[id.name()], s.editions[first] = 0, append(s.editions[first], id)
-			}
-		}
-	}
 	for name := range s.sizes {
 		if err := s.mendFromParity(name); err != nil {
 			return err
@@ -133,7 +124,7 @@ func (s *stateReader) mendFromParity(name string) error {
 func (s *stateReader) take(record tableRecord) (err error) {
 	key, kind := record.key.UserKey, record.key.Kind()
 	deleted := kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete
-	found := FoundRecord{Value: record.value, Size: len(record.value)}
+	found := FoundRecord{Sequence: uint64(record.key.SeqNum()), Value: record.value, Size: len(record.value)}
 	if record.blob != "" {
 		found.Size = int(record.handle.ValueLen)
 		if found.Value, err = s.values.get(record.blob, record.handle.HandleSuffix); err != nil && !errors.Is(err, ErrDamaged) {
@@ -141,9 +132,8 @@ func (s *stateReader) take(record tableRecord) (err error) {
 		}
 	}
 	if at, ok := parsePointer(key, found.Value); ok && !deleted {
-		if found.Value, found.Size, err = s.follow(key, at); err != nil {
-			return err
-		}
+		empty := appendHistoryRecord(nil, at.offset, key[prefixSize:], nil)
+		found.Value, found.Size = nil, max(int(at.length)-len(empty)-binary.MaxVarintLen32, 1)
 	}
 	if err != nil || isPlaceholder(found.Value) {
 		found.Value = nil
@@ -154,25 +144,11 @@ func (s *stateReader) take(record tableRecord) (err error) {
 			s.vital[string(key)] = vitalRecord{sequence, bytes.Clone(found.Value), deleted}
 		}
 	case spacePrefix, ownCopyPrefix:
-		if found.Key = key[prefixSize:]; !deleted {
+		if found.Space, found.Key = spaceOf(key), key[prefixSize:]; !deleted {
 			return s.visit(found)
 		}
 	}
 	return nil
-}
-
-// follow needs no catalog, which may be lost. It returns a nil value if no edition has the record.
-func (s *stateReader) follow(key []byte, at pointer) (value []byte, size int, err error) {
-	var buffer []byte
-	for _, id := range s.editions[historyID{space: spaceOf(key), number: at.number}] {
-		f := historyFile{historyID: id, size: s.sizes[id.name()]}
-		r, err := f.find(key[prefixSize:], at, func(offset, length int64) ([]byte, error) { return s.handles.read(id, offset, length, &buffer) })
-		if !errors.Is(classify(err), ErrDamaged) {
-			return r.value, len(r.value), err
-		}
-	}
-	empty := appendHistoryRecord(nil, at.offset, key[prefixSize:], nil)
-	return nil, max(int(at.length)-len(empty)-binary.MaxVarintLen32, 1), nil
 }
 
 func (s *stateReader) groups() (map[uint32]FoundGroup, error) {
@@ -188,14 +164,14 @@ func (s *stateReader) groups() (map[uint32]FoundGroup, error) {
 		case record.deleted:
 		case key[0] == groupPrefix:
 			if v, err := parseVersion(record.value); err == nil {
-				groups[id] = FoundGroup{v.mark.Point, lost.inSpace(v.space)}
+				groups[id] = FoundGroup{v.space, v.mark.Point, lost.inSpace(v.space)}
 			}
 		case bytes.Equal(hole.Hi, OneKey(hole.Lo).Hi):
 			if err := s.visit(FoundRecord{Key: hole.Lo, Size: 1}); err != nil {
 				return nil, err
 			}
 		case marked:
-			groups[id] = FoundGroup{group.Mark, append(group.Unknown, hole)}
+			groups[id] = FoundGroup{group.Space, group.Mark, append(group.Unknown, hole)}
 		}
 	}
 	return groups, nil

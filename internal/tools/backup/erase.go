@@ -103,10 +103,16 @@ func (f *Folder) rewriteWithout(ctx context.Context, file File, hiding []File) (
 	})
 }
 
-// tidy merges files until ctx ends. In a backup that follows, it also erases.
+// tidy merges files until ctx ends. In a backup that follows, it also erases, and looks for damage.
 func (f *Folder) tidy(ctx context.Context, follow bool) error {
 	var eraseAt time.Time // The first is due at once, or frequent restarts could put it off for ever.
+	patrol := patrol{Folder: f}
 	return every(ctx, saveEvery, func() error {
+		if follow {
+			if err := patrol.step(ctx); err != nil {
+				return err
+			}
+		}
 		if follow && time.Now().After(eraseAt) {
 			if err := f.erase(ctx); err != nil {
 				return err

@@ -27,14 +27,16 @@ type Manifest struct {
 	Level   uint32 `json:"level"`
 	// Time is the earliest of the partitions' and the catalog's. Every write that was acknowledged
 	// before it is in the backup. It is zero until the first backup has finished.
-	Time    time.Time `json:"time,omitzero"`
-	Catalog File      `json:"catalog,omitzero"`
+	Time time.Time `json:"time,omitzero"`
+	// MayLackOlder says that a salvage could not tell that of any time.
+	MayLackOlder bool `json:"may_lack_older,omitzero"`
+	Catalog      File `json:"catalog,omitzero"`
 	// CatalogVersion only rises, unless the cluster has lost writes.
 	CatalogVersion uint64      `json:"catalog_version"`
 	Partitions     []Partition `json:"partitions"`
 	Files          []File      `json:"files"`
 	Signature      *Signature  `json:"signature,omitempty"`
-	// Checked says for each partition when every byte of it was last read, in Unix seconds.
+	// Checked is unused. 0.7.0 wrote it, so it counts towards the checksum.
 	Checked  []int64 `json:"checked,omitempty"`
 	Checksum number  `json:"checksum"` // XXH64 of this file with 0 in its place.
 }

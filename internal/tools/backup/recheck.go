@@ -2,54 +2,51 @@ package backup
 
 import (
 	"context"
-	"slices"
 	"time"
 )
 
-// To read a whole folder at each run would make a backup cost what is stored, not what is new. So a run checks the
-// partitions that have waited longest: a seventh of the folder for each day since the last run, and this much more.
-const (
-	alwaysCheckedBytes = 256 << 20
-	checkWithin        = 7 * 24 * time.Hour
-)
+// After its first reading of the folder, a backup that follows rests for this many times as long as it reads.
+const restPerCheck = 9
 
-// recheck finds any file that is missing, short or has a bad index, and reads every byte of the partitions that are due.
+// recheck reads every byte of the backup. It merges meanwhile, since a large folder takes long.
 func (f *Folder) recheck(ctx context.Context) error {
-	all, err := f.read(allTasks)
-	if err != nil {
-		return err
-	}
-	all.close()
-	now := time.Now()
-	due := dueForCheck(f.Manifest(), now)
-	if err := f.check(ctx, due, &Progress{}); err != nil {
-		return err
-	}
-	return f.update(func(m *Manifest) {
-		m.Checked = append(slices.Clone(m.Checked), make([]int64, len(m.Partitions)-len(m.Checked))...)
-		for i, p := range m.Partitions {
-			if slices.ContainsFunc(due, func(checked Partition) bool { return checked.ID == p.ID }) {
-				m.Checked[i] = now.Unix()
-			}
+	for i := range f.Manifest().Partitions {
+		if err := f.checkPartition(ctx, i); err != nil {
+			return err
 		}
-	})
+		if err := f.mergeDue(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func dueForCheck(m Manifest, now time.Time) (due []Partition) {
-	if len(m.Checked) != len(m.Partitions) {
-		return m.Partitions
-	}
-	budget := alwaysCheckedBytes + float64(m.Size())*min(now.Sub(m.Time).Hours()/checkWithin.Hours(), 1)
-	oldestFirst := make([]int, len(m.Partitions))
-	for i := range oldestFirst {
-		oldestFirst[i] = i
-	}
-	slices.SortStableFunc(oldestFirst, func(a, b int) int { return int(m.Checked[a] - m.Checked[b]) })
-	for _, i := range oldestFirst {
-		budget -= float64(m.Size()) / float64(len(m.Partitions))
-		if budget >= 0 || now.Sub(time.Unix(m.Checked[i], 0)).Abs() > checkWithin {
-			due = append(due, m.Partitions[i])
+// checkPartition must not run beside a merge or an erasure, which remove files.
+func (f *Folder) checkPartition(ctx context.Context, i int) error {
+	return f.check(ctx, f.Manifest().Partitions[i:i+1], &Progress{})
+}
+
+// A patrol reads a folder over and over, a partition at a time.
+type patrol struct {
+	*Folder
+	next      int
+	restUntil time.Time
+}
+
+// step finds any file that is missing or of a wrong size, and reads the next partition if it has rested.
+func (p *patrol) step(ctx context.Context) error {
+	for _, listed := range p.Manifest().Files {
+		file, err := openListed(p.path(listed.Name), listed)
+		if err != nil {
+			return err
 		}
+		_ = file.Close() // It was not written.
 	}
-	return due
+	began := time.Now()
+	if began.Before(p.restUntil) {
+		return nil
+	}
+	err := p.checkPartition(ctx, p.next)
+	p.next, p.restUntil = (p.next+1)%len(p.Manifest().Partitions), time.Now().Add(restPerCheck*time.Since(began))
+	return err
 }

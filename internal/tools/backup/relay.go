@@ -68,8 +68,23 @@ func (s *Standby) NewRelay(ctx context.Context, from Options) (*Relay, error) {
 }
 
 // Reached counts the first cluster's partitions that this relay has brought up to date. The standby
-// has all that those acknowledged before the time.
+// has all that those and the directory acknowledged before the time.
 func (r *Relay) Reached() (reached, of int, at time.Time) {
+	if reached, of, at = r.tasksReached(); reached > 0 {
+		at = r.withCatalog(at)
+	}
+	return reached, of, at
+}
+
+// withCatalog takes the time of some tasks' copy, and returns one before which the standby also has every key and setting.
+func (r *Relay) withCatalog(at time.Time) time.Time {
+	if copied := r.catalog.Load().time; copied.Before(at) {
+		return copied
+	}
+	return at
+}
+
+func (r *Relay) tasksReached() (reached, of int, at time.Time) {
 	at = time.Now()
 	for _, s := range r.links {
 		if p := s.loaded.Load(); p != nil && !p.Time.IsZero() && (s.feedsReached.Load() || !r.hasFeeds()) {
@@ -126,11 +141,20 @@ func (r *Relay) copyAll(ctx context.Context, spool string, beside func(context.C
 func (r *Relay) copyCatalog(ctx context.Context) error {
 	r.copying.Lock()
 	defer r.copying.Unlock()
+	// The standby is asked first. So whoever has copied to it, the first cluster's answer must continue what it has.
+	has, err := r.standby.describe(ctx)
+	if err != nil {
+		return err
+	}
+	if !standby.Follows(has.Origin) {
+		return errFinished
+	}
+	r.first.catalog = catalogCopy{content: has.Catalog, version: has.Origin.CatalogVersion}
 	if err := r.first.readCatalog(ctx); err != nil {
 		return err
 	}
 	read := r.first.catalog
-	if copied := r.catalog.Load(); copied == nil || copied.version != read.version {
+	if read.content != nil && read.version != has.Origin.CatalogVersion {
 		if err := r.standby.copyCatalog(ctx, read); err != nil {
 			return err
 		}

@@ -49,7 +49,7 @@ func until(ctx context.Context, done func() bool) (err error) {
 // seal begins the switch, when nothing is in the way that would make clients wait in vain.
 func (r *Relay) seal(ctx context.Context, pause time.Duration) (*v1.Departure, error) {
 	isClose := func() bool {
-		reached, of, at := r.Reached()
+		reached, of, at := r.tasksReached()
 		return reached == of && time.Since(at) < closeEnough
 	}
 	if err := until(ctx, isClose); err != nil {

@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
 	servernode "intentledger/internal/server/node"
+	"intentledger/internal/server/partition"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -27,13 +27,16 @@ import (
 //
 //  1. It reads the pieces in every state and backup (this file), and then those in the logs (salvage_log.go).
 //  2. It joins each task's pieces, and closes a task that has a gap (salvage_task.go).
-//  3. It works out where whole tasks may be missing (salvage_doubt.go).
+//  3. It joins the keys and settings of every state, log and backup (salvage_catalog.go).
+//  4. It works out where whole tasks may be missing (salvage_doubt.go).
 
 // Salvaged says what a salvage could not save.
 type Salvaged struct {
 	Unreadable []error      // Logs and states that gave nothing.
 	Closed     []ClosedTask // They have lost part of their histories.
 	Doubts     []Doubt
+	// CatalogInDoubt says that the last changes of keys and settings may be missing.
+	CatalogInDoubt bool
 }
 
 type salvager struct {
@@ -44,7 +47,9 @@ type salvager struct {
 	scratch   *Folder // It has the pieces, in files that no manifest lists.
 	pieces    []File
 	sources   []*source
-	directory *wire.Directory // The newest.
+	directory *wire.Directory   // The newest.
+	catalogs  []*wire.Directory // Of every source and backup.
+	level     uint32            // The highest of those.
 	// reached is how long some histories are known to be, by records whose values are lost.
 	reached map[ledger.Key]uint64
 }
@@ -57,7 +62,8 @@ type source struct {
 	closeLog  func() error
 	lastWrite time.Time
 	directory *wire.Directory
-	member    uint64 // 0 if the record of it is lost.
+	holds     map[uint32]storedHold // By space.
+	member    uint64                // 0 if the record of it is lost.
 
 	unreadable []error
 	pieces     pieceBuffer
@@ -91,7 +97,7 @@ func (f *Folder) Salvage(ctx context.Context, paths []string, progress *Progress
 		}
 		defer func() { _ = unlock() }()
 		for _, remains := range all {
-			s.sources = append(s.sources, &source{Remains: remains, pieces: pieceBuffer{to: scratch}, reached: map[ledger.Key]uint64{}})
+			s.sources = append(s.sources, &source{Remains: remains, holds: map[uint32]storedHold{}, pieces: pieceBuffer{to: scratch}, reached: map[ledger.Key]uint64{}})
 		}
 	}
 	var reading errgroup.Group
@@ -158,6 +164,9 @@ func (from *source) take(record storage.FoundRecord) error {
 		if d := directory.FromRecord(key, record.Value); d.GetVersion() > from.directory.GetVersion() {
 			from.directory = d
 		}
+		if hold := partition.HoldIn(key, record.Value); hold != nil && record.Sequence >= from.holds[record.Space].sequence {
+			from.holds[record.Space] = storedHold{hold, record.Sequence}
+		}
 		return nil
 	}
 	at, ofHistory := ledger.ChunkOffset(task, key)
@@ -198,11 +207,10 @@ func (s *salvager) chooseCluster() error {
 		for task, end := range from.reached {
 			s.reached[task] = max(s.reached[task], end)
 		}
-		if from.directory.GetVersion() > s.directory.GetVersion() {
-			s.directory = from.directory
-		}
 	}
-	return checkLevel(s.directory.Level)
+	s.readDirectory()
+	s.level = directory.LevelOf(s.directory)
+	return checkLevel(s.level)
 }
 
 func (s *salvager) readBackup(path string) error {
@@ -214,6 +222,12 @@ func (s *salvager) readBackup(path string) error {
 	if earlier.Manifest().Cluster != s.directory.Cluster {
 		return errors.New("it is a backup of another cluster")
 	}
+	catalog, err := earlier.readCatalog()
+	if err != nil {
+		return err
+	}
+	s.catalogs = append(s.catalogs, directory.OfCatalog(catalog, earlier.Manifest().CatalogVersion))
+	s.level = max(s.level, earlier.Manifest().Level)
 	pieces := pieceBuffer{to: s.scratch}
 	err = earlier.each(allTasks, func(c change) error { return errors.Join(s.ctx.Err(), pieces.add(c.Change)) })
 	err = errors.Join(err, pieces.spill())
@@ -226,11 +240,11 @@ func (s *salvager) writeTo(f *Folder) error {
 	// It is no longer that cluster's history, so no backup of the cluster may go on in this folder.
 	m := Manifest{
 		Format: format, Cluster: fmt.Sprint(dir.Cluster, "-salvaged-", time.Now().UnixMilli()),
-		Level: directory.LevelOf(s.directory), Time: stamp(s.oldestLastWrite()), CatalogVersion: dir.Version,
+		Level: s.level, Time: stamp(s.oldestLastWrite()), CatalogVersion: dir.Version,
 	}
 	for i, tasks := range rangesOf(dir.Routes) {
 		p := Partition{ID: dir.Routes[i].Partition, Range: tasks}
-		files, err := s.salvagePartition(f, p, dir.Routes[i])
+		files, err := s.salvagePartition(f, &m, p, dir)
 		if err != nil {
 			return fmt.Errorf("partition %d: %w", p.ID, err)
 		}
@@ -238,21 +252,28 @@ func (s *salvager) writeTo(f *Folder) error {
 		s.progress.Partitions.Add(1)
 	}
 	var err error
-	if m.Catalog, err = f.writeCatalog(wire.Encode(dir.Catalog())); err != nil {
+	if m.Catalog, err = f.writeCatalog(wire.Encode(directory.JoinCatalogs(s.catalogs))); err != nil {
 		return err
 	}
 	return f.update(func(empty *Manifest) { *empty = m })
 }
 
-func (s *salvager) salvagePartition(f *Folder, p Partition, route *v1.Route) ([]File, error) {
-	logs := s.logsOf(p.ID)
+// salvagePartition also corrects what the manifest says of the writes that it has.
+func (s *salvager) salvagePartition(f *Folder, m *Manifest, p Partition, dir *directory.Map) ([]File, error) {
+	logs := logsOf(s.sources, p.ID)
 	logged, err := s.readLogs(logs)
 	if err != nil {
 		return nil, err
 	}
-	if doubt, inDoubt := s.doubtOf(p, logs, route.Replicas); inDoubt {
+	doubt, inDoubt := s.doubtOf(p, logs, dir.Replicas(p.ID))
+	var lackedSince time.Time
+	if lackedSince, doubt.Lacked = lackOf(dir, p.ID, s.holdOf(p.ID, logs)); inDoubt || doubt.Lacked != "" {
 		s.result.Doubts = append(s.result.Doubts, doubt)
 	}
+	if !lackedSince.IsZero() && lackedSince.Before(m.Time) {
+		m.Time = stamp(lackedSince)
+	}
+	m.MayLackOlder = m.MayLackOlder || doubt.Share > 0 || doubt.Lacked != ""
 	return s.writeTasks(f, p.Range, slices.Concat(s.pieces, logged))
 }
 

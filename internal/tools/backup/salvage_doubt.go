@@ -18,29 +18,39 @@ type Doubt struct {
 	Share float64
 	// Minority says that too few of its logs were read to be sure of its last writes.
 	Minority bool
+	// Lacked says why the partition may have lacked tasks of any age while its cluster ran, or is empty.
+	Lacked string
 }
 
-func (s *salvager) doubtOf(p Partition, logs *partitionLogs, replicas []uint64) (_ Doubt, inDoubt bool) {
+func (s *salvager) doubtOf(p Partition, logs *groupLogs, replicas []uint64) (_ Doubt, inDoubt bool) {
 	all := storage.KeyRange{Lo: keyAt(uint64(p.First)), Hi: keyAt(uint64(p.Last) + 1)}
 	if p.Last == allTasks.Last {
 		all.Hi = []byte{ledger.TaskTag + 1}
 	}
-	unknown, withLog := []storage.KeyRange{all}, map[uint64]bool{}
+	unknown := []storage.KeyRange{all}
 	for _, from := range s.sources {
 		if group := from.groups[p.ID]; group.Mark.Index > 0 && group.Mark.Index >= logs.lastMissing {
 			unknown = storage.Subtract(unknown, storage.Subtract([]storage.KeyRange{all}, format1.NewRanges(group.Unknown)))
 		}
-		// Two copies of one node's folder are one replica, and a folder that names no member may be such a copy.
-		if slices.Contains(replicas, from.member) && from.log != nil && !from.log.MayLackItsEnd() && from.log.Group(p.ID).Last().Index > 0 {
-			withLog[from.member] = true
-		}
 	}
-	doubt := Doubt{Partition: p.ID, Minority: len(withLog) <= len(replicas)/2}
+	doubt := Doubt{Partition: p.ID, Minority: !s.hasMostLogs(p.ID, replicas)}
 	for _, keys := range unknown {
 		doubt.Share += (hashAt(keys.Hi) - hashAt(keys.Lo) + 1) / (float64(p.Last-p.First) + 1)
 	}
 	doubt.Share = min(doubt.Share, 1)
 	return doubt, doubt.Minority || len(unknown) > 0
+}
+
+// hasMostLogs reports whether the whole logs of a majority of a group's replicas were read.
+func (s *salvager) hasMostLogs(group uint32, replicas []uint64) bool {
+	withLog := map[uint64]bool{}
+	for _, from := range s.sources {
+		// Two copies of one node's folder are one replica, and a folder that names no member may be such a copy.
+		if slices.Contains(replicas, from.member) && from.log != nil && !from.log.MayLackItsEnd() && from.log.Group(group).Last().Index > 0 {
+			withLog[from.member] = true
+		}
+	}
+	return len(withLog) > len(replicas)/2
 }
 
 // keyAt is the first key of the tasks with a hash.

@@ -13,36 +13,40 @@ import (
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/replica/standing"
 	"intentledger/internal/server/storage"
+	"intentledger/internal/server/wire"
 )
 
-// partitionLogs is what the sources' logs have of one partition.
-type partitionLogs struct {
+// groupLogs is what the sources' logs have of one Raft group.
+type groupLogs struct {
 	all []*storage.GroupLog
 	// best is the one that would win an election. It has every acknowledged write if a majority is here, and a new leader would commit all of it.
 	best        *storage.GroupLog
-	first, last uint64 // Of the entries to read.
-	highestMark uint64 // Of the states.
-	lastMissing uint64 // The highest index that readLogs has not had the facts of.
+	first, last uint64     // Of the entries to read.
+	committed   uint64     // The highest index that any log knows to be.
+	highestMark uint64     // Of the states.
+	lastMissing uint64     // The highest index that readLogs has not had the facts of.
+	hold        *wire.Hold // The last that readLogs has met.
+	holdIndex   uint64
 }
 
-func (s *salvager) logsOf(partition uint32) *partitionLogs {
-	logs := &partitionLogs{first: math.MaxUint64}
-	for _, from := range s.sources {
-		logs.highestMark = max(logs.highestMark, from.groups[partition].Mark.Index)
-		if from.log == nil || from.log.Group(partition).Last().Index == 0 {
+func logsOf(sources []*source, group uint32) *groupLogs {
+	logs := &groupLogs{first: math.MaxUint64}
+	for _, from := range sources {
+		logs.highestMark = max(logs.highestMark, from.groups[group].Mark.Index)
+		if from.log == nil || from.log.Group(group).Last().Index == 0 {
 			continue
 		}
-		log := from.log.Group(partition)
+		log := from.log.Group(group)
 		first, _ := log.FirstIndex()
 		logs.all, logs.first = append(logs.all, log), min(logs.first, first)
 		if logs.best == nil || standing.Behind(logs.best.Last(), log.Last()) {
 			logs.best = log
 		}
 		_, _, commit := log.HardState()
-		logs.last = max(logs.last, commit)
+		logs.committed = max(logs.committed, commit)
 	}
 	if logs.best != nil {
-		logs.last = max(logs.last, logs.best.Last().Index)
+		logs.last = max(logs.committed, logs.best.Last().Index)
 	}
 	logs.lastMissing = min(logs.first-1, logs.last)
 	if logs.highestMark > logs.last {
@@ -53,7 +57,7 @@ func (s *salvager) logsOf(partition uint32) *partitionLogs {
 
 // entries returns the good copies that differ of the best log's entry, and of any that its own log knows to be committed.
 // There are several only if a folder is from a history that was given up.
-func (logs *partitionLogs) entries(index uint64) (found []*pb.Entry) {
+func (logs *groupLogs) entries(index uint64) (found []*pb.Entry) {
 	for _, log := range logs.all {
 		term, err := log.Term(index)
 		at := storage.Point{Index: index, Term: term}
@@ -68,7 +72,7 @@ func (logs *partitionLogs) entries(index uint64) (found []*pb.Entry) {
 }
 
 // readLogs returns files with the pieces that the entries hold.
-func (s *salvager) readLogs(logs *partitionLogs) ([]File, error) {
+func (s *salvager) readLogs(logs *groupLogs) ([]File, error) {
 	pieces := pieceBuffer{to: s.scratch}
 	var lookupErr error
 	judge := format1.NewJudge(s.directory.Cluster, func(namespace, name string) []byte {
@@ -97,10 +101,14 @@ func (s *salvager) readLogs(logs *partitionLogs) ([]File, error) {
 
 // changesOf takes the entries in order. One of format 1 holds commands, which can be judged only in turn,
 // from a state that shows just the earlier ones.
-func (logs *partitionLogs) changesOf(e *pb.Entry, judge *format1.Judge) ([]facts.Change, error) {
+func (logs *groupLogs) changesOf(e *pb.Entry, judge *format1.Judge) ([]facts.Change, error) {
 	switch {
 	case e.GetType() != pb.EntryNormal:
 	case !facts.IsFormat1(e.Data):
+		var entry facts.Entry
+		if hold := (&wire.Hold{}); len(e.Data) > 0 && entry.Decode(e.Data) == nil && entry.Record != nil && hold.UnmarshalVT(entry.Record) == nil {
+			logs.hold, logs.holdIndex = hold, e.GetIndex()
+		}
 		return decode(e.Data)
 	case e.GetIndex() > logs.highestMark && logs.highestMark > 0 && logs.lastMissing <= logs.highestMark:
 		return judge.Convert(e.GetTerm(), e.Data)

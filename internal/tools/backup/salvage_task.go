@@ -11,7 +11,6 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/directory"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
@@ -146,7 +145,7 @@ func (s *salvager) finishTask(t *joinedTask, write func(facts.Change) error) err
 
 // closed returns a history that ends with a close, after which no attempt begins.
 func (s *salvager) closed(key ledger.Key, history []byte, why string) ([]byte, error) {
-	task := ledger.New(&ledger.Env{Cluster: s.directory.Cluster, Level: directory.LevelOf(s.directory)}, key)
+	task := ledger.New(&ledger.Env{Cluster: s.directory.Cluster, Level: s.level}, key)
 	if err := task.Follow(0, history); err != nil || task.Closed() {
 		return history, err
 	}

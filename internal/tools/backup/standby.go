@@ -8,9 +8,12 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/standby"
+	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -132,7 +135,7 @@ func (s *Standby) Promote(ctx context.Context) (*v1.Arrival, error) {
 
 // Retire follows Promote. It seals the first cluster for good, which then sends its clients to the standby.
 func (s *Standby) Retire(ctx context.Context, from Options) error {
-	first, _, err := dialFirst(ctx, from)
+	first, found, err := dialFirst(ctx, from)
 	if err == nil {
 		err = s.checkFollows(first.id)
 	}
@@ -140,26 +143,70 @@ func (s *Standby) Retire(ctx context.Context, from Options) error {
 		return err
 	}
 	departure, err := first.depart(ctx, &v1.DepartRequest{State: standby.Moved, Forced: true, To: successorOf(s.Routes)})
-	return cmp.Or(err, s.checkNoRival(departure))
-}
-
-// ErrRival means that two clusters would grant the same slots if this standby served.
-var ErrRival = errors.New("the ledger has moved, or is moving, to another standby")
-
-// LookForRival comes before Promote. It fails with ErrRival if the first cluster has chosen another successor.
-func (s *Standby) LookForRival(ctx context.Context, from Options) error {
-	first, found, err := dialFirst(ctx, from)
-	if err != nil {
+	if err := cmp.Or(err, s.checkNoRival(departure)); err != nil {
 		return err
 	}
-	return cmp.Or(s.checkFollows(first.id), s.checkNoRival(found.Departure))
+	if found.Level < wire.StrictLevel {
+		return fmt.Errorf("its directory has logged the move, but at level %d it cannot show that every partition has", found.Level)
+	}
+	return first.awaitSeals(ctx, departure)
+}
+
+// awaitSeals returns once every partition has committed a seal that nothing lifts. The directory's word is not
+// enough, since nodes that have missed it serve without the directory.
+func (c *cluster) awaitSeals(ctx context.Context, d *v1.Departure) error {
+	isSealed := func(p *v1.PartitionStatus) bool { return standby.NextSeal(p.SealedFor, d) == p.SealedFor }
+	var open error             // A later try may go to a node that is down, and say less.
+	c.patience = writePatience // A status waits for the nodes that are down.
+	_, err := call(ctx, c, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.StatusResponse, error) {
+		status, err := client.Admin.Status(ctx, &v1.StatusRequest{})
+		if err != nil || status.Cluster != c.id {
+			return nil, cmp.Or(err, errors.New("the node has left the cluster"))
+		}
+		unsealed := slices.DeleteFunc(slices.Clone(status.Partitions), isSealed)
+		if len(unsealed) == 0 {
+			return status, nil
+		}
+		open = fmt.Errorf("%d of its %d partitions have not logged their seal", len(unsealed), len(status.Partitions))
+		for _, n := range slices.DeleteFunc(status.Nodes, (*v1.NodeStatus).GetUp) {
+			open = fmt.Errorf("%w; %s is down", open, n.Member.Addr)
+		}
+		return nil, open
+	})
+	if err != nil {
+		return cmp.Or(open, err)
+	}
+	return nil
+}
+
+// LookForRival comes before Promote. It fails if a node answers, and does not show that it is of the first cluster and
+// that this has chosen no other successor. It returns nil if none answers before ctx ends.
+func (s *Standby) LookForRival(ctx context.Context, from Options) error {
+	status, err := from.Client.Admin.Status(ctx, &v1.StatusRequest{}) // This needs no majority.
+	if answer, ok := errors.AsType[*connect.Error](err); ok && answer.IsRemote() {
+		return fmt.Errorf("the node at %s does not say whether another cluster has the ledger: %w", from.Client.Addr(), err)
+	}
+	if status.GetCluster() != "" {
+		if err := cmp.Or(s.checkFollows(status.Cluster), s.checkNoRival(status.Departure)); err != nil {
+			return err
+		}
+	}
+	_, found, err := dial(ctx, from) // That node may be behind.
+	switch {
+	case found != nil:
+		return cmp.Or(s.checkFollows(found.Routes.Cluster), s.checkNoRival(found.Departure))
+	case refused(err) && connect.CodeOf(err) != connect.CodeDeadlineExceeded:
+		return err
+	}
+	return nil
 }
 
 func (s *Standby) checkNoRival(d *v1.Departure) error {
 	if leaves := d.GetState() == standby.Moved || d.GetState() == standby.Sealing; !leaves || d.To.Cluster == s.id {
 		return nil
 	}
-	return fmt.Errorf("%w: cluster %s, at %s. Only one of the two may serve", ErrRival, d.To.Cluster, strings.Join(d.To.Addrs[:min(len(d.To.Addrs), 3)], ","))
+	return fmt.Errorf("the ledger has moved, or is moving, to another standby: cluster %s, at %s. Only one of the two may serve",
+		d.To.Cluster, strings.Join(d.To.Addrs[:min(len(d.To.Addrs), 3)], ","))
 }
 
 func successorOf(routes *v1.GetRoutesResponse) *v1.Successor {

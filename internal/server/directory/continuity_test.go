@@ -1,6 +1,7 @@
-package backup
+package directory
 
 import (
+	"errors"
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -12,8 +13,9 @@ func TestTheConditionThatAnOldLeaderStoredIsNoPartOfTheSettings(t *testing.T) {
 	}
 	stored := catalog(&v1.SetProviderRequest{Name: "p", Version: 2, IfVersion: new(uint64(1))})
 	plain := catalog(&v1.SetProviderRequest{Name: "p", Version: 2})
-	must(t, checkProvidersKept(stored, plain))
-	must(t, checkProvidersKept(plain, stored))
+	if err := errors.Join(checkProvidersKept(stored, plain), checkProvidersKept(plain, stored)); err != nil {
+		t.Fatal(err)
+	}
 	if checkProvidersKept(stored, catalog(&v1.SetProviderRequest{Name: "p", Version: 2, BatchSize: 5})) == nil {
 		t.Error("other settings pass under the same version")
 	}

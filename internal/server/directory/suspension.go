@@ -1,0 +1,47 @@
+package directory
+
+import (
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/replica"
+	"intentledger/internal/server/standby"
+	"intentledger/internal/server/wire"
+)
+
+// A directory that may have lost changes may have lost revocations. So its keys wait for an operator to confirm them.
+
+// IsFirstKey reports whether a key came with some node's certificates.
+func IsFirstKey(key *v1.Key) bool { return strings.HasPrefix(key.GetName(), apikey.FirstPrefix) }
+
+// suspendKeys stores the first keys that it suspends.
+func (d draft) suspendKeys(spared func(*wire.StoredKey) bool) {
+	for _, k := range Keys(d.Directory) {
+		if k.Key.GetRevoked() || spared(k) {
+			continue
+		}
+		k = k.CloneVT()
+		k.Key.Suspended = true
+		d.Keys = put(d.Keys, d.ofKey, k.Key.Name, k)
+		d.extend(d.Directory)
+	}
+}
+
+// suspendKeysAfterLoss spares the key that has vouched. It also spares the first keys of a cluster that has no other
+// operator, as a restore does: whoever has started the nodes has chosen those.
+func (d draft) suspendKeysAfterLoss(causes []uint64) {
+	// Neither of these takes a confirmation, or shows a task. A standby's keys are copied again, or suspended, as it takes over.
+	idle := standby.Follows(d.Origin) || d.Departure.GetState() == standby.Moved
+	if len(causes) == 0 || idle || d.Level < wire.StrictLevel {
+		return
+	}
+	hasOperator := slices.ContainsFunc(d.Keys, func(k *wire.StoredKey) bool { return Operates(k.Key) && !IsFirstKey(k.Key) })
+	d.suspendKeys(func(k *wire.StoredKey) bool {
+		var hash apikey.Hash
+		copy(hash[:], k.Hash)
+		vouched := func(cause uint64) bool { return replica.VoucherOf(cause) == hash.ID() }
+		return slices.ContainsFunc(causes, vouched) || IsFirstKey(k.Key) && !hasOperator
+	})
+}
