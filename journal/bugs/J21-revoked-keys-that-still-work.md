@@ -1,6 +1,6 @@
-# J21: three ways in which a revoked key, or its work, lives on
+# J21: ways in which a revoked key, or its work, lives on
 
-Status: two are fixed. The third is a limit.
+Status: fixed for restores, descendants and disks that are put back. Open for a node that is cut off.
 
 The project's own manual admitted these.
 
@@ -10,7 +10,10 @@ every worker, but the hold stops them anyway. Their calls are `unavailable`, so 
 **Keys that a revoked key made stayed valid.** A key now records its maker, and a revocation suspends its descendants. To revoke them would make a mistake final. To refuse until the operator chooses would leave
 a leaked key working. The caller's own key is spared, and so by default are a first key's descendants, since the manual's setup makes the lasting keys with it and then revokes it.
 
-**Limit.** A running node that hears from nobody who knows, and has a partition's majority, honours the key until it reconnects. It cannot tell that from a directory that is down, in which known keys
-are promised to work. The same holds after `--restored` on every disk, where no key is known to be good with which to confirm the others.
+**Disks that were put back, or a vouch, brought back a revoked key.** The directory's recovery now suspends the keys, from level 6. [The journal](../copied-settings.md) says which are spared, and why.
 
-Tests: `TestASecuredClusterKeepsItsNamespacesAndKeys` and `TestARevokedKeysDescendantsAreSuspended`.
+**Open.** A running node that hears from nobody who knows, and has a partition's majority, honours the key until it reconnects. It cannot tell that from a directory that is down, in which known keys
+are promised to work.
+A revoked first key also works again on disks from before the cluster had another operator, unless the nodes are given a new one.
+
+Tests: `TestANewFirstKeyConfirmsTheKeysOfAFolderThatWasPutBack`, `TestAVouchSuspendsEveryKeyButItsOwn`, `TestASecuredClusterKeepsItsNamespacesAndKeys` and `TestARevokedKeysDescendantsAreSuspended`.
