@@ -1,9 +1,11 @@
-# O310: restore forgets that workers can cancel
+# O310: a restore forgets that a provider's workers can cancel
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it. After a restore, a worker with no cancel function polls before one that has it. `task close --cancel` then lists the room as one that cannot be undone, and no worker ever gets it.
+A tester (a model) found it. After a restore, a worker that only checks happened to poll first. A close then listed a room as one that nobody can cancel.
 
-**Cause.** `restoreProvider` in `internal/server/frontend/restore.go` drops the catalog's `can_cancel`, so the wait of ten minutes is skipped.
+**Cause.** The backup had `can_cancel`, and only a standby took it over.
 
-Script: `test/finds/operator/restore_forgets_that_workers_can_cancel.py`.
+**Fix.** A restore sets it too. No worker's newer word is overwritten, since partitions take no polls until they are restored.
+
+**Test.** `TestARestoreKeepsThatAProvidersWorkersCanCancel`.

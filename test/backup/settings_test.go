@@ -272,3 +272,19 @@ func TestKeysAndSettingsLastThroughEveryWayOfCopying(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreKeepsThatAProvidersWorkersCanCancel(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, oneNode), t.TempDir()
+	canCancel := func(s *site) bool {
+		return read(t, s.api.Backup.ReadCatalog, &v1.ReadCatalogRequest{}).Catalog.Providers[0].GetCanCancel()
+	}
+	until(t, "the worker is known", func() bool {
+		read(t, old.api.Ledger.PollChores, &v1.PollChoresRequest{Provider: "hotel"})
+		return canCancel(old)
+	})
+	old.backUp(dir)
+	if !canCancel(restore(t, dir, oneNode, "--replicas", "1")) {
+		t.Error("the restored cluster has forgotten it")
+	}
+}

@@ -27,7 +27,9 @@ func (s *site) replaceFirstKey() *site {
 	must(s.t, errors.Join(authority.NewFirstKey(), s.Nodes[0].Terminate(), s.Nodes[0].Start()))
 	key, err := os.ReadFile(filepath.Join(dir, certs.FirstKeyFile))
 	must(s.t, err)
-	return s.as(strings.TrimSpace(string(key)))
+	s = s.as(strings.TrimSpace(string(key)))
+	read(s.t, s.api.Admin.ListKeys, &v1.ListKeysRequest{}) // Once the node is up.
+	return s
 }
 
 func TestAPromotionSuspendsTheFirstKey(t *testing.T) {

@@ -17,7 +17,7 @@ func Replay(d *wire.Directory, entry []byte) (*wire.Directory, error) { return f
 func OfCatalog(c *v1.Catalog, version uint64) *wire.Directory {
 	d := &wire.Directory{Version: version, Retentions: c.Retentions, Feeds: c.Feeds, Audit: c.Audit}
 	for _, p := range c.Providers {
-		d.Providers = append(d.Providers, storedProvider(p))
+		d.Providers = append(d.Providers, StoredProvider(p))
 	}
 	for _, k := range c.Keys {
 		d.Keys = append(d.Keys, &wire.StoredKey{Key: k.Key, Hash: k.Hash})

@@ -35,7 +35,7 @@ func (d draft) copyCatalog(r *v1.CopyCatalogRequest) *v1.Result {
 	}
 	d.Origin.CatalogVersion, d.Retentions = r.Version, r.Catalog.GetRetentions()
 	for _, p := range r.Catalog.GetProviders() {
-		provider := storedProvider(p)
+		provider := StoredProvider(p)
 		d.Providers = put(d.Providers, d.ofProvider, nameOf(provider), provider)
 		d.extend(d.Directory)
 	}
@@ -51,7 +51,8 @@ func (d draft) copyCatalog(r *v1.CopyCatalogRequest) *v1.Result {
 	return nil
 }
 
-func storedProvider(p *v1.CatalogProvider) *wire.Provider {
+// StoredProvider is the directory's form of a catalog's provider.
+func StoredProvider(p *v1.CatalogProvider) *wire.Provider {
 	provider := &wire.Provider{Namespace: p.Namespace, Settings: p.Settings}
 	if p.GetCanCancel() {
 		provider.Cancels = wire.Cancels_CANCELS_YES

@@ -10,6 +10,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/apikey"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
@@ -87,7 +88,10 @@ func (b backupService) restoreProvider(ctx context.Context, p *v1.CatalogProvide
 	p.Settings.Version, p.Settings.IfVersion = 0, nil
 	_, err := b.s.command(ctx, wire.ForOp(p.Namespace, wire.OpOf(p.Settings)))
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition { // CONFLICT
-		return nil
+		err = nil
+	}
+	if err == nil && p.CanCancel != nil {
+		_, err = b.s.command(ctx, &wire.Command{Kind: &wire.Command_WorkerSeen{WorkerSeen: directory.StoredProvider(p)}})
 	}
 	return err
 }
