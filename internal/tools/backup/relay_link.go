@@ -174,6 +174,12 @@ func (s *link) catchUp(ctx context.Context) error {
 // load brings every target as far as the source has been read. each visits the changes that a range of tasks needs for that.
 func (s *link) load(ctx context.Context, each func(Range, func(change) error) error) error {
 	p := s.read
+	// Once the standby has every seal, the ledger may move, and the first cluster then shows its catalog no more.
+	if p.sealedFor > s.catalog.Load().version {
+		if err := s.copyCatalog(ctx); err != nil {
+			return err
+		}
+	}
 	reached := &v1.SourceCopy{
 		FirstHash: uint64(p.First), LastHash: uint64(p.Last), Position: p.position(),
 		WholeBeforeMs: max(s.withCatalog(p.Time).UnixMilli(), 0), Floors: p.floors, SealedFor: p.sealedFor,
