@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/wire"
 )
 
@@ -105,6 +106,7 @@ func (w *world) openOffice() {
 // administer keeps the directory changing, and checks that no change is lost or read stale.
 func (a *actor) administer() {
 	var want []*wire.StoredKey
+	before := &wire.Directory{Cluster: a.history.cluster}
 	for {
 		a.sleep(a.around(min(a.length/6, time.Second)))
 		switch {
@@ -112,7 +114,7 @@ func (a *actor) administer() {
 		case len(want) > 0 && a.chance(0.3):
 			key := pick(a.dice, want...).Key
 			a.insist(&wire.Command{Kind: &wire.Command_RevokeKey{RevokeKey: key.Name}})
-			key.Revoked = true
+			key.Revoked, key.Suspended = true, false
 		case a.chance(0.3):
 			a.try(pick(a.dice, a.machines...), statusCommand(), 3*patience)
 		default:
@@ -122,11 +124,26 @@ func (a *actor) administer() {
 		}
 		last := a.healed
 		got := a.insist(&wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{}}}).Directory
-		if !slices.EqualFunc(got.GetKeys(), want, (*wire.StoredKey).EqualVT) {
+		expectSuspensions(want, before, got)
+		if before = got; !slices.EqualFunc(got.GetKeys(), want, (*wire.StoredKey).EqualVT) {
 			a.fail(checkLinearizable, "the directory reads %v, though these keys were acknowledged: %v", got, &wire.Directory{Keys: want})
 		}
 		if last {
 			return
 		}
+	}
+}
+
+// expectSuspensions takes two reads in turn. A recovery from a loss between them suspends every key that was there before.
+// Whether it suspends a newer one depends on their order, and a cluster that was left meanwhile may have had one unseen.
+func expectSuspensions(want []*wire.StoredKey, before, now *wire.Directory) {
+	sameCluster := now.GetCluster() == before.GetCluster()
+	if sameCluster && len(now.GetCauses()) == len(before.GetCauses()) {
+		return
+	}
+	served := standby.WhyIdle(before) == "" && standby.WhyIdle(now) == ""
+	for i, k := range want[:min(len(want), len(now.GetKeys()))] {
+		must := sameCluster && served && before.GetLevel() >= wire.StrictLevel && i < len(before.GetKeys())
+		k.Key.Suspended = !k.Key.Revoked && (k.Key.Suspended || must || now.Keys[i].Key.Suspended)
 	}
 }
