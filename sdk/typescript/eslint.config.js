@@ -4,7 +4,7 @@ import { defineConfig } from "eslint/config";
 import tseslint from "typescript-eslint";
 
 export default defineConfig({ ignores: ["**/.venv", "**/.temporal", "**/console", "**/dist", "**/build", "**/src/gen"] }, js.configs.recommended, {
-  files: ["test/known/**/*.mjs"],
+  files: ["test/finds/**/*.mjs"],
   languageOptions: {
     globals: Object.fromEntries(["AbortController", "AbortSignal", "ReadableStream", "console", "fetch", "process", "setTimeout"].map((name) => [name, "readonly"])),
   },

@@ -27,7 +27,7 @@ OUTCOMES = {0: "PASSES", 1: "fails as expected"}
 def expected_failures() -> dict[str, list[str]]:
     """Each test's script and flags, by its bug's id."""
     rows = (shlex.split(line, comments=True) for line in (HERE / "expected-failures.txt").read_text().splitlines())
-    return {row[0]: [str(HERE / row[1]), *row[2:]] for row in rows if row}
+    return {row[0]: [str(HERE.parent / row[1]), *row[2:]] for row in rows if row}
 
 
 def port_ranges() -> list[str]:
@@ -69,7 +69,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="known-", ignore_cleanup_errors=True) as scratch:
         logs = args.logs or Path(scratch)
         logs.mkdir(parents=True, exist_ok=True)
-        subprocess.run(["go", "build", "-o", f"{scratch}/built/", "./cmd/intentledger"], check=True)
+        subprocess.run(["go", "build", "-o", f"{scratch}/built/", "./cmd/..."], check=True)
         env = os.environ | {"TMPDIR": scratch, "FINDS_CACHE": scratch, "BLACKBOX_BUILT": f"{scratch}/built"}
         env["PYTHONDONTWRITEBYTECODE"] = "1"
         free: queue.Queue[str] = queue.Queue()

@@ -21,7 +21,9 @@ LEAD_S = 30
 def scenario(api):
     cluster, midnight = api.cluster, time.time() + LEAD_S
     shim, dial = cluster.folder / "shim.so", cluster.folder / "dial"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, Path(plain.__file__).with_name("clock_shim.c")], check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", shim, Path(plain.__file__).parents[2] / "leads/lib/clock_shim.c"], check=True
+    )
     dial.write_bytes(struct.pack("qq", int(-midnight % 86_400 * 1e9), 0))
     cluster.found(4, wrapper=["env", f"LD_PRELOAD={shim}", f"CLOCK_DIAL={dial}"])
     api.must("Review/SetAccount", name="card", limit=1000, currency="usd", period="PERIOD_DAY")

@@ -27,7 +27,7 @@ def _python() -> str:
 
 if "CLIENTS_READY" not in os.environ:
     env = {name: value for name, value in os.environ.items() if not name.startswith("INTENTLEDGER_")}
-    paths = os.pathsep.join(str(ROOT / folder) for folder in ("sdk/python/src", "test/known/checks/blackbox", "."))
+    paths = os.pathsep.join(str(ROOT / folder) for folder in ("sdk/python/src", "test/checks/blackbox", "."))
     env |= {"CLIENTS_READY": "1", "PYTHONPATH": paths, "PYTHONDONTWRITEBYTECODE": "1", "no_proxy": "127.0.0.1"}
     env |= {"OPENAI_AGENTS_DISABLE_TRACING": "1", "LANGSMITH_TRACING": "false", "PYDANTIC_AI_NO_BANNER": "1"}
     try:

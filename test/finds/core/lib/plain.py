@@ -10,7 +10,7 @@ import urllib.request
 import uuid
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "known" / "checks" / "blackbox"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "checks" / "blackbox"))
 import lab
 
 CONTROL = "--control" in sys.argv

@@ -12,7 +12,7 @@ import time
 import traceback
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "known" / "checks" / "blackbox"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[3] / "checks" / "blackbox"))
 import fleet
 import harness
 import lab

@@ -81,7 +81,8 @@ const scenes = {
   },
 
   async at_its_limit() {
-    const { stopWhen: _, ...options } = optionsOf(JOB, [[["book", {}]], [["pay", {}]]]);
+    const options = optionsOf(JOB, [[["book", {}]], [["pay", {}]]]);
+    delete options.stopWhen;
     const ending = await outcome(generateText(ledger, { task: "trip", step: "chat", allowUndone: !control }, options));
     say("run", { ...ending, result: ending.result?.result });
   },
