@@ -35,7 +35,9 @@ def test_page(page, tmp_path):
 def test_the_stripe_guide_defines_its_tool(monkeypatch):
     monkeypatch.setenv("STRIPE_KEY", "sk_test_unused")  # Nothing is sent.
     (code,) = re.findall(r"^```python\n(.*?)^```$", (ROOT / "docs/stripe.md").read_text(), re.S | re.M)
-    assert run(sys.executable, "-c", code + "import inspect; print(inspect.signature(authorize))") == "(card)\n"
+    assert (
+        run(sys.executable, "-c", code + "import inspect; print(inspect.signature(authorize))") == "(customer, card)\n"
+    )
 
 
 def test_the_guide_shows_all_of_its_example():
