@@ -279,6 +279,11 @@ def test_a_mistaken_charge_is_refused_and_holds_up_no_other(shop, amount, terms,
     assert shop.books() == (300, 0)
 
 
+def test_a_charge_with_no_purpose_is_refused_in_a_currency_that_is_converted(shop):
+    with pytest.raises(il.Invalid, match="needs a purpose"):
+        shop.send(None, 40_000, step="pay", request=CARD | {"amount": 4_000_000, "currency": "isk"})
+
+
 def test_a_lost_dispute_is_recorded(shop, server):
     shop.send("charge", 300)
     server.lose_dispute("pi_1")

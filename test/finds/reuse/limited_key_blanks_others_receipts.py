@@ -25,8 +25,8 @@ def trial(cluster):
         seen["lists"] += 1
         seen["wrong"] += any(claim.request != PAYLOAD or claim.receipt != PAYLOAD for claim in claims)
 
-    jobs = [lambda c=keyed.Caller(cluster, full): judged(c) for _ in range(4)]
-    jobs += [lambda c=keyed.Caller(cluster, hotel): c.raw("ListEffects", b'{"task":"trip"}') for _ in range(4)]
+    jobs = [partial(judged, keyed.Caller(cluster, full)) for _ in range(4)]
+    jobs += [partial(keyed.Caller(cluster, hotel).raw, "ListEffects", b'{"task":"trip"}') for _ in range(4)]
     keyed.repeat(jobs, 10, cluster.dead)
     keyed.harness.check(seen["lists"] > 50 or cluster.dead(), f"too few lists: {seen}")
     line = f"{seen['wrong']} of the full key's {seen['lists']} lists lacked requests and receipts; {len(cluster.dead())} nodes died"

@@ -36,8 +36,8 @@ def trial(cluster):
             seen["bytes"] += len(SECRET) * answer.count(SECRET)
             samples.append(answer[: answer.index(SECRET) + 2 * len(SECRET)][-130:])
 
-    jobs = [lambda c=keyed.Caller(cluster, key): judged(c) for key in (a, hotel) for _ in range(4)]
-    jobs += [lambda c=keyed.Caller(cluster, b): c.raw("ListEffects", LIST_TRIP, "proto") for _ in range(6)]
+    jobs = [partial(judged, keyed.Caller(cluster, key)) for key in (a, hotel) for _ in range(4)]
+    jobs += [partial(keyed.Caller(cluster, b).raw, "ListEffects", LIST_TRIP, "proto") for _ in range(6)]
     restarts = 0
     for _ in range(6):
         keyed.repeat(jobs, 5, lambda: seen["leaks"] >= 10 or cluster.dead())

@@ -368,7 +368,7 @@ def race(cluster, shop):
                 raise
             return claim
 
-    if room := make("book", amount, rise=amount, waitMs=random.choice([0, 200])):
+    if make("book", amount, rise=amount, waitMs=random.choice([0, 200])):
         time.sleep(random.random() / 10)
         if random.random() < 0.5:
             hold(-50)

@@ -7,6 +7,8 @@ Each trip is at a random point when the backup is made, and at a later one when 
 import collections
 import random
 
+from pathlib import Path
+
 from rig import Firm, Msg, contextlib, csv, main, stamp, sys, threading, time, together
 
 SEED, TRIPS = map(int, ([*sys.argv[1:], "150"])[:2])

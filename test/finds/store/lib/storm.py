@@ -249,7 +249,7 @@ def fault(c, kind):
         for n in c.nodes:
             if not n.alive():
                 problem(
-                    f"{n.name} exited with {n.process.returncode}: {[l[:300] for line in n.complaints() if not l.startswith('time=')][-60:][:3]}"
+                    f"{n.name} exited with {n.process.returncode}: {[line[:300] for line in n.complaints() if not line.startswith('time=')][-60:][:3]}"
                 )
                 n.start(), time.sleep(2)
         return c.whole()

@@ -86,6 +86,8 @@ def _opening(client: stripe.StripeClient, claim: Claim) -> Call:
         params = params | {"amount": to_stripe(claim.part.amount, claim.currency), "currency": claim.currency}
     if not params.get("currency") or "amount" not in params or (claim.amended and not claim.purpose):
         raise Invalid("a call to Stripe needs a purpose, an amount and a currency")
+    if not claim.purpose and to_stripe(100, params["currency"].lower()) != 100:  # Its events would be converted.
+        raise Invalid("a call to Stripe in this currency needs a purpose, with its amount and currency as options")
     if claim.purpose == "hold":
         params = params | {"capture_method": "manual"}
     return _Payment(client, params, may_hold=claim.purpose != "charge")
