@@ -137,7 +137,8 @@ func printAccounts(accounts ...*v1.Account) error {
 const accountListHelp = `Usage: intentledger account list [--prefix TEXT] [--troubled] [--json]
 
 Lists the limits, with what is used in their present periods. --troubled lists only those that are
-over their limit, and the exclusive slots that two tasks hold. It then exits with 1 if there are any.
+over their limit, or have lately gone over it in an earlier period, which it then shows. It also lists
+the exclusive slots that two tasks hold, and exits with 1 if there are any.
 No grant does either, but a fee, an actual amount, a late effect or an import can.
 
 Examples:

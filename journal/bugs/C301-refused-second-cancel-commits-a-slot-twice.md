@@ -1,9 +1,11 @@
-# C301: a slot gets two committed effects
+# C301: a refused second cancel commits a slot twice
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A worker dies. Its retry cancels the FOUND room and books another. That cancellation is reported as failed, and a second one is refused. The DUPLICATE turns FOUND, and an adoption or a close (`--close`) commits it beside the other room. That breaks the promises C2, C70.
+A model tester found it on real nodes. A FOUND room was cancelled and replaced. Its cancellation failed, a second was refused, and it was adopted beside the new room.
 
-**Cause.** `outcome.go:31` keeps a refused second cancellation from ending in COMMITTED, but not in FOUND.
+**Cause.** Only an effect that had been committed went back to DUPLICATE after such a refusal.
 
-Test: `test/finds/core/refused_second_cancel_commits_a_slot_twice.py`.
+**Fix.** One that was FOUND does too.
+
+**Test.** `internal/server/ledger/testdata/scenarios/failed_cancels.txt`.

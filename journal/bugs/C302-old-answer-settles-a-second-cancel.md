@@ -1,9 +1,11 @@
-# C302: an old answer settles a second cancellation
+# C302: an old answer settles a second cancel
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A refund fails, and a step cancels again. A paused worker's CANCELLED of the first try then ends the second, which never goes out. The bank has 300, the ledger 0, the step finishes, and nothing is listed. A late copy of a `Settle` does the same. That breaks the promises C19, C70, C84, C95.
+A model tester found it on real nodes. A paused worker's CANCELLED, for a cancellation that had failed, ended the next one before it went out. The bank kept 300.
 
-**Cause.** `settle.go:166` takes any CANCELLED, and a chore's id does not say which cancellation it is for.
+**Cause.** A chore's id did not say which cancellation it was.
 
-Test: `test/finds/core/old_answer_settles_a_second_cancel.py`.
+**Fix.** Its mark now has the number of failed cancellations, and an answer with another is ignored.
+
+**Test.** `internal/server/ledger/testdata/scenarios/failed_cancels.txt`.

@@ -1,9 +1,11 @@
-# C303: a deadline cancels a paid trip
+# C303: a deadline misses a payment behind 32 holds
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A trip has 32 holds and then a charge. A `Finish` that requires a payment is UNMET, and its deadline closes and cancels it. That breaks the promises C102, C113, C115.
+A model tester found it on real nodes. A paid trip was cancelled, and its Finish was UNMET.
 
-**Cause.** `requires.go:96` looks only at the first 32 holders of the intent.
+**Cause.** Only a slot's first 32 holders were looked at.
 
-Test: `test/finds/core/deadline_misses_a_payment_behind_holds.py`.
+**Fix.** The search goes on until one counts, or none is left.
+
+**Test.** `TestAPaymentIsFoundBehindManyHolds` in `internal/server/ledger`.

@@ -1,9 +1,11 @@
-# C304: a close that cancels leaves most of a trip
+# C304: a close leaves a ring of needs
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A room needs a flight, a transfer the room, and the flight home the transfer. A close that cancels undoes only the outward flight. The rest and their charge stand for good, and two of the four are not listed. That breaks the promise C119.
+A model tester found it on real nodes. A room, a transfer and a flight home needed each other in turn, and none was ever cancelled.
 
-**Cause.** `unwind.go:110` breaks only rings of two. The room's need by intent also matches the later flight.
+**Cause.** The close broke only rings of two.
 
-Test: `test/finds/core/close_leaves_a_ring_of_needs.py`.
+**Fix.** An effect does not wait for a later one that waits for it through others.
+
+**Test.** `internal/server/ledger/testdata/scenarios/failed_cancels.txt`.

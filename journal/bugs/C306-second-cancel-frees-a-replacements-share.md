@@ -1,9 +1,11 @@
-# C306: a second cancel frees a replacement's share
+# C306: a second step's cancel frees a replacement's share
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A live step has cancelled a room to replace it, and a second step asks to cancel that room too. Another trip then takes the account's share and the exclusive nights. The replacement is refused, and nothing is listed. That breaks the promises C59, C107, C134.
+A model tester found it on real nodes. Another trip took the money and the nights, and the live replacement was refused.
 
-**Cause.** `wanted.go:243` ends the want whichever step asks, and `reserves.go:122` ends the reserve with the listing.
+**Cause.** Any cancel of a lost effect counted as a choice to do without it.
 
-Test: `test/finds/core/second_cancel_frees_a_replacements_share.py`.
+**Fix.** While an attempt that is replacing an effect lives, only its step can make that choice.
+
+**Test.** `TestEachPlaceCountsOnce` in `internal/server/ledger`.

@@ -1,9 +1,11 @@
 # C307: an import adds yen to a limit in dollars
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A booking of 60,000 yen is imported under a compulsory limit of 500 dollars. It counts as 600 dollars, and every claim is then OVER_BUDGET. That breaks the promises C98, C132.
+A model tester found it on real nodes. 60,000 yen counted as cents, and shut the limit.
 
-**Cause.** `asks.go:315` asks no account, and a task's position has no currency.
+**Cause.** An import asked no account, and a task does not know a limit's currency.
 
-Test: `test/finds/core/import_adds_yen_to_a_dollar_limit.py`.
+**Fix.** An import with a currency asks its limits about that alone, and does not count at those that have another.
+
+**Test.** `TestMoneyCountsOnItsOwnDay` in `internal/server/ledger`.

@@ -1,9 +1,11 @@
-# C311: only 64 unpaid charges are listed
+# C311: only 64 unpaid shares are listed
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. 100 shares of a hall are refunded when it ends, and it is booked again. Only 64 are ever listed as UNPAID. That breaks the promise C108.
+A model tester found it on real nodes. 100 charges were refunded with their hall. After a new hall, 36 stayed unlisted.
 
-**Cause.** `listing.go:153` takes the first 64 dependents, and no upkeep does the rest.
+**Cause.** A new effect relisted only its first 64 dependents.
 
-Test: `test/finds/core/only_64_unpaid_shares_are_listed.py`.
+**Fix.** Upkeep commands list the rest.
+
+**Test.** `TestEveryShareOfARebookedHallIsListedAsUnpaid` in `internal/server/ledger`.

@@ -1,9 +1,11 @@
-# C313: a charge with no needs is not listed
+# C313: a charge with no needs hides behind 32 others
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A charge with no needs comes after 32 that have some. Its room is cancelled, and it is not listed. That breaks the promise C105.
+A model tester found it on real nodes. Its room went, and it was not listed.
 
-**Cause.** `basis.go:360` reads on only if one of the first 32 charges has no needs.
+**Cause.** The search stopped if the first 32 charges all stated their needs.
 
-Test: `test/finds/core/bare_charge_hides_behind_32_others.py`.
+**Fix.** It reads up to 1,000 charges of the booking's subject. One behind more than that is still missed.
+
+**Test.** `TestAChargeWithNoNeedsIsFoundBehindManyOthers` in `internal/server/ledger`.

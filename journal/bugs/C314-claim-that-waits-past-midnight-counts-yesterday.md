@@ -1,9 +1,11 @@
-# C314: a claim that waits past midnight counts on the old day
+# C314: a claim that waits past midnight counts yesterday
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A claim waits past midnight for an exclusive slot. It counts on the old day, so 2,000 is granted on a daily limit of 1,000. The script needs `cc`. That breaks the promises C131, C135.
+A model tester found it on real nodes. 2,000 was granted on one day, on a daily limit of 1,000.
 
-**Cause.** `afterApply` in `internal/server/partition/accounts.go` keeps the time of the first ask.
+**Cause.** A claim kept the time of its first ask.
 
-Test: `test/finds/core/claim_that_waits_past_midnight_counts_yesterday.py`.
+**Fix.** It has the time of its grant, and asks again if that is in another quarter of an hour.
+
+**Test.** `TestMoneyCountsOnItsOwnDay` in `internal/server/ledger`.

@@ -1,9 +1,11 @@
 # C315: a Mark skips the rules of money
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. Before its call, a tool marks a refund of 500 from 300. It goes, its entry is -300, and nothing is listed. So do a capture past its hold (`--capture`) and a sum of two currencies (`--mixed`). That breaks the promises C80, C84, C98.
+A model tester found it on real nodes. A refund of 80 from 300 was marked as 500 before its call, and went.
 
-**Cause.** `mark.go:36` judges a new amount only against budgets and accounts.
+**Cause.** A Mark was judged only by budgets and accounts.
 
-Test: `test/finds/core/mark_skips_the_rules_of_money.py`.
+**Fix.** It is also judged by its sale's balance, and by the currencies of its needs.
+
+**Test.** `internal/server/ledger/testdata/scenarios/failed_parts.txt`.

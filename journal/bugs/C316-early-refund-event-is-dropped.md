@@ -1,9 +1,11 @@
-# C316: an early refund event is refused for good
+# C316: a refund's event that overtakes its capture's is dropped
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. The event of an outside refund comes before that of its capture. It is CONFLICT and forgotten. The ledger has 300, the bank 220, and nothing is listed. That breaks the promises C76, C97.
+A model tester found it on real nodes. It was CONFLICT, so the ledger had 300 and the bank 220.
 
-**Cause.** `partMadeOutside` in `outside.go` refuses for good what does not fit the balance so far.
+**Cause.** Nothing had been paid yet.
 
-Test: `test/finds/core/early_refund_event_is_dropped.py`.
+**Fix.** It is UNRESOLVED if a capture of what is held would allow it, so the provider sends it again.
+
+**Test.** `internal/server/ledger/testdata/scenarios/outside_events.txt`.

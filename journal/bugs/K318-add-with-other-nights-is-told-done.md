@@ -1,9 +1,11 @@
-# K318: add with other nights is told done
+# K318: an add with other nights is told that it is done
 
-Status: open. Found by a model tester.
+Status: fixed.
 
-A stay gets one more night at its end. A retry has the same key and price, but asks for the night before its start. The proxy answers "This exact call was already made".
+A model tester found it on real nodes. A retry had the same key and price, and another night.
 
-**Cause.** `wasAskedFor` in `ledger/followup.go` compares no span.
+**Cause.** A key was compared by amount and currency only.
 
-**Script.** `test/finds/clients/add_with_other_nights_is_told_done.py`
+**Fix.** An `add` whose span is neither that of the key's part nor the sale's is DIFFERS.
+
+**Test.** `internal/server/ledger/testdata/scenarios/outlived_refunds.txt`.

@@ -1,9 +1,11 @@
-# K330: cheaper room after a refund is stuck
+# K330: a cheaper room after a refund cannot be paid
 
-Status: open. Found by a model tester.
+Status: fixed.
 
-A room of 300 is paid, and 20 is refunded as goodwill. A later step changes to a room of 280, and charges the total. Every try is CONFLICT, with the word that the refund followed a fall in price. 280 stays paid where 260 is due. It passes at 130c2ff7.
+A model tester found it on real nodes. 20 was refunded as goodwill, and a later step changed a room of 300 for one of 280. Its charge was CONFLICT.
 
-**Cause.** `refundsOfFalls` in the ledger now takes a refund for a fall of the same amount, even if the refund came first. That most likely came with 7ee368a1.
+**Cause.** The fix for M215 took any refund that equals a fall for that fall.
 
-**Script.** `test/finds/clients/cheaper_room_after_a_refund_is_stuck.py`
+**Fix.** An earlier step's refund is compared with the difference between two bookings only if the charge was kept after that change.
+
+**Test.** `internal/server/ledger/testdata/scenarios/outlived_refunds.txt`.

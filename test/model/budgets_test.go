@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 func (m *record) current() *v1.SetTaskRequest {
@@ -51,18 +52,33 @@ func (m *record) reservesOnlyIncrease(c *claim) bool {
 	return !c.base.in(compensated) || overtaking != nil
 }
 
+func (c *claim) keepsShare() bool { return c.makesRoom && c.wanted && c.in(compensated) }
+
+// replaces reports whether a claim follows an effect, or follows uncommitted claims that do.
+func (c *claim) replaces(effect *claim) bool {
+	return c.base != nil && (c.base == effect || !c.base.wasCommitted() && c.base.replaces(effect))
+}
+
 // fits reports whether a budget has room for more, in a claim for a slot. A share is not kept from the replacement that it
-// is for, and a replacement in the same group uses it up.
+// is for. Any later claim in its place uses it up, once, and so does a replacement in the same group.
 func (m *record) fits(name string, more int64, slot *v1.Intent, bases []*claim, group []*v1.ClaimRequest) bool {
 	b := m.budget(name)
-	used := b.Reserved + b.Spent + more
+	used, drawn := b.Reserved+b.Spent+more, map[*claim]int64{}
 	for _, c := range m.claims {
-		if c.asked.Budget != name || !c.makesRoom || !m.isLost(c) || slices.Contains(bases, c) || overlap(c.intent(), slot) {
+		if c.asked.Budget != name || !c.keepsShare() {
 			continue
 		}
 		share := c.amount
-		for _, replacement := range m.followers(c) {
-			share = max(share-replacement.amount, 0) // The rest is reserved already.
+		for _, o := range m.claims {
+			counts := o.asked.Budget == name && (o.holds() && !o.in(stray, duplicate) || o.keepsShare())
+			if counts && o.n > c.n && (overlap(o.intent(), c.intent()) || o.replaces(c)) {
+				taken := min(share, o.amount-drawn[o])
+				share, drawn[o] = share-taken, drawn[o]+taken
+			}
+		}
+		isFor := func(base *claim) bool { return base == c || base != nil && !base.wasCommitted() && base.replaces(c) }
+		if slices.ContainsFunc(bases, isFor) || overlap(c.intent(), slot) {
+			continue
 		}
 		if i := slices.IndexFunc(group, func(o *v1.ClaimRequest) bool { return overlap(o.Intent, c.intent()) }); i >= 0 {
 			share = max(share-group[i].Amount, 0)
@@ -73,6 +89,15 @@ func (m *record) fits(name string, more int64, slot *v1.Intent, bases []*claim, 
 		used += share
 	}
 	return used <= b.Limit
+}
+
+// listOrphanedShares follows each request. Money is not kept for a step that has stopped without a person being told.
+func (m *record) listOrphanedShares() {
+	for _, c := range m.claims {
+		if clusterLevel >= wire.StrictLevel && c.keepsShare() && c.asked.Budget != "" && m.closed == nil && c.canceller.step.live == nil && !m.isLost(c) && !c.loose[stepDied] {
+			m.listAsDied([]*claim{c}, c.canceller.step)
+		}
+	}
 }
 
 func (m *record) checkBudget(p *plea) answer {

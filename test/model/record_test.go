@@ -157,6 +157,7 @@ func (m *record) predict(request any) answer {
 	a := m.judge(request)
 	m.unwind()
 	m.forgetReplaced()
+	m.listOrphanedShares()
 	m.dateUnfounded()
 	m.dateAnswers()
 	switch r := request.(type) { // A fork must not fork again for these.

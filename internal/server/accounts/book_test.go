@@ -20,6 +20,7 @@ import (
 type lone struct {
 	*Desk
 	now    time.Duration
+	unixMs int64
 	stored map[string][]byte
 	mail   []func()
 	down   bool
@@ -46,7 +47,7 @@ func (p *lone) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 }
 
 func (p *lone) Now() time.Duration      { return p.now }
-func (p *lone) UnixMs() int64           { return 0 }
+func (p *lone) UnixMs() int64           { return p.unixMs }
 func (p *lone) Partition() uint32       { return 1 }
 func (p *lone) Routes() []*v1.Route     { return []*v1.Route{{Partition: 1}} }
 func (p *lone) Held() bool              { return false }
@@ -84,7 +85,7 @@ func task(n int) ledger.Key { return ledger.Key{Name: fmt.Sprint("trip-", n)} }
 
 func (p *lone) ask(n int, amount int64) *Petition {
 	asks := []ledger.Ask{{Place: ledger.Place{Account: "card"}, Amount: amount}}
-	return p.Ask(task(n), asks, func(ledger.Place) int64 { return 0 }, 0, 0)
+	return p.Ask(task(n), asks, func(ledger.Place) int64 { return 0 }, 0)
 }
 
 func TestALimitDoesNotGrowWithItsPastClaims(t *testing.T) {
@@ -189,5 +190,21 @@ func TestPagesOfSlotsAgreeWithAPlainList(t *testing.T) {
 	}
 	if p.run(time.Second); len(p.stored) != 1 || mostPages < 5 {
 		t.Errorf("%d records are left, after %d pages", len(p.stored), mostPages)
+	}
+}
+
+func TestAnEarlierPeriodThatGoesOverIsTroubledUntilTheNextPeriodEnds(t *testing.T) {
+	const dayMs = 86_400_000
+	p := newLone()
+	p.unixMs = 5 * dayMs
+	p.AccountSet("", &v1.SetAccountRequest{Name: "card", Limit: 1000, Period: v1.Period_PERIOD_DAY, TimeZone: "UTC"})
+	p.PositionMoved(task(1), ledger.Place{Account: "card"}, 0, 1500)
+	p.run(time.Second)
+	for _, want := range []int{1, 1, 0} {
+		troubled := p.Accounts("", &v1.ListAccountsRequest{Troubled: true, Limit: 10}).Accounts
+		if len(troubled) != want || want == 1 && troubled[0].Used != 1500 {
+			t.Errorf("on day %d these are troubled: %v", p.unixMs/dayMs, troubled)
+		}
+		p.unixMs += dayMs
 	}
 }

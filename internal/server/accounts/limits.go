@@ -104,15 +104,6 @@ func (b *book) addToLimit(namespace string, place ledger.Place, change total) {
 	}
 }
 
-// listIfOver looks at the period of a time, and at the present one.
-func (b *book) listIfOver(l *limit, unixMs int64) {
-	var listed []byte
-	if max(b.total(l, unixMs).all.Shown(), b.total(l, b.host.UnixMs()).all.Shown()) > l.Limit {
-		listed = present
-	}
-	b.table.Put(b.namedKey(familyOver, l.namespace, l.Name), listed)
-}
-
 func (b *book) objectionOfLimit(name lineName, ask *wire.AccountAsk) *wire.AccountNo {
 	l, unixMs := b.limit(name.task.Namespace, name.Account), name.From*ledger.QuarterMs
 	if l == nil {

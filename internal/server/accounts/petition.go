@@ -64,9 +64,9 @@ type petitions struct {
 }
 
 // Ask starts a petition. held gives what the task holds at a place. End must follow.
-func (d *Desk) Ask(task ledger.Key, asks []ledger.Ask, held func(ledger.Place) int64, askedAtMs int64, waitUntil time.Duration) *Petition {
+func (d *Desk) Ask(task ledger.Key, asks []ledger.Ask, held func(ledger.Place) int64, waitUntil time.Duration) *Petition {
 	p := &Petition{teller: &d.teller, task: task, asks: make([]ask, len(asks)), since: d.host.Now(), waitUntil: waitUntil, pause: firstPause}
-	p.Asks, p.AskedAtMs, p.deadline = asks, askedAtMs, max(waitUntil, d.host.Now()+patience)
+	p.Asks, p.deadline = asks, max(waitUntil, d.host.Now()+patience)
 	for i := range asks {
 		a, asked := &p.asks[i], &asks[i]
 		asked.Account, asked.Currency = strings.Clone(asked.Account), strings.Clone(asked.Currency) // The request's memory is reused.

@@ -28,8 +28,10 @@ func (d *Desk) Accounts(namespace string, r *v1.ListAccountsRequest) *v1.ListAcc
 	if from := root + r.After + "\x00"; from < string(records.End(root+r.Prefix)) {
 		for i, record := range d.table.Scan(root+r.Prefix, from, int(r.Limit)) {
 			a := d.Account(namespace, record.Key[len(root):], d.host.UnixMs())
-			if !r.Troubled || a.Used > a.Limit {
+			if !r.Troubled {
 				page.Accounts = append(page.Accounts, a)
+			} else if over := d.book.showTroubled(d.book.limit(namespace, a.Name)); over != nil {
+				page.Accounts = append(page.Accounts, over)
 			}
 			if i+1 == int(r.Limit) {
 				page.NextAfter = a.Name

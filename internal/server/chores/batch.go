@@ -79,7 +79,7 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: ageMs}
 	switch {
 	case lane(c.offer.Lane) == laneCancel:
-		out.Kind, id.mark = v1.ChoreKind_CHORE_KIND_CANCEL, markCancel
+		out.Kind, id.mark = v1.ChoreKind_CHORE_KIND_CANCEL, ledger.CancelMark(c.claim.Part.GetFailedCancels())
 	case c.onlyCalledOff: // Any check is safe, since the close cancels what a repeat makes. So every worker's miss counts.
 	case c.claim.SearchOnly && !to.heedsSearchOnly:
 		// Such a worker takes the key of so old a claim for forgotten, and does not repeat the call.

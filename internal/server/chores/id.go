@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
@@ -24,11 +25,11 @@ type choreID struct {
 // A stamp is unique among those of one partition's leaders.
 type stamp struct{ term, serial uint64 }
 
+// These are the marks of checks. A cancellation has a ledger.CancelMark.
 const (
 	markNone        = "n"
 	markPastBound   = "b"
 	markLastRecheck = "l"
-	markCancel      = "c"
 )
 
 func (id choreID) String() string {
@@ -61,7 +62,7 @@ func idOf(f *v1.Finding) (choreID, bool) {
 // Settlement pairs a finding with the marks in its chore's id.
 func Settlement(f *v1.Finding) *wire.Settlement {
 	id, ok := idOf(f)
-	if ok && id.mark == markCancel && f.Outcome == v1.Outcome_OUTCOME_ENDED {
+	if ok && strings.HasPrefix(id.mark, ledger.CancelMark(0)) && f.Outcome == v1.Outcome_OUTCOME_ENDED {
 		// It found nothing left to undo. ENDED alone could be of one part of an amended effect,
 		// and would leave that CANCELLING for ever.
 		f = f.CloneVT()

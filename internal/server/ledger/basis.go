@@ -296,7 +296,7 @@ func (x *call) tellOfChange(effect *claim) {
 			return
 		}
 	}
-	if x.relistForCorrection(effect) {
+	if x.listUnpaid(effect) && x.relistForCorrection(effect) {
 		x.setFlags(effect, effect.flags&^flagUntold)
 	}
 }
@@ -356,8 +356,7 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 			scope.subject = ""
 			near = t.holders(&scope)
 		}
-		// A big task whose charges state their needs does not read them all at each change.
-		if len(near) == MaxRefusalClaims && slices.ContainsFunc(near, silent) {
+		if len(near) == MaxRefusalClaims {
 			near = t.firstHolders(&scope, MaxNeeds)
 		}
 		charges = append(charges, slices.DeleteFunc(near, unrelated)...)

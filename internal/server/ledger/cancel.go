@@ -35,15 +35,16 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 	return t.mayCancel(s, c)
 }
 
-// partToCancel returns the claim that a cancel of c is for. Any token of a payment cancels it through its captures and
-// refunds. Any token names an effect that is going or gone, as when a cancel that adopted an amendment comes again.
+// partToCancel returns the claim that a cancel of c is for. Any token of a payment cancels it through its stated
+// follow-ups and its refunds. Any token names an effect that is going or gone, as when a cancel that adopted an amendment comes again.
 func (t rulebook) partToCancel(c *claim) *claim {
 	last := t.heir(c)
 	if !last.stands() {
 		return last
 	}
 	for part := last; part.at != c.at; part = t.baseOf(part) {
-		if !t.onlySettles(part) || t.isFailedRaise(part) {
+		addsMoney := part.purpose() == purposeAdd && t.isPayment(last) && t.atStrictLevel()
+		if !addsMoney && !t.onlySettles(part) || t.isFailedRaise(part) {
 			return c
 		}
 	}

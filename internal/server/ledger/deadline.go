@@ -178,13 +178,14 @@ func (x *call) listIfOverdue(c *claim) {
 // attempt is halfway through making it anew.
 func (t rulebook) mayYetCome(intent *v1.Intent) bool {
 	wanted := slotOf(intent)
+	holders := t.firstHolders(&wanted, MaxNeeds) // If there are more, any of the rest may be such a call.
 	undecided := func(c *claim) bool {
 		return c.state.pending() || c.flags.has(flagPending) || c.flags.has(flagDisputed) && t.atStrictLevel()
 	}
 	madeAnew := func(c *claim) bool {
 		return c.want != notWanted && c.cancelledBy != 0 && t.stepOf(c.cancelledBy).live()
 	}
-	return slices.ContainsFunc(t.firstHolders(&wanted, MaxNeeds), undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew) ||
+	return len(holders) == MaxNeeds || slices.ContainsFunc(holders, undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew) ||
 		t.atStrictLevel() && slices.ContainsFunc(t.latelyGoneFrom(&wanted), madeAnew)
 }
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"intentledger/internal/server/ledger/history"
 	"intentledger/internal/server/wire"
 )
@@ -17,8 +19,11 @@ type details struct {
 
 // strictDetails are stored from wire.StrictLevel on.
 type strictDetails struct {
-	overdrawn int64  // How much more its sale has given back than it has taken.
-	events    string // See doubtCancellation.
+	overdrawn int64   // How much more its sale has given back than it has taken.
+	events    string  // See sale_events.go.
+	returned  int64   // What a cancellation gave back before the rest of it failed.
+	sent      int64   // The amount with which its call left, if its tool has given another since.
+	stakes    *stakes // In place of its grant's. See restake.
 }
 
 // storesStrictDetails is a bit of the stored number of failed cancels.
@@ -35,6 +40,12 @@ func (d *details) code(c *codec, holder offset) {
 	if stored&storesStrictDetails != 0 {
 		c.Int(&d.overdrawn)
 		c.Text(&d.events)
+		c.Int(&d.returned)
+		c.Int(&d.sent)
+		list := *cmp.Or(d.stakes, new(stakes))
+		if list.code(c); c.Reading && len(list) > 0 {
+			d.stakes = &list
+		}
 	}
 }
 

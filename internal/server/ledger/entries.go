@@ -113,7 +113,7 @@ func (x *call) enter(c *claim, f *fact) {
 // purposeOfMove says what a claim's own move between two statuses is to its sale.
 func (t rulebook) purposeOfMove(c *claim, was, next *status) v1.Purpose {
 	switch {
-	case was.state == compensated || next.state == compensated:
+	case was.state == compensated || next.state == compensated || was.details().returned != next.details().returned:
 		return purposeCancel
 	case c.purpose() == purposeHold && next.failed():
 		return purposeRelease

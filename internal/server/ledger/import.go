@@ -57,6 +57,10 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if unmet != nil && !r.Observed { // An observer's call has been made, and nobody is there to correct its import.
 		return x.refuseUnmet(unmet)
 	}
+	stakes, answer, waits := x.stakesOfImport(r, base)
+	if waits {
+		return answer
+	}
 	s := x.findStep(r.Step)
 	name := r.Step
 	if r.Observed && s != nil && (s.live() || s.done() || !x.mayEnter(s)) {
@@ -70,7 +74,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	case s.done():
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s/%s is finished; import the effect under another step", x.key.Name, s.name)
 	}
-	return x.imported(x.recordImport(r, s, terms{token: k, slot: wanted, provider: r.Provider, budget: r.Budget}, base, bases))
+	return x.imported(x.recordImport(r, s, terms{token: k, slot: wanted, provider: r.Provider, budget: r.Budget}, stakes, base, bases))
 }
 
 // importKnownToken changes nothing. The claim may have been corrected since it had the import's receipt and amount.
@@ -130,7 +134,7 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 func (f *fact) beginsImport() bool { return f.leaseMs == 0 }
 
 // recordImport takes nil for base if the effect follows none.
-func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *claim, bases []*claim) *claim {
+func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes stakes, base *claim, bases []*claim) *claim {
 	terms.fence, terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
 	handed := s.linked(linkRelies)
 	note := slices.Concat(x.inputNote(s, nil), x.importsSightNote(s))
@@ -146,7 +150,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, base *cla
 	}
 	granted := fact{kind: factGranted, attempt: s.began, payload: r.Request, terms: terms}
 	granted.terms.stated, granted.status = x.termsOfImport(r, base, claimedFor)
-	granted.terms.stated = withStakes(granted.terms.stated, x.stakesOfImport(r, base), claimedFor)
+	granted.terms.stated = withStakes(granted.terms.stated, stakes, claimedFor)
 	x.record(&granted, s, nil)
 	c := s.claims[len(s.claims)-1].resident
 	if base != nil {

@@ -65,6 +65,7 @@ func (x *call) relist(at offset) {
 	switch c := x.claimAt(at); {
 	case c.state == compensated:
 		x.setWant(c, c.want)
+		x.listOrphanedShare(c)
 	case c.state.holds() && c.state != duplicate:
 		x.stopWatchingPaid(c)
 		x.setEnds(c, c.ends&^endsOfBasis|x.misfitOf(c))
@@ -166,6 +167,25 @@ func (x *call) relistDependents(effect *claim) {
 			x.cancelIfPassed(x.claimAt(at))
 		}
 	}
+}
+
+// listUnpaid is for the gone charges of a new effect that relistDependents had no time for. It reports whether it has come to the last.
+func (x *call) listUnpaid(effect *claim) bool {
+	if effect.state != committed || !x.atStrictLevel() {
+		return true
+	}
+	for _, at := range slices.Concat(slices.Collect(x.wanting(effect, wantsOfTroubled)), x.graph.at(x.graph.lineageOf(effect.at)).followers) {
+		if c := x.activeAt(at); c != nil && c.listed() || x.claimAt(at).state != compensated { // Those that are done cost no read.
+			continue
+		}
+		if x.told > dependentsPerCommand {
+			return false
+		}
+		end := x.history.End()
+		x.relist(at)
+		x.told += count(x.history.End() != end)
+	}
+	return true
 }
 
 // A looseIndex finds the loose ends that a change to another claim, or a close, may mend. Like the

@@ -11,8 +11,9 @@ func (c *claim) mayPassOnFall() bool { return c.purpose() == purposeRefund && c.
 // A priceFall is a change by which a booking went, or came to cost less.
 type priceFall struct {
 	*change
-	amount, fee int64
-	currency    string
+	amount, fee  int64
+	isDifference bool // Another booking has taken its place.
+	currency     string
 }
 
 // is reports whether some money is just what a fall would give back.
@@ -29,12 +30,16 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 	if len(refunds) == 0 {
 		return 0
 	}
-	falls, first := t.fallsNotAdded(sale), t.graph.original(sale.at)
-	var all priceFall
-	for _, fall := range falls {
-		all.amount, all.fee = plus(all.amount, fall.amount), plus(all.fee, fall.fee)
-	}
+	everyFall, first := t.fallsNotAdded(sale), t.graph.original(sale.at)
 	for _, refund := range refunds {
+		// Goodwill of 20 may happen to equal what a later room costs less. The charge has not been kept since, so only the new one passes that on.
+		falls := slices.DeleteFunc(slices.Clone(everyFall), func(fall priceFall) bool {
+			return fall.isDifference && t.graph.basisOf(sale.at).since < fall.at && refund.at < fall.at && !t.madeBoth(refund, fall)
+		})
+		var all priceFall
+		for _, fall := range falls {
+			all.amount, all.fee = plus(all.amount, fall.amount), plus(all.fee, fall.fee)
+		}
 		isIt := func(fall priceFall) bool {
 			return fall.is(t.refundOf(refund)) || fall.is(t.refundedOf(sale)) || !sameCurrency(fall.currency, sale.currency())
 		}
@@ -49,10 +54,15 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 // settlesUp reports whether a refund of any amount may be for a fall: the charge had been kept after the fall, or the
 // step that caused the fall has made the refund in place of a new charge.
 func (t rulebook) settlesUp(refund *claim, fall priceFall, payer *step) bool {
-	if fall.attempt != 0 && t.stepNameOf(fall.attempt) == refund.stepName && refund.stepName != payer.name {
+	if t.madeBoth(refund, fall) && refund.stepName != payer.name {
 		return true
 	}
 	return refund.at > fall.at && refund.commitSeq != 0 && !t.claimAsOf(t.effectsAfter(refund.commitSeq-1, 1)[0]).unfounded()
+}
+
+// madeBoth reports whether one step has made a refund and caused a fall.
+func (t rulebook) madeBoth(refund *claim, fall priceFall) bool {
+	return fall.attempt != 0 && t.stepNameOf(fall.attempt) == refund.stepName
 }
 
 // fallsNotAdded returns the falls of a sale's bookings since it was made, but for those that an addition below 0 has passed on.
@@ -87,7 +97,7 @@ func (t rulebook) fallsSince(booking offset) (falls []priceFall) {
 		if ch := t.lastChangeOf(c); ch != nil && (c.gone() || c.state == cancelling) {
 			fall := priceFall{change: ch, amount: c.amount, currency: c.currency()}
 			if next != nil && (t.graph.at(next.at).follows != 0 || ch.attempt != 0 && t.stepNameOf(ch.attempt) == next.stepName) {
-				fall.amount -= next.amount
+				fall.amount, fall.isDifference = c.amount-next.amount, true
 			}
 			if fall.amount > 0 && c.state == compensated && !c.flags.has(flagFeeAwaited) {
 				fall.fee = t.feeOf(c)

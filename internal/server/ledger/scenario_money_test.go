@@ -12,6 +12,7 @@ import (
 //
 //	claim, import, report ... [for=PURPOSE cur=CURRENCY key= of=ID rest net]
 //	report ... [as=ID]     names the part that a report with terms records
+//	finding ... [mark=]    the mark in the id of its chore
 //	set ... [cur=CURRENCY]  of every budget
 //	part ID                its own amount, and its sale's totals after it
 //	entries                all of them, read two at a time
@@ -23,6 +24,8 @@ func (s *script) addMoneyFields(w words, request any) any {
 		r.Terms = s.terms(w)
 	case *v1.ReportRequest:
 		r.Terms = s.terms(w)
+	case *wire.Settlement:
+		r.Finding.ChoreId = when(w.text("mark") != "", "%s.%s.1.1.1.1", r.Finding.Token, w.text("mark"))
 	case *v1.SetTaskRequest:
 		for name := range r.Budgets {
 			if currency := w.text("cur"); currency != "" {

@@ -118,6 +118,8 @@ func (x *call) denialOfVerdict(v *claimVerdict) *v1.Error {
 	case x.scope == nil:
 	case v.ruling == claimExists:
 		return rights.CheckHanding(x.scope, v.claim.provider)
+	case x.scope.MustUseBudget && v.ruling == claimGranted && v.addsWithoutBudget():
+		return wire.Errorf(connect.CodePermissionDenied, "this key must use a budget, and the sale that it would add to has none").GetError()
 	case v.leaving() != nil:
 		return rights.CheckBase(x.scope, v.base.provider)
 	}

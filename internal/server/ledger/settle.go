@@ -25,7 +25,7 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 		}
 	} else if s.NeverHandedOut {
 		x.stopReplacement(c)
-	} else if !x.comesTooLate(c, finding) {
+	} else if !x.comesTooLate(c, finding) && !x.answersEarlierCancel(c, finding) {
 		x.moveByFinding(c, s)
 		x.noteClocks(c, s)
 	}
@@ -96,6 +96,7 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		f.note = "its workers have no cancel function"
 	}
 	x.keepRefunds(&f, c, finding)
+	x.hearKept(&f, c, s)
 	x.recordWord(&f, c)
 	if afterAll && want != notWanted {
 		x.setWant(c, want)

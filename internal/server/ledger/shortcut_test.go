@@ -29,7 +29,7 @@ func TestATaskThatRestsBetweenCallsTellsItsAccountsTheSame(t *testing.T) {
 				Attempt: attempt, ClaimId: "c", Provider: "inn", Amount: 100, Accounts: []string{"card"}, Exclusive: true,
 				Intent: &v1.Intent{Kind: "room", Subject: "ann", Span: &v1.Span{From: night, To: night + 1}},
 			}
-			s.env.Accounts.Answer = &ledger.AccountAnswer{Asks: s.Apply(command(t, claim), s.nowMs, true).Asks, AskedAtMs: s.nowMs}
+			s.env.Accounts.Answer = &ledger.AccountAnswer{Asks: s.Apply(command(t, claim), s.nowMs, true).Asks}
 			token := s.must(claim).GetClaim().Claim.Token
 			s.env.Accounts.Answer = nil
 			s.must(&v1.CommitRequest{Attempt: attempt, Token: token, Finish: true})

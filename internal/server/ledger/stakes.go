@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -61,7 +62,7 @@ type stake struct {
 	above int64
 }
 
-// stakes are fixed at a claim's grant. Those of one account are together, lowest first.
+// stakes are set at a claim's grant, and only restake changes them. Those of one account are together, lowest first.
 type stakes []stake
 
 func (list *stakes) code(c *codec) {
@@ -71,7 +72,14 @@ func (list *stakes) code(c *codec) {
 	}
 }
 
-func (t *terms) stakes() stakes {
+func (c *claim) stakes() stakes {
+	if c.rare != nil && c.rare.stakes != nil {
+		return *c.rare.stakes
+	}
+	return c.stakesAtGrant()
+}
+
+func (t *terms) stakesAtGrant() stakes {
 	if t.stated == nil || t.stated.stakes == nil {
 		return nil
 	}
@@ -150,10 +158,9 @@ type staking struct {
 	exclusive bool
 	slot      slot
 	unixMs    int64
-	// continued, which may be nil, is the effect that the claim amends or replaces. Up to that one's amount, the claim
-	// counts in that one's periods.
-	continued *claim
-	amends    bool
+	// Up to the amount of the effect that it amends, or of what is kept for it, a claim counts in the periods of those. The rest is new money.
+	amended *claim
+	kept    []Ask
 }
 
 func (s *staking) stakes() stakes {
@@ -169,23 +176,23 @@ func (s *staking) stakes() stakes {
 
 func (s *staking) appendLimit(list stakes, name string) stakes {
 	first, present := len(list), stake{Place: quarterOf(name, s.unixMs)}
-	if base := s.continued; base != nil {
-		for _, old := range base.stakes() {
-			if old.Account == name && !old.IsSlot() && old.above < base.amount {
-				list = append(list, old)
-			}
-		}
-		if s.amends || len(list) > first { // An account that only an amendment names counts only the increase.
-			present.above = base.amount
+	if base := s.amended; base != nil { // An account that only an amendment names counts only the increase.
+		list, present.above = append(list, base.stakes().below(name, base.amount)...), base.amount
+	}
+	for _, kept := range s.kept {
+		if kept.Account == name {
+			list, present.above = append(list, stake{kept.Place, present.above}), plus(present.above, kept.Amount)
 		}
 	}
 	if len(list) == first || list[len(list)-1].Place != present.Place {
 		list = append(list, present)
 	}
-	if !s.amends {
-		list[first].above = 0
-	}
 	return list
+}
+
+// below returns the stakes at a limit that cover the money up to an amount.
+func (list stakes) below(name string, amount int64) stakes {
+	return slices.DeleteFunc(slices.Clone(list), func(s stake) bool { return s.Account != name || s.IsSlot() || s.above >= amount })
 }
 
 func showStakes(shown *v1.Claim, c *claim) {

@@ -78,6 +78,9 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause, stuck bool) {
 	if why == causeFinished { // An attempt that was refused may go on, and make that good.
 		x.unlistNoted(s)
 	}
+	if why != causeTakenOver {
+		defer x.listOrphanedShares(s)
+	}
 	if why != causeExpired && why != causeFenced && why != causeReleased {
 		return
 	}

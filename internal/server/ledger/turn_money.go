@@ -131,3 +131,39 @@ func (u *turn) followsUpNew(c, other *turnCall) bool {
 	}
 	return len(u.holders(&wanted)) == 0
 }
+
+// atLikelyPrice returns a call's request as limits judge it. A new claim that will be priced from its needs is taken to cost their total, with
+// those that the turn books. It refuses the call if that does not fit its budget.
+func (u *turn) atLikelyPrice(c *turnCall) *v1.ClaimRequest {
+	v := &c.verdict
+	r := v.asJudged(c.request)
+	if !v.unpriced || v.ruling != claimGranted || v.plannedTwice || r.Amount != 0 || followsUp(r) || amends(r) || !u.atStrictLevel() {
+		return r
+	}
+	var price int64
+	var standing []*claim
+	currency := v.currencyForAccounts(r)
+	for _, need := range c.Claim.Needs {
+		named, _ := u.findNeeds([]*v1.Need{need}, nil)
+		standing = append(standing, named...)
+	}
+	for _, need := range oldestOf(standing, noLimit) {
+		if !u.dry.cancels(need) && sameCurrency(need.currency(), currency) {
+			price = plus(price, need.amount)
+		}
+	}
+	booksNeed := false
+	for _, other := range u.planned {
+		if other != c && slices.ContainsFunc(c.Claim.Needs, other.meets) && sameCurrency(other.request.Terms.GetCurrency(), currency) {
+			booksNeed, price = true, plus(price, other.verdict.asJudged(other.request).Amount)
+		}
+	}
+	if !booksNeed { // Its own refusal, at its real price, leaves nothing unpaid that was not so before.
+		return r
+	}
+	r = r.CloneVT()
+	if r.Amount = plus(price, -u.refundsCarriedBy(v.stated)); r.Budget != "" {
+		v.ruling = u.ruleOnBudget(r, v)
+	}
+	return r
+}

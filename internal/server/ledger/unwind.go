@@ -107,8 +107,27 @@ func (t rulebook) staysForNow(c *claim) bool {
 		return true
 	}
 	for base := range t.namedByNeeds(c) {
-		if !t.hasBase(base.at, c) && !t.needsNoUndoing(base) { // Two that need each other would both stay for ever.
+		if !t.hasBase(base.at, c) && !t.needsNoUndoing(base) && (base.at < c.at || !t.waitsInRing(base, c)) { // Those that need each other would all stay for ever.
 			return true
+		}
+	}
+	return false
+}
+
+// waitsInRing reports whether a later effect waits, through others, for an earlier one that needs it. Every ring has such a pair.
+func (t rulebook) waitsInRing(later, earlier *claim) bool {
+	waiting, seen := []*claim{later}, map[offset]bool{later.at: true}
+	for i := 0; i < min(len(waiting), MaxNeeds); i++ {
+		for base := range t.namedByNeeds(waiting[i]) {
+			if t.hasBase(base.at, waiting[i]) {
+				continue
+			}
+			if base.at == earlier.at {
+				return true
+			}
+			if !seen[base.at] {
+				waiting, seen[base.at] = append(waiting, base), true
+			}
 		}
 	}
 	return false

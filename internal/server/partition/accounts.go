@@ -93,14 +93,13 @@ func (d *accountDesk) beforeApply(q *call.Request) {
 }
 
 // afterApply ends the petition that a request had, and starts the one that it needs. Its mail leaves before the entry is committed.
-func (d *accountDesk) afterApply(v *verdict, unixMs int64) {
+func (d *accountDesk) afterApply(v *verdict) {
 	q, task := v.request, &v.entry.Task
-	if answer := d.p.tasks.Env.Accounts.Answer; answer != nil {
-		unixMs = answer.AskedAtMs
+	if d.p.tasks.Env.Accounts.Answer != nil {
 		d.endPetition(q)
 	}
 	if v.outcome.Asks != nil && q.Owner != nil {
-		d.asking[q] = d.Ask(task.Key(), v.outcome.Asks, task.HeldAt, unixMs, q.WaitUntil)
+		d.asking[q] = d.Ask(task.Key(), v.outcome.Asks, task.HeldAt, q.WaitUntil)
 	}
 }
 

@@ -155,7 +155,8 @@ export class GrantState {
   #charge(token: string, amount: bigint): void {
     this.#charged.set(token, amount);
     const seq = ++this.#amountsSent;
-    const mark = async () => must(await this.life.send("mark", { token, amount, seq }, this.flight));
+    const read = this.#state === "read";
+    const mark = async () => must(await this.life.send("mark", { token, amount, read, seq }, this.flight));
     this.charging = (this.charging ?? Promise.resolve()).then(mark).then(ignore, (failure: unknown) => failure);
   }
 

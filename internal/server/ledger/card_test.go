@@ -1,0 +1,157 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+const cardLimit = 1000
+
+// A cardTrip is a task with one account in dollars, which has a limit for each of two days.
+type cardTrip struct {
+	*script
+	log     []string
+	startMs int64
+	used    [2]int64
+	nights  map[string]int64 // The exclusive spans that it holds.
+	rules   []*v1.AccountRule
+	asked   int
+}
+
+func newCardTrip(t *testing.T) *cardTrip {
+	trip := &cardTrip{script: newScript(newReplica(t, eager)), nights: map[string]int64{}}
+	trip.startMs = trip.nowMs
+	trip.env.Accounts = ledger.AccountEnv{Listener: trip, Rules: func(string) []*v1.AccountRule { return trip.rules }}
+	return trip
+}
+
+func (*cardTrip) AccountSet(string, *v1.SetAccountRequest) {}
+
+func (trip *cardTrip) dayOf(place ledger.Place) int64 {
+	return (place.From*ledger.QuarterMs - trip.startMs) / dayMs
+}
+
+func (trip *cardTrip) PositionMoved(_ ledger.Key, place ledger.Place, before, after int64) {
+	if place.IsSlot() {
+		trip.nights[fmt.Sprint(place.From, ":", place.To)] = after
+	} else {
+		trip.used[trip.dayOf(place)] += after - before
+	}
+}
+
+func (trip *cardTrip) answer(asks []ledger.Ask) *ledger.AccountAnswer {
+	answer, used := &ledger.AccountAnswer{Asks: asks}, trip.used
+	for i, ask := range asks {
+		if ask.IsSlot() {
+			continue
+		}
+		trip.asked++
+		if used[trip.dayOf(ask.Place)] += ask.Amount; ask.Currency != "" && ask.Currency != "usd" {
+			answer.No = &wire.AccountNo{Ask: uint32(i), Because: wire.NoBecause_NO_BECAUSE_CURRENCY, Account: &v1.Account{}}
+		} else if used[trip.dayOf(ask.Place)] > cardLimit {
+			answer.No = &wire.AccountNo{Ask: uint32(i), Because: wire.NoBecause_NO_BECAUSE_FULL, Account: &v1.Account{}}
+		}
+	}
+	return answer
+}
+
+// do plays lines of a scenario that are parted by semicolons, and returns the last answer. A claim may have accounts= and exclusive, and wait past-midnight.
+// "midnight" begins the second day, and "require" makes the card compulsory.
+func (trip *cardTrip) do(format string, args ...any) (result *v1.Result) {
+	for line := range strings.SplitSeq(fmt.Sprintf(format, args...), ";") {
+		w := words(strings.Fields(line))
+		switch w[0] {
+		case "midnight":
+			trip.nowMs += dayMs
+			continue
+		case "require":
+			trip.rules = []*v1.AccountRule{{Account: "card", Kind: "payment"}}
+			continue
+		}
+		trip.env.Accounts.Answer = nil
+		for {
+			request := trip.request(w)
+			if r, isClaim := request.(*v1.ClaimRequest); isClaim {
+				r.Accounts, r.Exclusive = w.list("accounts"), w.has("exclusive")
+			}
+			outcome := trip.Apply(command(trip.tb, request), trip.nowMs, true)
+			if result = outcome.Result; outcome.Asks == nil {
+				break
+			}
+			if w.has("past-midnight") && trip.env.Accounts.Answer == nil {
+				trip.nowMs += dayMs
+			}
+			trip.env.Accounts.Answer = trip.answer(outcome.Asks)
+		}
+		trip.nameGrant(w, result.GetClaim())
+		trip.log = append(trip.log, line+" => "+trip.describe(result))
+	}
+	return result
+}
+
+func TestMoneyCountsOnItsOwnDay(t *testing.T) {
+	t.Parallel()
+	const added = "begin s a; claim s/1 H payment for=hold amount=1000 accounts=card; commit s/1 H; claim s/1 C payment for=capture amount=300; commit s/1 C;" +
+		"midnight; claim s/1 A payment for=add key=k amount=600; commit s/1 A;"
+	for lines, want := range map[string][2]int64{
+		added + "claim s/1 L payment for=release; commit s/1 L":                 {300, 600},
+		added + "report H ENDED":                                                {300, 600},
+		added + "claim s/1 L payment for=release; commit s/1 L; report L ENDED": {1000, 600},
+		added + "claim s/1 F payment for=refund key=k amount=700; commit s/1 F": {900, 0},
+		"begin s a; claim s/1 P payment for=charge amount=100 accounts=card; commit s/1 P; claim s/1 A payment for=add key=a amount=50; commit s/1 A;" +
+			"midnight; claim s/1 B payment for=add key=b amount=200; commit s/1 B; report A ENDED": {100, 200},
+		"begin s a; claim s/1 R room amount=100 accounts=card; commit s/1 R; claim s/1 N room amount=100 request=x accounts=card replaces=R; finding R CANCELLED;" +
+			"expire s/1; midnight; begin t a; claim t/1 N room amount=1000 accounts=card": {100, 900},
+		"begin s a; claim s/1 R room amount=1000 accounts=card past-midnight": {0, 1000},
+		"require; import P payment for=charge cur=jpy amount=60000":           {0, 0},
+		"require; import P payment for=charge cur=usd amount=60000":           {60000, 0},
+	} {
+		trip := newCardTrip(t)
+		if trip.do("%s", lines); trip.used != want {
+			t.Errorf("the days count %v, not %v:\n%s", trip.used, want, strings.Join(trip.log, "\n"))
+		}
+	}
+}
+
+func TestARefundAsksNoLimit(t *testing.T) {
+	t.Parallel()
+	trip := newCardTrip(t)
+	result := trip.do("begin s a; claim s/1 P payment for=charge cur=eur amount=300; commit s/1 P; require; claim s/1 F payment for=refund key=k amount=80")
+	if !result.GetClaim().GetGranted() || trip.asked > 0 {
+		t.Errorf("after %d asks the refund is %s", trip.asked, verdict(result))
+	}
+}
+
+func TestAStayKeepsItsExclusiveNights(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{
+		"claim s/1 A room span=2:4 for=add key=k of=R rest amount=-100; commit s/1 A",
+		"claim s/1 A room subject=ann span=2:5 for=add key=k of=R rest amount=10; commit s/1 A; report A ENDED",
+	} {
+		trip := newCardTrip(t)
+		trip.do("begin s a; claim s/1 R room subject=ann span=1:4 for=book amount=300 exclusive; commit s/1 R; %s", change)
+		if trip.nights["1:4"] != 1 || trip.nights["2:5"] != 0 {
+			t.Errorf("it holds %v:\n%s", trip.nights, strings.Join(trip.log, "\n"))
+		}
+	}
+}
+
+func TestNothingGetsPastALimit(t *testing.T) {
+	t.Parallel()
+	for _, lines := range []string{
+		"claim s/1 R room amount=100 accounts=card unread=ALWAYS; mark s/1 R read amount=1100 seq=1",
+		"claim s/1 R room amount=100 budget=trip unread=ALWAYS; mark s/1 R read amount=1100 seq=1",
+		"require; turn s/1 R room amount=1100 + P payment for=charge needs=@room unpriced",
+		"turn s/1 R room amount=1100 + P payment for=charge needs=@room budget=trip unpriced",
+	} {
+		trip := newCardTrip(t)
+		if answer := trip.describe(trip.do("set trip:1000; begin s a; %s", lines)); !strings.Contains(answer, "OVER_BUDGET") {
+			t.Errorf("%s: %s", lines, answer)
+		}
+	}
+}
