@@ -8,4 +8,4 @@ A model tester found it on real nodes. It added 9,000,000 to an older charge.
 
 **Fix.** The task denies such a key an `add` that may raise a sale with no budget.
 
-**Test.** The narrowed key in `test/api/scope_test.go`.
+**Test.** `TestAKeyThatMustUseABudgetCannotAddWithoutOne` in `test/api`.

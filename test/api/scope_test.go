@@ -212,11 +212,6 @@ func TestKeysAreNarrowedAndExpireOnRecord(t *testing.T) {
 	old.call("Ledger/PollChores", `{"provider":"bank"}`).fails("permission_denied", `needs the right chores at "bank", and the key "old" may only claim:hotels`)
 	attempt := old.begin("trip", "hotel", "a2")
 	old.claim(attempt, "c", 1, 2).fails("permission_denied", "needs a budget")
-	booking := a.hotel.begin("unbudgeted", "book", "a1")
-	room := a.hotel.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"hotels","intent":{"kind":"lodging"},"amount":300}`, booking).get("claim.token")
-	a.hotel.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"finish":true}`, booking, room)
-	old.call("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"hotels","intent":{"kind":"lodging"},"amount":9000,"terms":{"purpose":"PURPOSE_ADD","key":"k"}}`,
-		old.begin("unbudgeted", "upgrade", "a1")).fails("permission_denied", "must use a budget")
 	old.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"hotels","intent":{"kind":"lodging"},"budget":"trip"}`, attempt)
 	a.hotel.call("Ledger/Release", `{"attempt":%s}`, attempt).fails("permission_denied", "sees other providers") // Its first attempt saw all.
 	a.want(1, "can only lose rights", "key narrow old --allow claim:hotels,bank --must-use-budget")
@@ -243,4 +238,16 @@ func TestKeysAreNarrowedAndExpireOnRecord(t *testing.T) {
 	}
 	a.key("auditor --role operator --namespace other --allow audit").ok("Admin/ListAudit", `{}`).has("records.0.subject", "auditor", "records.1", "")
 	a.hotel.call("Admin/ListAudit", `{}`).fails("permission_denied", "operator role")
+}
+
+func TestAKeyThatMustUseABudgetCannotAddWithoutOne(t *testing.T) {
+	a := newAgency(t)
+	booking := a.hotel.begin("trip", "book", "a1")
+	room := a.hotel.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"hotels","intent":{"kind":"lodging"},"amount":300}`, booking).get("claim.token")
+	a.hotel.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"finish":true}`, booking, room)
+	thrifty := a.key("thrifty --role agent --allow claim,amend:hotels --must-use-budget")
+	const add = `{"attempt":%s,"claim_id":"c","provider":"hotels","intent":{"kind":"lodging"},"amount":%d,"terms":{"purpose":"PURPOSE_ADD","key":"k"}}`
+	change := thrifty.begin("trip", "change", "a1")
+	thrifty.call("Ledger/Claim", add, change, 9000).fails("permission_denied", "must use a budget")
+	thrifty.ok("Ledger/Claim", add, change, -50)
 }
