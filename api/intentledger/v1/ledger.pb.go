@@ -4017,8 +4017,8 @@ type MarkRequest struct {
 	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Token   string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Read    bool                   `protobuf:"varint,3,opt,name=read,proto3" json:"read,omitempty"`
-	// The actual amount, noted as soon as the tool knows it. read is then ignored. An increase that does not
-	// fit the budget is OVER_BUDGET.
+	// The actual amount, noted as soon as the tool knows it. An increase that does not fit the budget is OVER_BUDGET.
+	// With it, read says that the call may have left, so the amount is recorded unjudged, unless the claim is unread.
 	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// With an amount: higher than that of the claim's last Mark with one. From cluster level 3 on a lower one
 	// is CONFLICT, so a late copy cannot put an old amount back.
@@ -4625,7 +4625,7 @@ type ReportRequest struct {
 	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Outcome Report                 `protobuf:"varint,2,opt,name=outcome,proto3,enum=intentledger.v1.Report" json:"outcome,omitempty"`
 	Receipt []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`      // With CONFIRMED, if it is new.
-	Amount  *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // The same.
+	Amount  *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // The same. With UNDO_FAILED: what did not go back, if some did.
 	Task    string                 `protobuf:"bytes,5,opt,name=task,proto3" json:"task,omitempty"`            // Needed only for a token that the first release granted, or that was imported.
 	// Names a follow-up that was made outside the ledger, such as a refund by hand, by its purpose and the provider's id as
 	// its key. token is any part of its sale. CONFIRMED records it once, with amount as its own. ENDED says that it failed.
@@ -6039,7 +6039,7 @@ type Finding struct {
 	ChoreId         string                 `protobuf:"bytes,3,opt,name=chore_id,json=choreId,proto3" json:"chore_id,omitempty"` // Needed, unless manual.
 	Outcome         Outcome                `protobuf:"varint,4,opt,name=outcome,proto3,enum=intentledger.v1.Outcome" json:"outcome,omitempty"`
 	Receipt         []byte                 `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Amount          *int64                 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // EXISTS: the actual amount. CANCELLED: the fee retained.
+	Amount          *int64                 `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // EXISTS: the actual amount. CANCELLED: the fee retained. KEPT: what did not go back, if some did.
 	Manual          bool                   `protobuf:"varint,7,opt,name=manual,proto3" json:"manual,omitempty"`       // An operator states the outcome; needs a note. ABSENT then voids nothing.
 	Note            string                 `protobuf:"bytes,8,opt,name=note,proto3" json:"note,omitempty"`
 	StampedInFuture bool                   `protobuf:"varint,9,opt,name=stamped_in_future,json=stampedInFuture,proto3" json:"stamped_in_future,omitempty"` // By the worker's clock. The claim becomes search_only.

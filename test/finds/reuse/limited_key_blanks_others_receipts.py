@@ -2,6 +2,8 @@
 """A hotel agent, whose key is limited to hotels, and an agent with a full key list one trip of 150 flights over JSON.
 Right: the full key is shown every request and receipt. In the control both keys are full."""
 
+from functools import partial
+
 from collections import Counter
 
 from lib import keyed

@@ -2,6 +2,8 @@
 """Namespace a lists its own trip of 900 flights in binary Protobuf, with a full key and a key that is limited to hotels.
 Namespace b lists its own trip of 60 payments. Right: no answer to a holds any of b's bytes. In the control a's keys are both full."""
 
+from functools import partial
+
 import re
 from collections import Counter
 

@@ -1916,8 +1916,8 @@ export type MarkRequest = Message<"intentledger.v1.MarkRequest"> & {
   read: boolean;
 
   /**
-   * The actual amount, noted as soon as the tool knows it. read is then ignored. An increase that does not
-   * fit the budget is OVER_BUDGET.
+   * The actual amount, noted as soon as the tool knows it. An increase that does not fit the budget is OVER_BUDGET.
+   * With it, read says that the call may have left, so the amount is recorded unjudged, unless the claim is unread.
    *
    * @generated from field: optional int64 amount = 4;
    */
@@ -2245,7 +2245,7 @@ export type ReportRequest = Message<"intentledger.v1.ReportRequest"> & {
   receipt: Uint8Array;
 
   /**
-   * The same.
+   * The same. With UNDO_FAILED: what did not go back, if some did.
    *
    * @generated from field: optional int64 amount = 4;
    */
@@ -3040,7 +3040,7 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
   receipt: Uint8Array;
 
   /**
-   * EXISTS: the actual amount. CANCELLED: the fee retained.
+   * EXISTS: the actual amount. CANCELLED: the fee retained. KEPT: what did not go back, if some did.
    *
    * @generated from field: optional int64 amount = 6;
    */

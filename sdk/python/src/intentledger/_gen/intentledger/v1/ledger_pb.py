@@ -2497,8 +2497,8 @@ class MarkRequest(Message[_MarkRequestFields]):
             bool read = 3;
             ```
         amount:
-            The actual amount, noted as soon as the tool knows it. read is then ignored. An increase that does not
-            fit the budget is OVER_BUDGET.
+            The actual amount, noted as soon as the tool knows it. An increase that does not fit the budget is OVER_BUDGET.
+            With it, read says that the call may have left, so the amount is recorded unjudged, unless the claim is unread.
 
             ```proto
             optional int64 amount = 4;
@@ -2945,7 +2945,7 @@ class ReportRequest(Message[_ReportRequestFields]):
             bytes receipt = 3;
             ```
         amount:
-            The same.
+            The same. With UNDO_FAILED: what did not go back, if some did.
 
             ```proto
             optional int64 amount = 4;
@@ -4020,7 +4020,7 @@ class Finding(Message[_FindingFields]):
             bytes receipt = 5;
             ```
         amount:
-            EXISTS: the actual amount. CANCELLED: the fee retained.
+            EXISTS: the actual amount. CANCELLED: the fee retained. KEPT: what did not go back, if some did.
 
             ```proto
             optional int64 amount = 6;
