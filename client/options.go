@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"intentledger/internal/common/certs"
 )
 
 // Options configures a Client. Only Addrs is needed.
@@ -129,6 +131,9 @@ func tlsConfig(o Options) (*tls.Config, error) {
 	config.RootCAs = x509.NewCertPool()
 	if !config.RootCAs.AppendCertsFromPEM(bytes.TrimPrefix(pem, []byte("\uFEFF"))) {
 		return nil, invalidf("the CA file %s holds no PEM certificate", file)
+	}
+	if err := certs.RefuseRevoked(config, file); err != nil {
+		return nil, invalidf("reading the revoked certificates: %v", err)
 	}
 	return config, nil
 }

@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"intentledger/client"
 )
 
 func TestAnObservedCallGivesItsKeyNoWayIntoAnothersStep(t *testing.T) {
@@ -69,5 +73,19 @@ func TestALimitsChangeIsOnRecordThoughItsCallerHangsUp(t *testing.T) {
 			made++
 			a.want(0, name, "audit")
 		}
+	}
+}
+
+func TestClientsRefuseANodeWhoseCertificateIsRevoked(t *testing.T) {
+	a := newAgency(t)
+	authority := t.TempDir() // A copy, so that the nodes do not hear of it.
+	must(0, os.CopyFS(authority, os.DirFS(filepath.Dir(a.c.Credentials.CAFile))))
+	a.want(0, "", "certs --dir %s --revoke 127.0.0.1", authority)
+	ca := filepath.Join(authority, "ca.crt")
+	a.want(1, "has been revoked", "status --ca %s", ca)
+	sdk := must(client.New(client.Options{Addrs: a.c.Addrs(), CAFile: ca, Key: a.root.key}))
+	defer sdk.Close()
+	if _, err := sdk.GetTask(t.Context(), "trip"); !strings.Contains(fmt.Sprint(err), "has been revoked") {
+		t.Errorf("the SDK gets %v", err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -78,6 +79,22 @@ func readList(dir string) (text []byte, all revocations, err error) {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return text, all, nil
+}
+
+// RefuseRevoked has a client refuse the certificates in the list that lies beside its authorities' file, if there is one.
+func RefuseRevoked(config *tls.Config, caFile string) error {
+	_, revoked, err := readList(filepath.Dir(caFile))
+	callersCheck := config.VerifyConnection
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		if err := revoked.check(s.PeerCertificates[0]); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: s.PeerCertificates, Err: err}
+		}
+		if callersCheck == nil {
+			return nil
+		}
+		return callersCheck(s)
+	}
+	return err
 }
 
 // readCertificate reads the first block of a file.

@@ -54,7 +54,7 @@ func New(addr string, creds Credentials) (*Client, error) {
 	transport := &http.Transport{TLSClientConfig: &tls.Config{}, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}
 	if creds.CAFile != "" {
 		pool, err := certs.LoadPool(creds.CAFile)
-		if err != nil {
+		if err = errors.Join(err, certs.RefuseRevoked(transport.TLSClientConfig, creds.CAFile)); err != nil {
 			return nil, err
 		}
 		transport.TLSClientConfig.RootCAs, secure = pool, true

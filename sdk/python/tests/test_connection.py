@@ -1,5 +1,6 @@
 import http.client
 import http.server
+import shutil
 import socket
 import subprocess
 import sys
@@ -280,3 +281,15 @@ threading.Thread(target=work).start()
 """
     address = cluster[0].replace("127.0.0.1", "localhost")
     assert subprocess.check_output([sys.executable, "-c", program, address], text=True) == "[]\n"
+
+
+def test_a_revoked_node_is_sent_nothing(binary, secure, tmp_path):
+    address, ca, key, _ = secure
+    certs = shutil.copytree(ca.parent, tmp_path / "certs")
+    for words in (["old.invalid"], ["--revoke", "old.invalid"]):
+        subprocess.run([binary, "certs", "--dir", certs, *words], check=True)
+    with Ledger(address, ca=certs / "ca.crt", key=key) as ledger:
+        ledger.connect()
+    subprocess.run([binary, "certs", "--dir", certs, "--revoke", "127.0.0.1"], check=True)
+    with Ledger(address, ca=certs / "ca.crt", key=key) as ledger, pytest.raises(Denied, match="revoked"):
+        ledger.connect()

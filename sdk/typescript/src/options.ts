@@ -2,6 +2,7 @@ import { readFileSync } from "node:fs";
 import type { Codec } from "./codec.js";
 import { invalid, messageOf } from "./errors.js";
 import { flag, millis, text } from "./inputs.js";
+import { readRevoked } from "./revoked.js";
 import type { Settings } from "./thread/messages.js";
 
 export interface LedgerOptions {
@@ -53,6 +54,7 @@ export function settingsOf(options: LedgerOptions): Settings {
     key,
     tls,
     ca: caFile === undefined ? undefined : readCA(caFile),
+    revoked: caFile === undefined ? [] : readRevoked(caFile),
     silenceMs: millis("silenceMs", options.silenceMs ?? 300, MIN_SILENCE_MS),
     retryMs: millis("retryMs", options.retryMs ?? 30_000, 1),
   };

@@ -187,6 +187,11 @@ test("keys and certificates", async (t) => {
   await eventually(() => resumed.length > 1);
   assert.deepEqual(resumed.slice(0, 2), [false, true]);
 
+  const thief = https.createServer({ cert, key: privateKey }, () => assert.fail("a revoked node was sent a request")).listen(0, "127.0.0.1").unref();
+  await Promise.all([once(thief, "listening"), cli("certs", "--dir", "ours", "--revoke", "127.0.0.1")]);
+  const misled = connect(t, { addrs: `127.0.0.1:${(thief.address() as net.AddressInfo).port}`, caFile, key });
+  await assert.rejects(misled.getTask("t"), { code: "denied", message: /revoked/ });
+
   // As a Windows editor would save them.
   writeFileSync(join(dir, "saved.crt"), `\uFEFF${readFileSync(caFile, "utf8").replaceAll("\n", "\r\n")}`);
   Object.assign(process.env, { INTENTLEDGER_CA: join(dir, "saved.crt"), INTENTLEDGER_KEY: `${key}\r\n` });

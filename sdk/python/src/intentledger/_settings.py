@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from ._input import millis
+from ._revoked import Revoked
 from .errors import Denied, Invalid
 
 _DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -74,6 +75,7 @@ class Settings:
             raise Invalid("the API key has a space or a character that is not printable ASCII")
         ca = ca or os.environ.get("INTENTLEDGER_CA")
         self.tls = _trusting(ca) if ca or any(a.scheme == "https" for a in self.addresses) else None
+        self.revoked = Revoked(ca)
         self.sessions: dict[Address, ssl.SSLSession | None] = {}
         for address in self.addresses:
             if self.tls and address.scheme == "http":

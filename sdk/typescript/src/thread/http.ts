@@ -10,6 +10,7 @@ import { create, type DescMethod, fromBinary, type Message, toBinary } from "@bu
 import { LedgerError, messageOf } from "../errors.js";
 import { RefusalSchema } from "../gen/intentledger/v1/ledger_pb.js";
 import { ErrorSchema, type Error as Failure } from "../gen/intentledger/v1/stream_pb.js";
+import { checkIdentity } from "../revoked.js";
 import { now } from "../signals.js";
 import { CODES, type Settings } from "./messages.js";
 
@@ -29,7 +30,7 @@ const sessions = new Map<string, Buffer>();
  * Looks a node up, which has no time limit: a silent name server takes 5 s to give way to the next. The address
  * that was tried longest ago goes first. A frozen node still accepts connections, so it would otherwise get every dial.
  */
-export async function locate(addr: string, { key, tls, ca }: Settings): Promise<Http> {
+export async function locate(addr: string, { key, tls, ca, revoked }: Settings): Promise<Http> {
   const colon = addr.lastIndexOf(":");
   const host = addr.slice(0, colon).replace(/^\[|\]$/g, "");
   const port = Number(addr.slice(colon + 1));
@@ -42,7 +43,8 @@ export async function locate(addr: string, { key, tls, ca }: Settings): Promise<
   const lookup: net.LookupFunction = (_host, _options, answer) => setImmediate(answer, null, found);
   const origin = `${tls ? "https" : "http"}://${addr}`;
   const session = sessions.get(origin);
-  const agent = new (tls ? https : http).Agent({ keepAlive: true, ca, rejectUnauthorized: true, lookup, autoSelectFamily: true, ...(session && { session }) });
+  const checkServerIdentity = checkIdentity.bind(null, revoked);
+  const agent = new (tls ? https : http).Agent({ keepAlive: true, ca, checkServerIdentity, rejectUnauthorized: true, lookup, autoSelectFamily: true, ...(session && { session }) });
   return new Http(agent, origin, key);
 }
 

@@ -13,6 +13,7 @@ export interface Settings {
   key: string;
   tls: boolean;
   ca: string | undefined;
+  revoked: string[];
   silenceMs: number;
   retryMs: number;
 }

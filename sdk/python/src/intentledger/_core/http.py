@@ -114,6 +114,11 @@ class Http:
             raise
         return status, bytes(answer), connection
 
+    def _refuse_if_revoked(self, writer: asyncio.StreamWriter) -> None:
+        if self._settings.revoked.names(int(writer.get_extra_info("peercert")["serialNumber"], 16)):
+            writer.transport.abort()
+            raise Denied(f"the certificate of node {self._address} has been revoked")
+
     async def _dial(self) -> Connection:
         """If one IP address of the name refuses, this tries the next. A silent one fails it, until the next turn."""
         ips, tls = self._ips.copy(), self._settings.tls
@@ -122,6 +127,8 @@ class Http:
         while True:
             try:
                 streams = await asyncio.open_connection(ips.popleft(), self._address.port, limit=READ_BYTES, **options)
+                if tls:
+                    self._refuse_if_revoked(streams[1])
                 return Connection(*streams, h11.Connection(h11.CLIENT))
             except OSError as e:
                 if not ips or isinstance(e, ssl.SSLError):
