@@ -6,7 +6,7 @@ import type { Op } from "../dist/gen/intentledger/v1/stream_pb.js";
 import type * as Links from "../dist/thread/link.js";
 
 const { Link, TICK_MS } = (await import(new URL("../../dist/thread/link.js", import.meta.url).href)) as typeof Links;
-const settings = { seeds: [], key: "", tls: false, ca: undefined, silenceMs: 300, retryMs: 0 };
+const settings = { seeds: [], key: "", tls: false, ca: undefined, revoked: [], silenceMs: 300, retryMs: 0 };
 
 function asking() {
   const link = new Link("node:1", settings, () => 0n, () => undefined, () => undefined);

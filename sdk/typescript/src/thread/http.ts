@@ -5,6 +5,7 @@ import http from "node:http";
 import https from "node:https";
 import net from "node:net";
 import { buffer } from "node:stream/consumers";
+import { TLSSocket } from "node:tls";
 import { promisify } from "node:util";
 import { create, type DescMethod, fromBinary, type Message, toBinary } from "@bufbuild/protobuf";
 import { LedgerError, messageOf } from "../errors.js";
@@ -88,7 +89,16 @@ export class Http {
   #post(procedure: string, headers: http.OutgoingHttpHeaders, signal?: AbortSignal): http.ClientRequest {
     const options = { method: "POST", agent: this.agent, headers: this.key ? { ...headers, authorization: `Bearer ${this.key}` } : headers, signal };
     const sent = (this.agent instanceof https.Agent ? https : http).request(`${this.origin}/${procedure}`, options).on("error", () => undefined);
-    return sent.on("socket", (socket) => sent.reusedSocket || socket.on("session", (session: Buffer) => sessions.set(this.origin, session)));
+    return sent.on("socket", (socket) => {
+      if (sent.reusedSocket || !(socket instanceof TLSSocket)) return;
+      socket.on("session", (session: Buffer) => sessions.set(this.origin, session));
+      if (socket.authorized) return;
+      // A write that completes the handshake goes out even if the certificate is then refused, and it holds the key.
+      socket.cork();
+      socket.once("secureConnect", () => {
+        socket.uncork();
+      });
+    });
   }
 }
 
