@@ -71,7 +71,7 @@ func (t rulebook) findNeedsAfter(dry *dryRun, needs []*v1.Need, leaving *claim) 
 			return nil, &unmetNeed{unknownToken: need.Token}
 		}
 		for _, c := range named {
-			if c.state != committed || c.flags.has(flagPending|flagDisputed|flagAmountUnknown) || isLeaving(c) {
+			if !c.meetsNeeds() || isLeaving(c) {
 				return nil, &unmetNeed{inTheWay: c, leaving: isLeaving(c)}
 			}
 		}
@@ -79,6 +79,11 @@ func (t rulebook) findNeedsAfter(dry *dryRun, needs []*v1.Need, leaving *claim) 
 	}
 	slices.SortFunc(bases, byAge)
 	return slices.CompactFunc(bases, func(a, b *claim) bool { return a.at == b.at }), nil
+}
+
+// meetsNeeds reports whether a claim's effect stands, and is final.
+func (c *claim) meetsNeeds() bool {
+	return c.state == committed && !c.flags.has(flagPending|flagDisputed|flagAmountUnknown)
 }
 
 func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {

@@ -191,7 +191,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 		v.plannedTwice = true // It will be handed what the first makes.
 		return
 	}
-	// An effect that rests on a need which the turn changes will be unfounded. A need that the turn books cannot be judged yet.
+	// An effect that rests on a need which the turn changes will be unfounded. A need that the turn books is left to judgeBookedNeeds.
 	v.losesNeed = slices.ContainsFunc(r.Needs, u.changes)
 	r.Needs = slices.DeleteFunc(r.Needs, u.books)
 	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
@@ -201,7 +201,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	}
 	v.ruling = u.ruleOnClaim(r, v)
 	if v.ruling == claimGranted && followsUp(r) && v.stated == nil {
-		v.ruling = u.judgeAfterPlanned(r, v)
+		v.ruling = u.judgeFollowUpOfPlanned(r, v)
 	}
 	if v.ruling == claimGranted && u.losesNeededToken(r) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
@@ -209,6 +209,9 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	}
 	if v.ruling == claimGranted {
 		u.judgeNeedsOfMoved(c)
+	}
+	if v.ruling == claimGranted {
+		v.ruling = u.judgeBookedNeeds(c)
 	}
 	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && earlier.verdict.slot != v.slot {
 		v.ruling, v.unfit, v.others = claimBaseUnfit, "an earlier call of the turn takes its place", []*claim{v.base}
@@ -263,11 +266,13 @@ func (u *turn) losesNeededToken(r *v1.ClaimRequest) bool {
 	return slices.ContainsFunc(r.Needs, func(need *v1.Need) bool {
 		base := u.findClaimByText(need.Token)
 		c := u.plannedFor(base)
-		if c == nil || !amends(c.request) {
+		if c == nil {
 			return false
 		}
-		namesTotal := c.request.Amount != 0 || c.request.AmountIsZero
-		return namesTotal && c.request.Amount != base.amount || c.verdict.slot != base.heldSlot()
+		change := c.verdict.asJudged(c.request)
+		onlyMovesMoney := followsUp(change) && change.Terms.Purpose != purposeAdd && u.isPayment(base)
+		namesTotal := change.Amount != 0 || change.AmountIsZero
+		return amends(change) && !onlyMovesMoney && (namesTotal && change.Amount != base.amount || c.verdict.slot != base.heldSlot())
 	})
 }
 

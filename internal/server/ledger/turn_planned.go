@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A call may need or follow up what an earlier call of its turn has yet to make. These judge as much of that as is known.
+
+// judgeBookedNeeds judges the effects that stand already, and match a need of which the turn books another.
+func (u *turn) judgeBookedNeeds(c *turnCall) claimRuling {
+	v := &c.verdict
+	booked := slices.DeleteFunc(slices.Clone(c.Claim.Needs), func(need *v1.Need) bool { return !u.books(need) })
+	if len(booked) == 0 {
+		return claimGranted
+	}
+	var standing []*claim
+	for _, need := range booked {
+		for _, other := range u.firstHolders(new(slotOf(need.Intent)), MaxNeeds+len(v.dry.cancelled)) {
+			switch {
+			case v.dry.cancels(other) || other.flags.has(flagWrittenOff):
+			case !other.meetsNeeds():
+				v.unmet = &unmetNeed{inTheWay: other}
+				return claimUnmet
+			default:
+				standing = append(standing, other)
+			}
+		}
+		if len(v.needs)+len(standing) >= MaxNeeds {
+			v.unmet = &unmetNeed{intent: need.Intent, tooMany: true}
+			return claimUnmet
+		}
+	}
+	if v.objection = cmp.Or(u.needsOutdated(u.step, u.seen, booked, u.notHanded(standing)), u.unseenAmong(u.notHanded(standing))); v.objection != nil {
+		return claimObjected
+	}
+	return claimGranted
+}
+
+// notHanded leaves out the effects that the turn's earlier calls will show their caller.
+func (u *turn) notHanded(effects []*claim) []*claim {
+	return slices.DeleteFunc(slices.Clone(effects), u.dry.keeps)
+}
+
+// unseenAmong objects to effects that the view lacks. Once the turn has booked its own, they are additions to a need that is met.
+func (u *turn) unseenAmong(effects []*claim) *objection {
+	o := objection{kind: viewStale, view: u.viewOf(u.step, u.seen)}
+	for _, c := range effects {
+		if len(o.claims) < MaxRefusalClaims && !u.hasSeen(o.view, u.step, c) {
+			o.claims, o.shown = append(o.claims, c), append(o.shown, c.at)
+		}
+	}
+	return o.ifAny()
+}
+
+// judgeFollowUpOfPlanned is judgeAfterPlanned, and counts the change of the sale's total in its budget.
+func (u *turn) judgeFollowUpOfPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+	p := u.plannedSaleOf(r)
+	if p == nil {
+		return claimGranted
+	}
+	before := p.amount()
+	ruling := u.judgeAfterPlanned(r, v)
+	i := slices.IndexFunc(v.dry.beside, func(other plannedClaim) bool { return other.slot == p.slot && other.budget != "" })
+	if ruling != claimGranted || i < 0 {
+		return ruling
+	}
+	change := plannedClaim{p.slot, v.dry.beside[i].budget, plus(p.amount(), -before)}
+	if change.amount > 0 {
+		increase := r.CloneVT()
+		increase.Budget, increase.Amount = change.budget, change.amount
+		if ruling = u.ruleOnBudget(increase, v); ruling != claimGranted {
+			v.request = increase
+		}
+	}
+	v.dry.beside = append(slices.Clip(v.dry.beside), change)
+	return ruling
+}
+
+// amount is what the sale would count for in its budget.
+func (p *plannedSale) amount() int64 {
+	var s status
+	s.setSums(p.saleTotals)
+	return s.amount
+}
