@@ -1,9 +1,9 @@
-# C305: an import turns a step's input check off
+# C305: import turns the input check off
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. An effect is imported for a step, which then runs with an `input`. Another job with another input is told "done" with the first one's result. That breaks the promise C24.
+An independent tester (a model) found it in b9761348. After an import, another job was told "done".
 
-**Cause.** `input.go:52` stores an input only at epoch 0, and the import has used an epoch.
+**Cause.** The input was stored only in a step's first attempt. **Fix.** In a step that began with an import, each attempt passes it on.
 
-Test: `test/finds/core/import_turns_the_input_check_off.py`.
+**Test.** `TestAStepThatBeganWithAnImportKeepsItsJobsInput`.

@@ -1,9 +1,9 @@
-# C309: white space before JSON makes a call differ
+# C309: leading space makes json differ
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A retry sends the same JSON with a line break before it. It differs, so `if_differs` cancels a good room. That breaks the promise C37.
+An independent tester (a model) found it in b9761348. The same request after a line break cancelled a good room.
 
-**Cause.** `same_json.go:48` goes by the text's first byte.
+**Cause.** Only a text that began with a bracket was read as JSON. **Fix.** White space is skipped. Stored hashes of inputs still match.
 
-Test: `test/finds/core/leading_space_makes_json_differ.py`.
+**Test.** `TestWhiteSpaceBeforeJSONMakesNoOtherCallOrJob`.

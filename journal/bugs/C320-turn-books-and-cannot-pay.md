@@ -1,9 +1,9 @@
-# C320: a turn books a room and cannot pay
+# C320: turn books and cannot pay
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A turn books one room and pays for all, after another step has changed another room. It passes, the room is booked, and the charge is STALE. That breaks the promise C122.
+An independent tester (a model) found it in b9761348. A turn booked a room, and its charge was STALE.
 
-**Cause.** `turn.go:190` drops a need that the turn books, with all the other effects that it matches.
+**Cause.** A need that the turn books was not judged at all. **Fix.** The other effects that match it are judged.
 
-Test: `test/finds/core/turn_books_and_cannot_pay.py`.
+**Test.** `TestATurnPassesJustIfAllItsCallsCanBeMade`.

@@ -1,9 +1,9 @@
-# C321: a turn leaves follow-ups out of the budget
+# C321: turn leaves follow ups out of the budget
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. On a budget of 500, a turn books 300 and adds 300. It passes, the room is booked, and the addition is OVER_BUDGET. That breaks the promise C122.
+An independent tester (a model) found it in b9761348. A turn booked a room, and its addition was OVER_BUDGET.
 
-**Cause.** `turn_money.go:34` judges a follow-up of a planned sale against no budget.
+**Cause.** A follow-up of a planned sale counted in no budget. **Fix.** Its change of the total counts in the task's budget. Shared accounts were not looked at.
 
-Test: `test/finds/core/turn_leaves_follow_ups_out_of_the_budget.py`.
+**Test.** `TestATurnPassesJustIfAllItsCallsCanBeMade`.

@@ -1,9 +1,9 @@
-# C322: a turn's addition takes away its own need
+# C322: turn adds a night and loses its need
 
-Status: open.
+Status: fixed.
 
-A tester (a model) found it in b9761348. A turn adds a night, and pays for the room by its token. It passes, the night is added, and the charge is UNMET. That breaks the promise C122.
+An independent tester (a model) found it in b9761348. A turn added a night, and its charge was UNMET.
 
-**Cause.** `turn.go:260` knows only amendments that state no purpose.
+**Cause.** Only an amendment with no purpose counted as changing a needed token. **Fix.** Stated ones do too.
 
-Test: `test/finds/core/turn_adds_a_night_and_loses_its_need.py`.
+**Test.** `TestATurnPassesJustIfAllItsCallsCanBeMade`.

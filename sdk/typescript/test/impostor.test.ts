@@ -18,7 +18,7 @@ const IMPOSTOR = `
   });
   server.on("tlsClientError", () => parentPort.postMessage("")).listen(0, "127.0.0.1", () => parentPort.postMessage(server.address().port));`;
 
-test("a server with an untrusted certificate is sent nothing, however soon it answers", async (t) => {
+test("a server with an untrusted certificate is sent nothing", async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "intentledger-ts-"));
   execFileSync(binary, ["certs", "--dir", dir, "127.0.0.1"], { stdio: "ignore" });
   const [cert, key] = ["node.crt", "node.key"].map((name) => readFileSync(join(dir, "nodes/127.0.0.1", name), "utf8"));
@@ -29,8 +29,11 @@ test("a server with an untrusted certificate is sent nothing, however soon it an
 
   const http = await locate(`127.0.0.1:${port}`, { seeds: [], key: "secret", tls: true, ca: undefined, revoked: [], silenceMs: 300, retryMs: 1 });
   const [heard, upgrade] = [once(impostor, "message"), http.upgrade()];
-  // As on a busy machine, the server's half of the handshake has come before this thread runs again.
-  for (const socket of Object.values(http.agent.sockets).flat()) socket?.on("connect", () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 300));
+  // A request that is not held back gets through only now and then, on a busy machine. So this checks the holding too.
+  const [socket] = Object.values(http.agent.sockets).flat();
+  assert.ok(socket);
+  await once(socket, "connect");
+  assert.ok(socket.writableCorked > 0, "the request was handed to TLS before the handshake");
   assert.equal(await upgrade, "failed");
   assert.deepEqual(await heard, [""]);
 });

@@ -93,7 +93,7 @@ export class Http {
       if (sent.reusedSocket || !(socket instanceof TLSSocket)) return;
       socket.on("session", (session: Buffer) => sessions.set(this.origin, session));
       if (socket.authorized) return;
-      // A write that completes the handshake goes out even if the certificate is then refused, and it holds the key.
+      // A request that is written during the handshake can go out although the certificate is refused, and it holds the key.
       socket.cork();
       socket.once("secureConnect", () => {
         socket.uncork();
