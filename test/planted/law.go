@@ -27,7 +27,7 @@ var lawBugs = []bug{
 		{"ledger/mark.go", "x.learn(&f, c, nil, r.Amount)", "x.learn(&f, c, nil, nil)"},
 	}},
 	{"rule 6: a pending effect meets a need", []edit{
-		{"ledger/needs.go", "flagPending|flagDisputed|flagAmountUnknown) || isLeaving(c)", "flagDisputed|flagAmountUnknown) || isLeaving(c)"},
+		{"ledger/needs.go", "flagPending|flagDisputed|flagAmountUnknown)\n}", "flagDisputed|flagAmountUnknown)\n}"},
 	}},
 	{"rule 7: an added room leaves its charge unlisted", []edit{
 		{"ledger/loose.go", "next.flags |= flagUntold", "next.flags &^= flagUntold"},
