@@ -986,8 +986,11 @@ type ReadLogResponse struct {
 	// If not, and after came with another stamp than this answer's, only ReadTasks can show that nothing was lost.
 	SamePast bool `protobuf:"varint,8,opt,name=same_past,json=samePast,proto3" json:"same_past,omitempty"`
 	// These two come only for a standby.
-	Floors        []*RangeFloor `protobuf:"bytes,170,rep,name=floors,proto3" json:"floors,omitempty"`
-	SealedFor     uint64        `protobuf:"varint,171,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"` // With current: no write follows, unless the Departure of this number is called off.
+	Floors    []*RangeFloor `protobuf:"bytes,170,rep,name=floors,proto3" json:"floors,omitempty"`
+	SealedFor uint64        `protobuf:"varint,171,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"` // With current: no write follows, unless the Departure of this number is called off.
+	// These two come with current, from nodes of 0.8.0 on.
+	Served        []byte `protobuf:"bytes,180,opt,name=served,proto3" json:"served,omitempty"`                // The record of the time that the partition has served, by which its deadlines and retention periods go.
+	UnixMs        int64  `protobuf:"varint,181,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // The cluster's time, at some moment between the request and the answer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1091,20 @@ func (x *ReadLogResponse) GetFloors() []*RangeFloor {
 func (x *ReadLogResponse) GetSealedFor() uint64 {
 	if x != nil {
 		return x.SealedFor
+	}
+	return 0
+}
+
+func (x *ReadLogResponse) GetServed() []byte {
+	if x != nil {
+		return x.Served
+	}
+	return nil
+}
+
+func (x *ReadLogResponse) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -1405,6 +1422,7 @@ type RestoreTasksRequest struct {
 	Finish    bool                   `protobuf:"varint,4,opt,name=finish,proto3" json:"finish,omitempty"` // After this entry the partition is whole, and held.
 	// Of the answers to the earlier loads, or 0 for any. A leader with another stamp may lack those, and answers aborted.
 	Stamp         uint64 `protobuf:"fixed64,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Served        []byte `protobuf:"bytes,180,opt,name=served,proto3" json:"served,omitempty"` // With finish: the time that all its tasks have been served. Without it their periods start again.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1490,13 @@ func (x *RestoreTasksRequest) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *RestoreTasksRequest) GetServed() []byte {
+	if x != nil {
+		return x.Served
+	}
+	return nil
 }
 
 type RestoreTasksResponse struct {
@@ -1621,7 +1646,7 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x122\n" +
 	"\x05after\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\x12 \n" +
 	"\vfor_standby\x18\xaa\x01 \x01(\bR\n" +
-	"forStandby\"\xdd\x02\n" +
+	"forStandby\"\x90\x03\n" +
 	"\x0fReadLogResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x120\n" +
 	"\x04last\x18\x02 \x01(\v2\x1c.intentledger.v1.LogPositionR\x04last\x12\x18\n" +
@@ -1634,7 +1659,9 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\tsame_past\x18\b \x01(\bR\bsamePast\x124\n" +
 	"\x06floors\x18\xaa\x01 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x06floors\x12\x1e\n" +
 	"\n" +
-	"sealed_for\x18\xab\x01 \x01(\x04R\tsealedFor\"\x9c\x01\n" +
+	"sealed_for\x18\xab\x01 \x01(\x04R\tsealedFor\x12\x17\n" +
+	"\x06served\x18\xb4\x01 \x01(\fR\x06served\x12\x18\n" +
+	"\aunix_ms\x18\xb5\x01 \x01(\x03R\x06unixMs\"\x9c\x01\n" +
 	"\x11ReportLossRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x124\n" +
@@ -1651,13 +1678,14 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\";\n" +
 	"\x16RestoreCatalogResponse\x12!\n" +
-	"\fkeys_skipped\x18\x01 \x01(\rR\vkeysSkipped\"\x91\x01\n" +
+	"\fkeys_skipped\x18\x01 \x01(\rR\vkeysSkipped\"\xaa\x01\n" +
 	"\x13RestoreTasksRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x12\x16\n" +
 	"\x06finish\x18\x04 \x01(\bR\x06finish\x12\x14\n" +
-	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\"n\n" +
+	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\x12\x17\n" +
+	"\x06served\x18\xb4\x01 \x01(\fR\x06served\"n\n" +
 	"\x14RestoreTasksResponse\x12\x1b\n" +
 	"\tserved_by\x18\x01 \x01(\x04R\bservedBy\x12#\n" +
 	"\runsaved_bytes\x18\x02 \x01(\x04R\funsavedBytes\x12\x14\n" +

@@ -362,6 +362,7 @@ func (m *ReadLogResponse) CloneVT() *ReadLogResponse {
 	r.Stamp = m.Stamp
 	r.SamePast = m.SamePast
 	r.SealedFor = m.SealedFor
+	r.UnixMs = m.UnixMs
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -377,6 +378,11 @@ func (m *ReadLogResponse) CloneVT() *ReadLogResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Floors = tmpContainer
+	}
+	if rhs := m.Served; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Served = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -521,6 +527,11 @@ func (m *RestoreTasksRequest) CloneVT() *RestoreTasksRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Entry = tmpBytes
+	}
+	if rhs := m.Served; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Served = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1074,6 +1085,12 @@ func (this *ReadLogResponse) EqualVT(that *ReadLogResponse) bool {
 	if this.SealedFor != that.SealedFor {
 		return false
 	}
+	if string(this.Served) != string(that.Served) {
+		return false
+	}
+	if this.UnixMs != that.UnixMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1232,6 +1249,9 @@ func (this *RestoreTasksRequest) EqualVT(that *RestoreTasksRequest) bool {
 		return false
 	}
 	if this.Stamp != that.Stamp {
+		return false
+	}
+	if string(this.Served) != string(that.Served) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2211,6 +2231,22 @@ func (m *ReadLogResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Served) > 0 {
+		i -= len(m.Served)
+		copy(dAtA[i:], m.Served)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Served)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.SealedFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedFor))
 		i--
@@ -2612,6 +2648,15 @@ func (m *RestoreTasksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Served) > 0 {
+		i -= len(m.Served)
+		copy(dAtA[i:], m.Served)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Served)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Stamp != 0 {
 		i -= 8
@@ -3093,6 +3138,13 @@ func (m *ReadLogResponse) SizeVT() (n int) {
 	if m.SealedFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SealedFor))
 	}
+	l = len(m.Served)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3219,6 +3271,10 @@ func (m *RestoreTasksRequest) SizeVT() (n int) {
 	}
 	if m.Stamp != 0 {
 		n += 9
+	}
+	l = len(m.Served)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5757,6 +5813,59 @@ func (m *ReadLogResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Served = append(m.Served[:0], dAtA[iNdEx:postIndex]...)
+			if m.Served == nil {
+				m.Served = []byte{}
+			}
+			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6545,6 +6654,40 @@ func (m *RestoreTasksRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Served = append(m.Served[:0], dAtA[iNdEx:postIndex]...)
+			if m.Served == nil {
+				m.Served = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9200,6 +9343,56 @@ func (m *ReadLogResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Served = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9988,6 +10181,37 @@ func (m *RestoreTasksRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Served = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -250,6 +250,7 @@ type SourceCopy struct {
 	// As in ReadLogResponse.
 	Floors        []*RangeFloor `protobuf:"bytes,5,rep,name=floors,proto3" json:"floors,omitempty"`
 	SealedFor     uint64        `protobuf:"varint,6,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`
+	Served        []byte        `protobuf:"bytes,180,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +325,13 @@ func (x *SourceCopy) GetSealedFor() uint64 {
 		return x.SealedFor
 	}
 	return 0
+}
+
+func (x *SourceCopy) GetServed() []byte {
+	if x != nil {
+		return x.Served
+	}
+	return nil
 }
 
 // It fails with data_loss if a history differs from the standby's, or if the standby has lost writes.
@@ -731,7 +739,7 @@ const file_intentledger_v1_standby_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\x15\n" +
-	"\x13CopyCatalogResponse\"\xfe\x01\n" +
+	"\x13CopyCatalogResponse\"\x97\x02\n" +
 	"\n" +
 	"SourceCopy\x12\x1d\n" +
 	"\n" +
@@ -741,7 +749,8 @@ const file_intentledger_v1_standby_proto_rawDesc = "" +
 	"\x0fwhole_before_ms\x18\x04 \x01(\x03R\rwholeBeforeMs\x123\n" +
 	"\x06floors\x18\x05 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x06floors\x12\x1d\n" +
 	"\n" +
-	"sealed_for\x18\x06 \x01(\x04R\tsealedFor\"\xd0\x01\n" +
+	"sealed_for\x18\x06 \x01(\x04R\tsealedFor\x12\x17\n" +
+	"\x06served\x18\xb4\x01 \x01(\fR\x06served\"\xd0\x01\n" +
 	"\x10CopyTasksRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +

@@ -7,9 +7,8 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// Even a time that all nodes agree on may be wrong, and erasure cannot be undone. So a retention period counts
-// only the time that a node has seen pass on its monotonic clock, or that a peer has. A wire.SeenTime lists
-// the rest. None of these functions changes one, so any goroutine may hold it.
+// Even a time that all nodes agree on may be wrong. So a node counts only the time that it has seen pass on its monotonic
+// clock, or that a peer has. A wire.SeenTime lists the rest. None of these functions changes one, so any goroutine may hold it.
 
 // A smaller step of the clock is not noted.
 const leastStepMs = 1_000
@@ -20,6 +19,7 @@ var maxGaps = 4096
 
 // PassedMs is how much time is known to have passed since a stamp.
 func PassedMs(s *wire.SeenTime, sinceMs int64) int64 {
+	sinceMs = max(sinceMs, s.GetFromMs())
 	passed := s.GetNowMs() - sinceMs
 	for _, gap := range union(s.GetGaps(), s.GetSteps().GetSkipped()) {
 		passed -= max(gap.ToMs-max(gap.FromMs, sinceMs), 0)
@@ -37,7 +37,7 @@ func advance(s *wire.SeenTime, nowMs, elapsedMs int64) *wire.SeenTime {
 	case nowMs < s.NowMs:
 		next.Gaps = without(s.Gaps, nowMs, s.NowMs)
 	case nowMs >= expectedMs+leastStepMs:
-		next.Gaps = append(slices.Clone(s.Gaps), &wire.TimeGap{FromMs: expectedMs, ToMs: nowMs})
+		next.Gaps = with(s.Gaps, expectedMs, nowMs)
 	}
 	if len(next.Gaps) > maxGaps { // The oldest moves up to the next, so that no stamp counts more time than before.
 		first, second := next.Gaps[0], next.Gaps[1]
@@ -53,6 +53,14 @@ func seenFromMs(s *wire.SeenTime) int64 {
 		return s.FromMs
 	}
 	return max(s.FromMs, s.Gaps[len(s.Gaps)-1].ToMs)
+}
+
+// LastSeenMs is the end of the latest stretch that counts.
+func LastSeenMs(s *wire.SeenTime) int64 {
+	if last := len(s.Gaps) - 1; last >= 0 && s.Gaps[last].ToMs >= s.NowMs {
+		return s.Gaps[last].FromMs
+	}
+	return s.NowMs
 }
 
 // with adds a stretch to the gaps, and joins those that it touches.

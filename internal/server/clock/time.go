@@ -14,14 +14,16 @@ type Reading struct {
 	Uptime time.Duration
 }
 
+// Doubt is how far the time may be wrong. It is zero unless the clocks disagree, and no two have agreed since the node started.
+type Doubt struct{ Ahead, Behind time.Duration }
+
 // Time is what a node knows of the time. Its loops are given copies, which they only read.
 type Time struct {
 	// Seen is nil until the node has joined a cluster.
 	Seen *wire.SeenTime
 	// Compared says that the node has heard another's clock since it started, or has no neighbour.
 	Compared bool
-	// Doubt is how far the time may be ahead. It is 0 unless the clocks disagree, and no two have ever agreed.
-	Doubt time.Duration
+	Doubt    Doubt
 
 	last   Reading
 	steady time.Duration // At the last reading.
@@ -44,12 +46,14 @@ func (t *Time) UnixMs(r Reading) int64 { return t.agreed.UnixMs(r.WallMs, t.Stea
 // A Keeper works out a node's Time.
 type Keeper struct {
 	Time
-	everHeard bool
-	confirmed bool // Two clocks have agreed on the time.
-	peers     map[uint64]peerClock
-	seenAt    time.Duration // On the loop's clock.
-	heard     []uint64      // At the last vote.
-	cutOff    bool          // Most neighbours are not heard, and may go by another time.
+	startedAt   time.Duration // The uptime of the first reading.
+	stoppedAtMs int64         // The last time that the node had stored when it started, or 0.
+	everHeard   bool
+	confirmed   bool // Two clocks have agreed on the time.
+	peers       map[uint64]peerClock
+	seenAt      time.Duration // On the loop's clock.
+	heard       []uint64      // At the last vote.
+	cutOff      bool          // Most neighbours are not heard, and may go by another time.
 
 	stepsAt      time.Duration // The steady uptime at which steps were last looked for.
 	stepsCounted bool          // That has been done since the node started.
@@ -67,7 +71,10 @@ func NewKeeper(r Reading, seen *wire.SeenTime) *Keeper {
 	if seen != nil && seen.Steps == nil {
 		seen.Steps = &wire.ClockSteps{NowMs: seen.NowMs}
 	}
-	return &Keeper{Time: Time{Seen: seen, last: r, steady: r.Uptime, agreed: OffsetOf(r.WallMs, r.Uptime)}, peers: map[uint64]peerClock{}}
+	return &Keeper{
+		Time:      Time{Seen: seen, last: r, steady: r.Uptime, agreed: OffsetOf(r.WallMs, r.Uptime)},
+		startedAt: r.Uptime, stoppedAtMs: seen.GetSteps().GetNowMs(), peers: map[uint64]peerClock{},
+	}
 }
 
 // Read begins a pass of the keeper's loop.
@@ -92,17 +99,13 @@ func (k *Keeper) Hear(e *wire.Envelope) {
 	}
 }
 
-// inherit extends a young record backwards by a peer's. A node with a new disk would otherwise believe the clocks about all earlier time.
+// inherit extends a young record backwards by a peer's. A node with a new disk would otherwise count no earlier time.
 func (k *Keeper) inherit(word *wire.ClockWord) {
 	s := k.Seen
-	if s != nil && len(word.GetGaps()) > 0 && word.RecordFromMs < s.FromMs {
+	gapless := word.GetRecordFromMs() != 0 && word.SeenFromMs == word.RecordFromMs
+	if s != nil && (gapless || len(word.GetGaps()) > 0) && word.RecordFromMs < s.FromMs {
 		k.Seen = &wire.SeenTime{FromMs: word.RecordFromMs, NowMs: s.NowMs, Gaps: union(s.Gaps, without(word.Gaps, s.FromMs, math.MaxInt64)), Steps: s.Steps}
 	}
-}
-
-// BeginAfter is for the first record of a cluster that was restored. Nobody saw the time pass since its backup.
-func (k *Keeper) BeginAfter(backupMs int64) {
-	k.Seen = &wire.SeenTime{FromMs: backupMs, NowMs: backupMs}
 }
 
 // knowsSteps is false if a peer has left its steps out, since it takes this node to have them, and is wrong.
@@ -116,7 +119,7 @@ func (k *Keeper) Word(to uint64) *wire.ClockWord {
 		return nil
 	}
 	word := &wire.ClockWord{AgreedMs: k.Seen.NowMs, Confirmed: k.confirmed, SeenFromMs: seenFromMs(k.Seen), SkippedDigest: k.stepsDigest}
-	word.BackFromMs = k.Seen.Steps.GetBackFromMs()
+	word.BackFromMs, word.StoppedAtMs = k.Seen.Steps.GetBackFromMs(), k.stoppedAtMs
 	if word.RecordFromMs = k.Seen.FromMs; k.peers[to].word.GetRecordFromMs() > k.Seen.FromMs {
 		word.Gaps = without(k.Seen.Gaps, k.peers[to].word.RecordFromMs, math.MaxInt64)
 	}
@@ -143,28 +146,33 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 		k.agreed = before.Vote(own, walls, neighbours)
 		return
 	}
-	tieBreaker, isConfirmed := k.tieBreaker(peers)
+	tieBreaker, isConfirmed := k.tieBreaker(own, peers)
 	k.agreed = tieBreaker.Vote(own, walls, neighbours)
 	walls = append(walls, own)
-	earliest := slices.Min(walls)
+	earliest, latest := slices.Min(walls), slices.Max(walls)
 	agreeing := len(slices.DeleteFunc(walls, k.agreed.Outvotes))
 	k.confirmed = agreeing >= 2 || isConfirmed && !k.agreed.Outvotes(tieBreaker)
-	k.Doubt = 0
+	k.Doubt = Doubt{}
 	if !k.confirmed {
-		k.Doubt = time.Duration(k.agreed - earliest)
+		k.Doubt = Doubt{Ahead: time.Duration(k.agreed - earliest), Behind: time.Duration(latest - k.agreed)}
 	}
 }
 
-// tieBreaker is for a node whose own time counts for nothing yet. It is a peer's confirmed time, or else the latest
-// that anyone goes by. A stamp in the future makes a check search and an erasure wait, and one in the past does harm.
-func (k *Keeper) tieBreaker(peers []peerClock) (o Offset, isConfirmed bool) {
-	o = k.agreed
+// tieBreaker is for a node whose own time counts for nothing yet. It is a peer's confirmed time, or else the earliest clock
+// that has not gone back since the nodes stopped. That one is wrong by no more than they were down, and a later one may
+// be wrong by years. If all have gone back, it is the latest.
+func (k *Keeper) tieBreaker(own Offset, peers []peerClock) (o Offset, isConfirmed bool) {
+	walls, stoppedAtMs := []Offset{own}, k.stoppedAtMs
 	for _, peer := range peers {
 		if peer.word.GetConfirmed() {
 			return peer.agreed, true
 		}
-		if peer.word != nil {
-			o = max(o, peer.agreed)
+		walls, stoppedAtMs = append(walls, peer.wall), max(stoppedAtMs, peer.word.GetStoppedAtMs())
+	}
+	o = slices.Max(walls)
+	for _, wall := range walls {
+		if stoppedAtMs != 0 && wall >= OffsetOf(stoppedAtMs-tolerance.Milliseconds(), k.startedAt) {
+			o = min(o, wall)
 		}
 	}
 	return o, false

@@ -11,6 +11,7 @@
 //	      5 | as 1                                                            one that leaves it Live, from level 2
 //	      7 | new: byte | key: bytes | value: bytes                           a Record, from level 5
 //	      9 | change: bytes                                                   a wire.FeedChange, from level 5
+//	     10 | served: bytes                                                   a wire.SeenTime, from level 6
 //
 // A uint is a varint, and bytes are a uint length and then that many. An entry of format 1 is a
 // protocol buffer, which never starts with 0.
@@ -36,6 +37,7 @@ const (
 	itemStamp    = 6
 	itemPlain    = 7
 	itemFeed     = 9
+	itemServed   = 10
 )
 
 // A Listing says how the store must list a task after a change, so that a follower need not fold it.
@@ -83,6 +85,8 @@ type Entry struct {
 	// Providers has an encoded wire.Provider for each change of settings that a partition takes over.
 	Providers [][]byte
 	Accounts  []Record
+	// Served is the partition's new record of the time that it has served. It is nil in most entries.
+	Served []byte
 }
 
 // IsFormat1 reports whether an entry holds commands, which only package format1 can read.
@@ -127,6 +131,9 @@ func (e *Entry) appendTo(data []byte) []byte {
 	}
 	if e.Record != nil {
 		data = protowire.AppendBytes(append(data, itemRecord), e.Record)
+	}
+	if e.Served != nil {
+		data = protowire.AppendBytes(append(data, itemServed), e.Served)
 	}
 	for _, provider := range e.Providers {
 		data = protowire.AppendBytes(append(data, itemProvider), provider)
@@ -181,6 +188,8 @@ func (e *Entry) Decode(data []byte) error {
 			e.Feeds = append(e.Feeds, r.bytes())
 		case itemRecord:
 			e.Record = r.bytes()
+		case itemServed:
+			e.Served = r.bytes()
 		case itemProvider:
 			e.Providers = append(e.Providers, r.bytes())
 		case itemPlain:

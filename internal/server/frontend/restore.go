@@ -20,7 +20,7 @@ import (
 const maxRestoredAtOnce = 100
 
 func (b backupService) RestoreTasks(ctx context.Context, r *v1.RestoreTasksRequest) (*v1.RestoreTasksResponse, error) {
-	reply, err := b.load(ctx, r.Cluster, &wire.Restore{Partition: r.Partition, Finish: r.Finish, Stamp: r.Stamp}, r.Entry)
+	reply, err := b.load(ctx, r.Cluster, &wire.Restore{Partition: r.Partition, Finish: r.Finish, Stamp: r.Stamp, Served: r.Served}, r.Entry)
 	if err != nil {
 		return nil, err
 	}

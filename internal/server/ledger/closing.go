@@ -77,7 +77,7 @@ func (x *call) upkeep(seen *wire.SeenTime) *v1.Result {
 		x.fenceSome()
 		x.unwind()
 		x.passDeadline(seen)
-		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && x.retentionHasPassed(seen) {
+		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && !x.env.Held && x.retentionHasPassed(seen) {
 			x.shrink()
 			x.fitTombstone()
 		}

@@ -98,11 +98,11 @@ func (x *call) noteDue(missed, spared bool, effectsLeft uint64) {
 	}
 }
 
-// passDeadline is part of an upkeep command. A cancellation cannot be undone, so only time that a node has seen pass
+// passDeadline is part of an upkeep command. A cancellation cannot be undone, so only time that the partition has served
 // counts, as for retention. A held partition may have lost the very payment.
 func (x *call) passDeadline(seen *wire.SeenTime) {
 	at := x.dueAtMs()
-	if at != 0 && x.unixMs >= at && !x.env.Held && (seen == nil || clock.PassedMs(seen, x.due.SetAtMs) >= at-x.due.SetAtMs) {
+	if at != 0 && x.unixMs >= at && !x.env.Held && (seen == nil || seen.NowMs >= at && clock.PassedMs(seen, x.due.SetAtMs) >= at-x.due.SetAtMs) {
 		x.noteDue(false, x.due.Deadline.Otherwise != v1.Overdue_OVERDUE_CANCEL, 0)
 	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"intentledger/internal/server/clock"
@@ -11,7 +10,7 @@ import (
 const (
 	// A neighbour's reading of its wall clock counts for this long.
 	clockReadingFor = 2 * time.Second
-	// If all nodes stop, the time since this was last done does not count towards retention periods.
+	// If all nodes stop, none knows that the time since this was last done has passed.
 	saveSeenEvery = time.Minute
 )
 
@@ -47,11 +46,6 @@ func (n *control) tickClock() {
 	}
 	if n.now >= n.readingsStaleUntil {
 		n.voteOnTime()
-	}
-	if n.keeper.Seen == nil && slices.Contains(n.stored.Founders, n.Run) {
-		if backupTime, restored := n.stored.BackupTime(); restored {
-			n.keeper.BeginAfter(backupTime.UnixMilli())
-		}
 	}
 	if stepped := n.keeper.Count(n.now); stepped {
 		n.saveSeenAt = n.now

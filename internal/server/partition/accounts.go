@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -98,9 +99,20 @@ func (d *accountDesk) afterApply(v *verdict) {
 	if d.p.tasks.Env.Accounts.Answer != nil {
 		d.endPetition(q)
 	}
+	if slices.ContainsFunc(v.outcome.Asks, d.cannotDate) {
+		v.outcome.Asks, v.outcome.Blocked, v.outcome.Result = nil, false, wire.Errorf(connect.CodeUnavailable, clocksDisagree)
+	}
 	if v.outcome.Asks != nil && q.Owner != nil {
 		d.asking[q] = d.Ask(task.Key(), v.outcome.Asks, task.HeldAt, q.WaitUntil)
 	}
+}
+
+const clocksDisagree = "the nodes' clocks disagree, so the ledger cannot tell which period of an account this counts in; " +
+	"set the wrong clock right, or start another node"
+
+// cannotDate reports that an ask is for money, and that the nodes' clocks would count it at different places.
+func (d *accountDesk) cannotDate(ask ledger.Ask) bool {
+	return !ask.IsSlot() && ask.Amount > 0 && earliestUnixMs(d.p.host)/ledger.QuarterMs != latestUnixMs(d.p.host)/ledger.QuarterMs
 }
 
 func (d *accountDesk) endPetition(q *call.Request) {

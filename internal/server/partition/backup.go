@@ -58,7 +58,13 @@ func (p *Partition) readBackup(q *call.Request) {
 		if log.ForStandby {
 			read = p.readLogForStandby
 		}
-		read(log.After, func(page *v1.ReadLogResponse, err error) { answer(&wire.BackupReply{Log: page}, err) })
+		unixMs, served := earliestUnixMs(p.host), wire.Encode(p.lead.timeServed())
+		read(log.After, func(page *v1.ReadLogResponse, err error) {
+			if page.GetCurrent() {
+				page.UnixMs, page.Served = unixMs, served
+			}
+			answer(&wire.BackupReply{Log: page}, err)
+		})
 		return
 	}
 	err := p.replica.CheckReached(request.GetTasks().GetMinIndex())

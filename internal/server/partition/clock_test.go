@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"intentledger/internal/server/clock"
 	"intentledger/internal/server/wire"
 )
 
@@ -11,5 +12,5 @@ import (
 func (m *member) ClockCompared() bool { return true }
 
 func (h partitionHost) SteadyUptime() time.Duration { return h.Uptime() }
-func (h partitionHost) ClockDoubt() time.Duration   { return 0 }
+func (h partitionHost) ClockDoubt() clock.Doubt     { return clock.Doubt{} }
 func (h partitionHost) SeenTime() *wire.SeenTime    { return &wire.SeenTime{NowMs: h.UnixMs()} }

@@ -41,7 +41,7 @@ func (l *leadership) tendFeeds(now time.Duration) {
 	if len(stored) == 0 {
 		return
 	}
-	store, unixMs := l.tasks.Env.Store, l.host.UnixMs()
+	store, unixMs := l.tasks.Env.Store, earliestUnixMs(l.host)
 	l.feedWork.trimming = true
 	l.replica.Fetch(func() {
 		for _, head := range stored {

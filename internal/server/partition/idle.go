@@ -52,7 +52,7 @@ func (l *leadership) sweepIdle(now time.Duration) {
 		return
 	}
 	var step retention.Step
-	cursor, seen := w.cursor, l.host.SeenTime()
+	cursor, seen := w.cursor, l.timeServed()
 	s.out, s.beganAt = 1, now
 	l.replica.ReadStore(func(store *storage.GroupState) {
 		if len(store.Holes()) > 0 {
@@ -103,9 +103,14 @@ func (w *idleWalk) advance(step retention.Step, now time.Duration) {
 	if w.startsAgain == 0 { // A new start reads every key, which must not take most of a short period's time.
 		w.startsAgain = w.beganAt + min(max(period/10, 10*(now-w.beganAt)), longestWalk)
 	}
-	if w.at += min(max(period/1000, sweepEvery), longestWalkPause); w.at >= w.startsAgain {
+	if w.at += w.pause(); w.at >= w.startsAgain {
 		w.cursor = nil
 	}
+}
+
+// pause is a thousandth of the period, within limits.
+func (w *idleWalk) pause() time.Duration {
+	return min(max(time.Duration(w.periodMs)*time.Microsecond, sweepEvery), longestWalkPause)
 }
 
 // tasksLeft takes the time that it is behind to hold as many idle tasks as the time that it has passed.
@@ -135,7 +140,7 @@ func (l *leadership) confirmPeriods() {
 func (l *leadership) closeIdle(due []retention.Due) {
 	l.sweep.idle.out = len(due) + 1
 	for _, d := range due {
-		q := call.For(wire.ForReview(d.Task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: d.Task.Name}, Seen: l.host.SeenTime(), Idle: d.Idle}))
+		q := call.For(wire.ForReview(d.Task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: d.Task.Name}, Seen: l.timeServed(), Idle: d.Idle}))
 		q.Owner = idleOwner{l}
 		l.proposeAs(call.Background, q)
 	}
@@ -157,7 +162,7 @@ func (l idleOwner) Bounced() {
 
 func (p *Partition) previewRetention(q *call.Request) {
 	var page *v1.PreviewRetentionResponse
-	namespace, request, seen := strings.Clone(q.Command.Namespace), q.Command.GetBackup().GetPreview().CloneVT(), p.host.SeenTime()
+	namespace, request, seen := strings.Clone(q.Command.Namespace), q.Command.GetBackup().GetPreview().CloneVT(), p.lead.timeServed()
 	p.replica.ReadStore(func(store *storage.GroupState) {
 		if len(store.Holes()) == 0 {
 			page = retention.Preview(store, namespace, request, seen)

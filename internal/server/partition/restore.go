@@ -29,6 +29,7 @@ func (p *Partition) restore(j *judgement, r *wire.Restore) *wire.Reply {
 		}
 	}
 	if r.Finish {
+		p.lead.inheritService(j, r.Served)
 		p.beginHold(j, p.hold.CloneVT())
 	}
 	return &wire.Reply{Backup: &wire.BackupReply{Stamp: p.stamp()}}

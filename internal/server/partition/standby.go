@@ -69,6 +69,7 @@ func (p *Partition) switchIfDue(j *judgement) {
 // writes of its own cannot know that: it may have been open before.
 func (p *Partition) open(j *judgement, arrival *v1.Arrival) {
 	copies := standby.Copies(p.hold.Copies)
+	p.lead.inheritService(j, copies.Served()...)
 	hold := &wire.Hold{Causes: p.hold.Causes, InheritedFloors: copies.Floors()}
 	if len(hold.Causes) > 0 || p.wholeBeforeMs(p.hold) == 0 || !copies.SealedFor(arrival.Number) {
 		p.beginHold(j, hold)

@@ -21,7 +21,7 @@ func (p *Partition) Forget() { p.reload(p.tasks.Forget) }
 
 func (p *Partition) reload(dropTasks func()) {
 	p.format1 = nil
-	p.loadHold()
+	p.loadOwnRecords()
 	p.accounts.Forget(p.tasks.Env.Store)
 	p.loggedProviders = loggedProviders{}
 	p.feeds = feed.Feeds{}
@@ -29,6 +29,17 @@ func (p *Partition) reload(dropTasks func()) {
 	dropTasks()
 	p.loader = p.tasks.NewLiveLoader(loadHost{p.replica}, p.host.Logger())
 	p.replica.Start(replica.JobLoad, p.loadStep)
+}
+
+// loadOwnRecords takes the hold and the time served in one read, since their keys are neighbours.
+func (p *Partition) loadOwnRecords() {
+	records, last := map[string][]byte{}, servedKey(p.replica.Group())
+	p.tasks.Env.Store.Scan(holdKey, storage.OneKey(last).Hi, func(key, value []byte) bool {
+		records[string(key)] = append([]byte{}, value...) // An empty record is not a missing one.
+		return true
+	})
+	p.loadHold(records[string(holdKey)])
+	p.loadServed(records[string(last)])
 }
 
 func (p *Partition) loadStep() (done bool) {
@@ -52,11 +63,12 @@ func (p *Partition) closeLoader() {
 // Save implements replica.Machine.
 func (p *Partition) Save(b *storage.Batch) { p.SavePart(b, 0) }
 
-// SavePart implements replica.PartialSaver. The hold and the providers may be ahead of the mark, since a fold
-// that passes through their earlier values ends at the same ones.
+// SavePart implements replica.PartialSaver. The hold, the time served and the providers may be ahead of the mark,
+// since a fold that passes through their earlier values ends at the same ones.
 func (p *Partition) SavePart(b *storage.Batch, n int) (left int) {
 	p.feeds.Save(b)
 	p.saveHold(b)
+	p.saveServed(b)
 	p.saveProviders(b)
 	p.accounts.Save(b)
 	p.replica.Start(replica.JobSave, p.tasks.SaveStep)

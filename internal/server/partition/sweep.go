@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"time"
 
 	"intentledger/internal/server/call"
@@ -23,6 +24,8 @@ type sweep struct {
 	counter []byte
 	left    int
 
+	listsAny bool // Some task is listed, due or not.
+
 	idle idleSweep
 }
 
@@ -39,7 +42,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 	if now < l.sweep.at || l.sweep.out > 0 {
 		return
 	}
-	var due []ledger.Key
+	var due, listed []ledger.Key
 	store, unixMs, cursor := l.tasks.Env.Store, l.host.UnixMs(), l.sweep.cursor
 	counter, counted, counts := l.sweep.counter, 0, cursor == nil || l.sweep.counter != nil
 	if !counts && l.sweep.left < sweepPage { // More have fallen due meanwhile.
@@ -47,6 +50,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 	}
 	l.sweep.out, l.sweep.beganAt = 1, now
 	l.replica.Fetch(func() {
+		listed, _ = ledger.DueForUpkeep(store, math.MaxInt64-1, nil, 1)
 		if due, cursor = ledger.DueForUpkeep(store, unixMs, cursor, sweepPage); counts && cursor != nil {
 			var ahead []ledger.Key
 			ahead, counter = ledger.DueForUpkeep(store, unixMs, counter, countPage)
@@ -60,7 +64,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 			l.sweep.counter, l.sweep.left = nil, 0
 		}
 		l.replica.Pacer().Report(pace.Retention, l.replica.Group(), int64(len(due)), int64(l.sweep.left))
-		l.sweep.cursor, l.sweep.out = cursor, len(due)
+		l.sweep.cursor, l.sweep.out, l.sweep.listsAny = cursor, len(due), len(listed) > 0
 		if len(due) == 0 {
 			l.endPage(0)
 		}
@@ -80,7 +84,7 @@ func (l *leadership) endPage(rest time.Duration) {
 }
 
 func (l *leadership) proposeUpkeep(task ledger.Key) {
-	q := call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.host.SeenTime()}))
+	q := call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.timeServed()}))
 	q.Owner = upkeepOwner{l}
 	l.proposeAs(call.Background, q)
 }

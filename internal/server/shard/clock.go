@@ -23,5 +23,5 @@ func (s *Shard) readClocks(r clock.Reading) {
 func (h replicaHost) ClockCompared() bool { return h.s.known.Compared }
 
 func (h partitionHost) SteadyUptime() time.Duration { return h.s.steady }
-func (h partitionHost) ClockDoubt() time.Duration   { return h.s.known.Doubt }
+func (h partitionHost) ClockDoubt() clock.Doubt     { return h.s.known.Doubt }
 func (h partitionHost) SeenTime() *wire.SeenTime    { return h.s.known.Seen }

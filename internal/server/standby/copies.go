@@ -24,6 +24,9 @@ func (c Copies) With(reached *v1.SourceCopy, afterIndex uint64) (_ Copies, fits 
 		return slices.Insert(c, i, next), afterIndex == 0
 	}
 	had := c[i]
+	if next.WholeBeforeMs == 0 || had.Position.GetIndex() > next.Position.GetIndex() {
+		next.Served = had.Served
+	}
 	if had.Position.GetIndex() > next.Position.GetIndex() {
 		next.Position = had.Position
 	}
@@ -55,6 +58,14 @@ func (c Copies) WholeBeforeMs(routes []*v1.Route, partition uint32) int64 {
 // SealedFor reports whether each has been copied up to its seal for a switch.
 func (c Copies) SealedFor(number uint64) bool {
 	return number != 0 && !slices.ContainsFunc(c, func(s *v1.SourceCopy) bool { return s.SealedFor != number })
+}
+
+// Served returns their records of the time served.
+func (c Copies) Served() (records [][]byte) {
+	for _, s := range c {
+		records = append(records, s.Served)
+	}
+	return records
 }
 
 // Floors is empty if none of the first cluster's partitions was ever held.

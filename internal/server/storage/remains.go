@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"intentledger/internal/common/dirlock"
 )
@@ -17,6 +15,8 @@ import (
 type Remains struct {
 	Path     string
 	SetAside bool // A node has moved them under damaged/.
+	// ClockRecord is as in State, once ReadState has returned.
+	ClockRecord []byte
 
 	dir folder
 }
@@ -61,20 +61,14 @@ func (f folder) findRemains() (all []*Remains, err error) {
 	return all, err
 }
 
-// ReadLog returns the log, which may only be read, and the time of its last write.
-func (r *Remains) ReadLog() (_ *Log, lastWrite time.Time, closeLog func() error, err error) {
+// ReadLog returns the log, which may only be read.
+func (r *Remains) ReadLog() (_ *Log, closeLog func() error, err error) {
 	dir := r.dir.sub(logDir)
 	l := newLog(Parts{Dir: unchangedDir{dir}, Witness: &Witness{}, Random: random}, Options{}.withDefaults())
 	if _, err := l.recover(); err != nil {
-		return nil, lastWrite, nil, errors.Join(classify(err), l.close())
+		return nil, nil, errors.Join(classify(err), l.close())
 	}
-	segments, _ := filepath.Glob(dir.join("*" + segmentSuffix))
-	for _, path := range segments {
-		if info, err := os.Stat(path); err == nil && info.ModTime().After(lastWrite) {
-			lastWrite = info.ModTime()
-		}
-	}
-	return l, lastWrite, l.close, nil
+	return l, l.close, nil
 }
 
 // MayLackItsEnd reports that the log's last frames are bad or missing. With no witness, a torn write cannot be told from that.

@@ -50,6 +50,7 @@ func (r *Remains) ReadState(scratch string, visit func(FoundRecord) error) (map[
 	if err := kv.await(kv.halted, reader.readAll); err != nil {
 		return nil, err
 	}
+	r.ClockRecord = reader.clock.value
 	return reader.groups()
 }
 
@@ -70,7 +71,8 @@ type stateReader struct {
 	values *blobValues
 	visit  func(FoundRecord) error
 	vital  map[string]vitalRecord // The newest version of each.
-	lost   []KeyRange             // Of the KV's keys.
+	clock  vitalRecord
+	lost   []KeyRange // Of the KV's keys.
 }
 
 type vitalRecord struct {
@@ -142,6 +144,10 @@ func (s *stateReader) take(record tableRecord) (err error) {
 	case groupPrefix, holePrefix:
 		if sequence := record.key.SeqNum(); sequence >= s.vital[string(key)].sequence {
 			s.vital[string(key)] = vitalRecord{sequence, bytes.Clone(found.Value), deleted}
+		}
+	case clockKey[0]:
+		if sequence := record.key.SeqNum(); sequence >= s.clock.sequence {
+			s.clock = vitalRecord{sequence, bytes.Clone(found.Value), deleted}
 		}
 	case spacePrefix, ownCopyPrefix:
 		if found.Space, found.Key = spaceOf(key), key[prefixSize:]; !deleted {

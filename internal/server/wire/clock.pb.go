@@ -23,13 +23,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Which of the agreed time a node knows to have really passed. It is stored, so its fields keep their numbers.
+// Which of the agreed time a node knows to have really passed, or a partition has served. It is stored, so its fields keep their numbers.
 type SeenTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // When the record began. Time before that is believed.
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // When the record began. No time before that counts.
 	NowMs         int64                  `protobuf:"varint,2,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
-	Gaps          []*TimeGap             `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`   // In order, and apart.
-	Steps         *ClockSteps            `protobuf:"bytes,4,opt,name=steps,proto3" json:"steps,omitempty"` // Absent until the node has compared its clock.
+	Gaps          []*TimeGap             `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`        // In order, and apart.
+	Steps         *ClockSteps            `protobuf:"bytes,4,opt,name=steps,proto3" json:"steps,omitempty"`      // Absent until the node has compared its clock.
+	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"` // Of a partition's record. Each that it logs has the next.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *SeenTime) GetSteps() *ClockSteps {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *SeenTime) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // The stretches that the agreed time has jumped over, here or at any other node. It is stored.
@@ -153,7 +161,8 @@ func (x *ClockSteps) GetSkipped() []*TimeGap {
 	return nil
 }
 
-// A stretch of Unix time that went by in a step of the clock, or while the node was down, paused or cut off.
+// A stretch of Unix time that went by in a step of the clock, while the node was down, paused or cut off,
+// or while the partition did not serve.
 type TimeGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
@@ -217,6 +226,7 @@ type ClockWord struct {
 	BackFromMs    int64                  `protobuf:"varint,6,opt,name=back_from_ms,json=backFromMs,proto3" json:"back_from_ms,omitempty"`         // From the sender's ClockSteps. A node that was down may not have seen the time go back.
 	RecordFromMs  int64                  `protobuf:"varint,80,opt,name=record_from_ms,json=recordFromMs,proto3" json:"record_from_ms,omitempty"`  // Where the sender's SeenTime begins. 0 from nodes before 0.7.0.
 	Gaps          []*TimeGap             `protobuf:"bytes,81,rep,name=gaps,proto3" json:"gaps,omitempty"`                                         // Of that record, for a peer whose own begins later.
+	StoppedAtMs   int64                  `protobuf:"varint,82,opt,name=stopped_at_ms,json=stoppedAtMs,proto3" json:"stopped_at_ms,omitempty"`     // The last time that the sender had stored when it started. 0 from nodes before 0.8.0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,16 +317,24 @@ func (x *ClockWord) GetGaps() []*TimeGap {
 	return nil
 }
 
+func (x *ClockWord) GetStoppedAtMs() int64 {
+	if x != nil {
+		return x.StoppedAtMs
+	}
+	return 0
+}
+
 var File_wire_clock_proto protoreflect.FileDescriptor
 
 const file_wire_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/clock.proto\x12\x11intentledger.wire\"\x9f\x01\n" +
+	"\x10wire/clock.proto\x12\x11intentledger.wire\"\xb9\x01\n" +
 	"\bSeenTime\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12.\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\x04gaps\x123\n" +
-	"\x05steps\x18\x04 \x01(\v2\x1d.intentledger.wire.ClockStepsR\x05steps\"{\n" +
+	"\x05steps\x18\x04 \x01(\v2\x1d.intentledger.wire.ClockStepsR\x05steps\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"{\n" +
 	"\n" +
 	"ClockSteps\x12\x15\n" +
 	"\x06now_ms\x18\x01 \x01(\x03R\x05nowMs\x12 \n" +
@@ -325,7 +343,7 @@ const file_wire_clock_proto_rawDesc = "" +
 	"\askipped\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\askipped\"7\n" +
 	"\aTimeGap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xbd\x02\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs\"\xe1\x02\n" +
 	"\tClockWord\x12\x1b\n" +
 	"\tagreed_ms\x18\x01 \x01(\x03R\bagreedMs\x12\x1c\n" +
 	"\tconfirmed\x18\x02 \x01(\bR\tconfirmed\x12 \n" +
@@ -336,7 +354,8 @@ const file_wire_clock_proto_rawDesc = "" +
 	"\fback_from_ms\x18\x06 \x01(\x03R\n" +
 	"backFromMs\x12$\n" +
 	"\x0erecord_from_ms\x18P \x01(\x03R\frecordFromMs\x12.\n" +
-	"\x04gaps\x18Q \x03(\v2\x1a.intentledger.wire.TimeGapR\x04gapsB#Z!intentledger/internal/server/wireb\x06proto3"
+	"\x04gaps\x18Q \x03(\v2\x1a.intentledger.wire.TimeGapR\x04gaps\x12\"\n" +
+	"\rstopped_at_ms\x18R \x01(\x03R\vstoppedAtMsB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_clock_proto_rawDescOnce sync.Once

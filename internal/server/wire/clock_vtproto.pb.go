@@ -28,6 +28,7 @@ func (m *SeenTime) CloneVT() *SeenTime {
 	r.FromMs = m.FromMs
 	r.NowMs = m.NowMs
 	r.Steps = m.Steps.CloneVT()
+	r.Version = m.Version
 	if rhs := m.Gaps; rhs != nil {
 		tmpContainer := make([]*TimeGap, len(rhs))
 		for k, v := range rhs {
@@ -100,6 +101,7 @@ func (m *ClockWord) CloneVT() *ClockWord {
 	r.SkippedDigest = m.SkippedDigest
 	r.BackFromMs = m.BackFromMs
 	r.RecordFromMs = m.RecordFromMs
+	r.StoppedAtMs = m.StoppedAtMs
 	if rhs := m.Skipped; rhs != nil {
 		tmpContainer := make([]*TimeGap, len(rhs))
 		for k, v := range rhs {
@@ -155,6 +157,9 @@ func (this *SeenTime) EqualVT(that *SeenTime) bool {
 		}
 	}
 	if !this.Steps.EqualVT(that.Steps) {
+		return false
+	}
+	if this.Version != that.Version {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -286,6 +291,9 @@ func (this *ClockWord) EqualVT(that *ClockWord) bool {
 			}
 		}
 	}
+	if this.StoppedAtMs != that.StoppedAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -325,6 +333,11 @@ func (m *SeenTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Steps != nil {
 		size, err := m.Steps.MarshalToSizedBufferVT(dAtA[:i])
@@ -489,6 +502,13 @@ func (m *ClockWord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoppedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoppedAtMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Gaps) > 0 {
 		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Gaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -578,6 +598,9 @@ func (m *SeenTime) SizeVT() (n int) {
 		l = m.Steps.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -655,6 +678,9 @@ func (m *ClockWord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StoppedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoppedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -797,6 +823,25 @@ func (m *SeenTime) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1234,6 +1279,25 @@ func (m *ClockWord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAtMs", wireType)
+			}
+			m.StoppedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoppedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1393,6 +1457,25 @@ func (m *SeenTime) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1830,6 +1913,25 @@ func (m *ClockWord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedAtMs", wireType)
+			}
+			m.StoppedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoppedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

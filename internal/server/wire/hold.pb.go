@@ -173,6 +173,7 @@ type Restore struct {
 	Stamp         uint64                 `protobuf:"fixed64,4,opt,name=stamp,proto3" json:"stamp,omitempty"`   // Unless it is 0, a leader with another stamp refuses.
 	Copy          *v1.CopyTasksRequest   `protobuf:"bytes,170,opt,name=copy,proto3" json:"copy,omitempty"`     // For a standby, in place of the last two. It has only its progress.
 	Events        *ArchivePages          `protobuf:"bytes,171,opt,name=events,proto3" json:"events,omitempty"` // With copy.
+	Served        []byte                 `protobuf:"bytes,180,opt,name=served,proto3" json:"served,omitempty"` // With finish. An encoded SeenTime.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +246,13 @@ func (x *Restore) GetCopy() *v1.CopyTasksRequest {
 func (x *Restore) GetEvents() *ArchivePages {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *Restore) GetServed() []byte {
+	if x != nil {
+		return x.Served
 	}
 	return nil
 }
@@ -333,14 +341,15 @@ const file_wire_hold_proto_rawDesc = "" +
 	"\x10inherited_floors\x18\xac\x01 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x0finheritedFloors\"=\n" +
 	"\vReleaseHold\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
-	"\arecount\x18n \x01(\x04R\arecount\"\x83\x02\n" +
+	"\arecount\x18n \x01(\x04R\arecount\"\x9c\x02\n" +
 	"\aRestore\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12:\n" +
 	"\achanges\x18\x02 \x03(\v2 .intentledger.wire.RestoredFactsR\achanges\x12\x16\n" +
 	"\x06finish\x18\x03 \x01(\bR\x06finish\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x06R\x05stamp\x126\n" +
 	"\x04copy\x18\xaa\x01 \x01(\v2!.intentledger.v1.CopyTasksRequestR\x04copy\x128\n" +
-	"\x06events\x18\xab\x01 \x01(\v2\x1f.intentledger.wire.ArchivePagesR\x06events\"o\n" +
+	"\x06events\x18\xab\x01 \x01(\v2\x1f.intentledger.wire.ArchivePagesR\x06events\x12\x17\n" +
+	"\x06served\x18\xb4\x01 \x01(\fR\x06served\"o\n" +
 	"\rRestoredFacts\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x16\n" +

@@ -109,6 +109,11 @@ func (m *Restore) CloneVT() *Restore {
 			r.Copy = proto.Clone(rhs).(*v1.CopyTasksRequest)
 		}
 	}
+	if rhs := m.Served; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Served = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -284,6 +289,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if !this.Events.EqualVT(that.Events) {
+		return false
+	}
+	if string(this.Served) != string(that.Served) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -509,6 +517,15 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Served) > 0 {
+		i -= len(m.Served)
+		copy(dAtA[i:], m.Served)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Served)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Events != nil {
 		size, err := m.Events.MarshalToSizedBufferVT(dAtA[:i])
@@ -736,6 +753,10 @@ func (m *Restore) SizeVT() (n int) {
 	}
 	if m.Events != nil {
 		l = m.Events.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Served)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1290,6 +1311,40 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Events.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Served = append(m.Served[:0], dAtA[iNdEx:postIndex]...)
+			if m.Served == nil {
+				m.Served = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2006,6 +2061,37 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Events.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Served = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -26,7 +26,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		after := p.position()
 		var asked time.Time
 		var line pageLine
-		if time.Since(p.Time) > behindAfter {
+		if time.Since(p.currentAt) > behindAfter {
 			line = c.pages
 		}
 		page, err := callInLine(ctx, c, line, p.ID, func(ctx context.Context, client *apiclient.Client) (*v1.ReadLogResponse, error) {
@@ -53,7 +53,11 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 		}
 		p.moveTo(page.Last, page.Stamp)
 		if page.Current {
-			p.Time, p.floors, p.sealedFor = stamp(asked), page.Floors, page.SealedFor
+			p.currentAt = asked
+			if page.UnixMs != 0 { // This machine's clock may be wrong, and nothing outvotes it.
+				asked = time.UnixMilli(page.UnixMs).Add(-took)
+			}
+			p.Time, p.Served, p.floors, p.sealedFor = stamp(asked), page.Served, page.Floors, page.SealedFor
 		}
 		if err := take(changes); err != nil || page.Current {
 			return err

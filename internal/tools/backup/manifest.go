@@ -17,7 +17,8 @@ import (
 const (
 	manifestName = "backup.json"
 	// Format 2 adds the fields that spare a run the reading of what is old. A folder gets it at level 5.
-	format, firstFormat = 2, 1
+	// Format 3 adds the time served, at level 6.
+	format, secondFormat, firstFormat = 3, 2, 1
 )
 
 // A Manifest says what a backup is. Files that it does not list are no part of the backup.
@@ -51,7 +52,9 @@ type Partition struct {
 	Checksum number    `json:"checksum"`
 	Stamp    number    `json:"stamp,omitzero"` // Of the leader that wrote that entry.
 	Time     time.Time `json:"time,omitzero"`
+	Served   []byte    `json:"served,omitempty"` // See v1.ReadLogResponse.
 
+	currentAt time.Time // As Time, but by this process's own clock.
 	// leader is the stamp of the leader that gave that entry. It is nil in a manifest that was read from a file.
 	leader *uint64
 	// These are for a standby. See v1.ReadLogResponse.
@@ -100,9 +103,15 @@ func (m Manifest) clone() Manifest {
 	return m
 }
 
-// fitFormat keeps a folder readable by 0.6.0 for as long as its cluster is.
+// fitFormat keeps a folder readable by an earlier release for as long as its cluster is.
 func (m *Manifest) fitFormat() {
-	if m.Format = format; m.Level >= wire.MoneyLevel {
+	if m.Format = format; m.Level >= wire.StrictLevel {
+		return
+	}
+	for i := range m.Partitions {
+		m.Partitions[i].Served = nil
+	}
+	if m.Format = secondFormat; m.Level >= wire.MoneyLevel {
 		return
 	}
 	m.Format, m.Checked = firstFormat, nil

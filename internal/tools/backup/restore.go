@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
@@ -112,12 +113,23 @@ func (r *restorer) fill(ctx context.Context, partitions []Partition, catalog *v1
 		return nil, err
 	}
 	for _, l := range loads {
-		_, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: l.ID, Stamp: l.stamp, Finish: true})
+		_, err := r.send(ctx, &v1.RestoreTasksRequest{Partition: l.ID, Stamp: l.stamp, Finish: true, Served: r.servedTo(l.Range)})
 		if err := r.noteNewLeader(l, err); err != nil {
 			return nil, err
 		}
 	}
 	return r.unfinished(ctx)
+}
+
+// servedTo returns the record of the time in which the old cluster served all of some tasks.
+func (r *restorer) servedTo(tasks Range) []byte {
+	var records [][]byte
+	for _, from := range r.folder.Manifest().Partitions {
+		if _, overlaps := tasks.overlap(from.Range); overlaps {
+			records = append(records, from.Served)
+		}
+	}
+	return wire.Encode(clock.CommonOfEncoded(records...))
 }
 
 // A partitionLoad is one try at sending a partition all its tasks.

@@ -60,10 +60,12 @@ type source struct {
 	groups    map[uint32]storage.FoundGroup
 	log       *storage.Log // Nil if it cannot be read.
 	closeLog  func() error
-	lastWrite time.Time
 	directory *wire.Directory
 	holds     map[uint32]storedHold // By space.
 	member    uint64                // 0 if the record of it is lost.
+
+	served      servedRecords
+	lastBirthMs int64
 
 	unreadable []error
 	pieces     pieceBuffer
@@ -146,7 +148,7 @@ func (s *salvager) read(from *source) error {
 	if err := errors.Join(unlessDamage("state", err), from.pieces.spill()); err != nil {
 		return err
 	}
-	from.log, from.lastWrite, from.closeLog, err = from.ReadLog()
+	from.log, from.closeLog, err = from.ReadLog()
 	return unlessDamage("log", err)
 }
 
@@ -160,6 +162,7 @@ func (from *source) take(record storage.FoundRecord) error {
 	key := format1.NewKey(record.Key)
 	task, ofTask := ledger.TaskAround(key)
 	if !ofTask {
+		from.noteTime(record)
 		from.member = max(from.member, servernode.MemberIn(key, record.Value))
 		if d := directory.FromRecord(key, record.Value); d.GetVersion() > from.directory.GetVersion() {
 			from.directory = d
@@ -175,6 +178,7 @@ func (from *source) take(record storage.FoundRecord) error {
 	case piece == nil:
 		from.reached[task] = max(from.reached[task], at+uint64(record.Size))
 	default:
+		from.noteBirth(at, piece)
 		return from.pieces.add(facts.Change{Namespace: task.Namespace, Task: task.Name, Offset: at, Facts: exported(piece)})
 	}
 	return nil
@@ -244,7 +248,7 @@ func (s *salvager) writeTo(f *Folder) error {
 	}
 	for i, tasks := range rangesOf(dir.Routes) {
 		p := Partition{ID: dir.Routes[i].Partition, Range: tasks}
-		files, err := s.salvagePartition(f, &m, p, dir)
+		files, err := s.salvagePartition(f, &m, &p, dir)
 		if err != nil {
 			return fmt.Errorf("partition %d: %w", p.ID, err)
 		}
@@ -259,13 +263,14 @@ func (s *salvager) writeTo(f *Folder) error {
 }
 
 // salvagePartition also corrects what the manifest says of the writes that it has.
-func (s *salvager) salvagePartition(f *Folder, m *Manifest, p Partition, dir *directory.Map) ([]File, error) {
+func (s *salvager) salvagePartition(f *Folder, m *Manifest, p *Partition, dir *directory.Map) ([]File, error) {
 	logs := logsOf(s.sources, p.ID)
+	p.Served = s.servedBy(p.ID, logs)
 	logged, err := s.readLogs(logs)
 	if err != nil {
 		return nil, err
 	}
-	doubt, inDoubt := s.doubtOf(p, logs, dir.Replicas(p.ID))
+	doubt, inDoubt := s.doubtOf(*p, logs, dir.Replicas(p.ID))
 	var lackedSince time.Time
 	if lackedSince, doubt.Lacked = lackOf(dir, p.ID, s.holdOf(p.ID, logs)); inDoubt || doubt.Lacked != "" {
 		s.result.Doubts = append(s.result.Doubts, doubt)
@@ -281,8 +286,8 @@ func (s *salvager) salvagePartition(f *Folder, m *Manifest, p Partition, dir *di
 func (s *salvager) oldestLastWrite() time.Time {
 	oldest := time.Now()
 	for _, from := range s.sources {
-		if !from.SetAside && !from.lastWrite.IsZero() && from.lastWrite.Before(oldest) {
-			oldest = from.lastWrite
+		if last := from.lastWrite(); !from.SetAside && !last.IsZero() && last.Before(oldest) {
+			oldest = last
 		}
 	}
 	return oldest
