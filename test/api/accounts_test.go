@@ -385,7 +385,7 @@ func TestAStepOfOneCallAsksItsAccounts(t *testing.T) {
 func TestARetentionPeriodLeavesAccountsAsTheyAre(t *testing.T) {
 	g := newBureau(t, 1)
 	g.try("porto", room("ann", 3, 6, 600), nil)
-	g.shell.want(0, "", "retention set 1s --span lodging=no-time --yes %s", g.at)
+	g.shell.want(0, "", "retention set 1s --span lodging=days --yes %s", g.at)
 	g.shell.eventually(0, "tombstone", "task show porto %s", g.at)
 	g.try("paris", room("ann", 5, 6, 1), client.ErrConflict)
 	g.try("paris", room("bo", 5, 6, 401), client.ErrOverBudget)

@@ -20,6 +20,15 @@ func archiveName(namespace string, source uint32) string {
 	return fmt.Sprintf("archive:%d:%s", source, namespace)
 }
 
+// KeepMs is how long a feed's batches are kept. Once the ledger is here, an archive goes by its namespace's own setting.
+func (fs *Feeds) KeepMs(f *Feed) uint64 {
+	namespace := f.head.Namespace[strings.LastIndexByte(f.head.Namespace, ':')+1:]
+	if own := fs.byNamespace[namespace]; own != nil && f.head.Archive != nil {
+		return own.head.KeepMs
+	}
+	return f.head.KeepMs
+}
+
 // ArchiveEnds says how far a partition has come with the archives of one of the first cluster's.
 func (fs *Feeds) ArchiveEnds(source uint32) *wire.ArchivePages {
 	ends := &wire.ArchivePages{Source: source}

@@ -194,7 +194,7 @@ func (k *keyring) check(who *identity) error {
 		return errUnknownKey
 	case key.Revoked:
 		return errRevokedKey
-	case key.ExpiresAtMs != 0 && time.Now().UnixMilli() >= key.ExpiresAtMs:
+	case key.ExpiresAtMs != 0 && k.host.Time().UnixMilli() >= key.ExpiresAtMs:
 		return connect.Errorf(connect.CodeUnauthenticated, "the API key %q expired at %s; an operator must make a new one", key.Name, directory.TimeInWords(key.ExpiresAtMs))
 	case !key.Scope.EqualVT(who.key.Scope): // Its next request is judged by the new scope.
 		return connect.Errorf(connect.CodeUnavailable, "the API key %q has just been narrowed; send the request again", key.Name)

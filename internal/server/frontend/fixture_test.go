@@ -40,6 +40,7 @@ type fakeHost struct {
 	answer    func(*wire.Command) *wire.Reply
 	directory atomic.Pointer[wire.Directory]
 	submits   atomic.Int64
+	behind    time.Duration // The machine's clock, by the cluster's.
 	stuck     atomic.Bool
 	freshness *node.Freshness // nil for node.Current
 
@@ -52,6 +53,8 @@ type fakeHost struct {
 func (h *fakeHost) Directory() *wire.Directory { return h.directory.Load() }
 
 func (h *fakeHost) Freshness() node.Freshness { return *cmp.Or(h.freshness, new(node.Current)) }
+
+func (h *fakeHost) Time() time.Time { return time.Now().Add(h.behind) }
 
 func (h *fakeHost) Replaced() <-chan string { return h.replaced }
 

@@ -68,47 +68,57 @@ func ExamineIdle(store Store, key Key, retention *v1.Retention, seen *wire.SeenT
 
 func (t rulebook) examineIdle(retention *v1.Retention, seen *wire.SeenTime) Idleness {
 	period := int64(retention.PeriodMs)
-	changedMs, awaitsApproval := t.lastChange()
+	changedMs, standing, awaitsApproval := t.lastChange()
 	if awaitsApproval {
 		return Idleness{Ruling: IdleBusy}
 	}
-	// Only time that has been seen to pass counts, also towards a span's end.
+	// Only time that the partition has served counts, also towards a span's end.
 	nowMs := changedMs + clock.PassedMs(seen, changedMs)
 	if nowMs-period < changedMs {
 		return Idleness{Ruling: IdleRecent}
 	}
 	for seq := uint64(0); seq < t.lastEffect; seq += standingPerPage {
-		for _, at := range t.effectsAfter(seq, standingPerPage) {
-			c := t.findClaim(t.claimAsOf(at).token)
-			if !c.state.holds() {
-				continue
-			}
-			switch endMs, known := spanEndMs(c.heldSlot(), retention); {
-			case t.showTotal(c).Held > 0:
-				return Idleness{Ruling: IdleBusy}
-			case !known:
-				return Idleness{Ruling: IdleUnknownSpan, SpanKind: strings.Clone(c.heldSlot().kind)}
-			case nowMs-period < endMs:
-				return Idleness{Ruling: IdleRecent}
-			}
+		standing = append(standing, t.effectsAfter(seq, standingPerPage)...)
+	}
+	for _, at := range standing {
+		c := t.findClaim(t.claimAsOf(at).token)
+		if !c.state.holds() {
+			continue
+		}
+		switch endMs, known := spanEndMs(c.heldSlot(), retention); {
+		case t.showTotal(c).Held > 0:
+			return Idleness{Ruling: IdleBusy}
+		case !known:
+			return Idleness{Ruling: IdleUnknownSpan, SpanKind: strings.Clone(c.heldSlot().kind)}
+		case endMs == 0 && t.excludesOthers(c): // A tombstone could never give the slot back.
+			return Idleness{Ruling: IdleBusy}
+		case nowMs-period < endMs:
+			return Idleness{Ruling: IdleRecent}
 		}
 	}
 	return Idleness{Ruling: IdleDue, Command: &wire.Idle{End: t.End()}}
 }
 
-// lastChange reads the whole history.
-func (t rulebook) lastChange() (unixMs int64, awaitsApproval bool) {
+func (t rulebook) excludesOthers(c *claim) bool {
+	return c.holdsSlot() && c.stakes().exclusive() && !t.positions.released
+}
+
+// lastChange reads the whole history. It also finds the duplicates that were written off, which stand without being effects.
+func (t rulebook) lastChange() (unixMs int64, writtenOff []offset, awaitsApproval bool) {
 	unixMs = t.bornMs
 	for at := offset(0); at < t.history.End(); {
 		var f fact
 		switch at = t.read(at, &f); {
-		case f.kind == factTurn && len(t.stepOf(f.attempt).turns.state().GetPaused()) > 0:
-			return 0, true
+		case f.kind == factTurn && t.closure == nil && len(t.stepOf(f.attempt).turns.state().GetPaused()) > 0:
+			return 0, nil, true
 		case f.kind != factBorn:
 			unixMs = max(unixMs, t.bornMs+f.ms)
 		}
+		if f.kind == factMoved && f.status.writtenOffDuplicate() {
+			writtenOff = append(writtenOff, f.at)
+		}
 	}
-	return unixMs, false
+	return unixMs, writtenOff, false
 }
 
 // spanEndMs is 0 for a slot that has nothing to do with time.

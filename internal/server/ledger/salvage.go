@@ -58,14 +58,15 @@ func (t *Task) Shows(from uint64, facts []byte) bool {
 }
 
 // Relist follows a Save, when the store's list for upkeep may be from another time than the task.
-// A missing key there would keep the task from ever shrinking.
+// A missing key there would keep the task from ever shrinking, or its deadline from passing.
 func (t *Task) Relist(w Writer) {
-	if !t.Closed() {
+	if t.rests() || t.closure == nil && t.due == nil && t.upkeepMs == 0 {
 		return
 	}
 	const whileStalled = 1
 	w.Delete(upkeepKey(whileStalled, t.key))
 	w.Delete(upkeepKey(t.shrinksAtMs(), t.key))
+	w.Delete(upkeepKey(t.due.GetDeadline().GetAtMs(), t.key))
 	if t.upkeepMs != 0 {
 		w.Put(upkeepKey(t.upkeepMs, t.key), nil)
 	}

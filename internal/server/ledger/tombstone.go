@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/clock"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
 )
 
 // A tombstone is all that is left of a task after its retention period, with its closure and
@@ -141,24 +143,48 @@ func (t archivist) saveUpkeep(w Writer) {
 // DueForUpkeep returns up to limit tasks that, as last saved, need an upkeep command by
 // unixMs. It starts at cursor, which is nil at first. next is nil after the last of them.
 func DueForUpkeep(store Store, unixMs int64, cursor []byte, limit int) (tasks []Key, next []byte) {
+	next = ScanUpkeep(store, unixMs, cursor, func(_ int64, task Key) (taken bool) {
+		if taken = len(tasks) < limit; taken {
+			tasks = append(tasks, task)
+		}
+		return taken
+	})
+	return tasks, next
+}
+
+// ScanUpkeep offers those tasks with the times under which they are listed. It returns the cursor of the first that is not taken.
+func ScanUpkeep(store Store, unixMs int64, cursor []byte, take func(listedMs int64, task Key) bool) (next []byte) {
 	if cursor == nil {
 		cursor = []byte{upkeepPrefix}
 	}
 	end := upkeepKey(max(unixMs, 1)+1, Key{})
 	if bytes.Compare(cursor, end) >= 0 { // The clock went back.
-		return nil, nil
+		return nil
 	}
 	store.Scan(cursor, end, func(key, _ []byte) bool {
-		if len(tasks) == limit {
-			next = bytes.Clone(key)
-			return false
-		}
 		var task Key
 		c := history.Decoder(key[1+8:])
 		c.Text(&task.Namespace)
 		c.Text(&task.Name)
-		tasks = append(tasks, task)
-		return true
+		if !take(int64(binary.BigEndian.Uint64(key[1:])), task) {
+			next = bytes.Clone(key)
+		}
+		return next == nil
 	})
-	return tasks, next
+	return next
+}
+
+// PutOff returns the time under which the task is listed for its retention or its deadline, and for how much longer
+// its partition must serve before that counts as come.
+func (t *Task) PutOff(served *wire.SeenTime) (listedMs, leftMs int64) {
+	var sinceMs int64
+	switch {
+	case t.rests() || t.tomb != nil:
+		return 0, 0
+	case t.closure != nil:
+		listedMs, sinceMs = t.shrinksAtMs(), t.bornMs+t.closure.changedMs
+	default:
+		listedMs, sinceMs = t.dueAtMs(), t.due.GetSetAtMs()
+	}
+	return listedMs, max(listedMs-sinceMs-clock.PassedMs(served, sinceMs), 0)
 }

@@ -33,6 +33,12 @@ func (n *control) startClock(uptime time.Duration, wallMs int64) {
 	n.set.SetTime(n.keeper.Time)
 }
 
+// LatestUnixMs is the cluster's time, or the latest that it may be while the clocks disagree. Any goroutine may call it.
+func (n *Node) LatestUnixMs(r clock.Reading) int64 {
+	known := n.control.set.Time()
+	return known.UnixMs(r) + known.Doubt.Behind.Milliseconds()
+}
+
 func (n *control) readClock(wallMs int64) {
 	n.keeper.Read(clock.Reading{WallMs: wallMs, Uptime: n.Clock().Uptime})
 	if n.Clock().Paused && n.keeper.Compared { // Before that, even a stale reading is better than none.
@@ -64,6 +70,9 @@ func (n *control) voteOnTime() {
 		if (p.Neighbour || !n.keeper.Compared) && p.QuietFor(n.now) < clockReadingFor {
 			heard = append(heard, p.ID)
 		}
+	}
+	if neighbours == 0 && len(n.heldGroups()) == 0 { // It has just joined, and is not alone for having no neighbour yet.
+		neighbours = 1
 	}
 	n.keeper.Vote(heard, neighbours)
 	aheadBy, wasOutvoted := n.keeper.AheadBy(), n.outvoted

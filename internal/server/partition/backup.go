@@ -31,7 +31,7 @@ func (p *Partition) stamp() uint64 {
 
 func (p *Partition) readBackup(q *call.Request) {
 	if q.Command.GetBackup().GetPreview() != nil {
-		p.previewRetention(q)
+		p.lead.previewRetention(q)
 		return
 	}
 	if ends := q.Command.GetBackup().GetEvents(); ends != nil {

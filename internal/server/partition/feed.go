@@ -35,6 +35,7 @@ func (l *leadership) tendFeeds(now time.Duration) {
 	var expired []*wire.FeedChange
 	for _, f := range l.feeds.All() {
 		if head := f.Stored(); head.Last > head.Dropped && head.Index == nil {
+			head.KeepMs = l.feeds.KeepMs(f)
 			stored = append(stored, head)
 		}
 	}

@@ -2,13 +2,9 @@ package partition
 
 import (
 	"slices"
-	"strings"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/call"
 	"intentledger/internal/server/pace"
 	"intentledger/internal/server/retention"
 	"intentledger/internal/server/storage"
@@ -26,13 +22,16 @@ type idleSweep struct {
 }
 
 type idleWalk struct {
-	periodMs    uint64
-	cursor      []byte
+	periodMs uint64
+	cursor   []byte
+	// Copying and mending put old tasks behind young ones. So from where it first waits, the walk also looks ahead to the end.
+	ahead       []byte
 	at          time.Duration
 	beganAt     time.Duration
 	startsAgain time.Duration // To look once more at the tasks that it has passed over. It is 0 until the walk first waits.
 
 	closed, firstBornMs int64 // Since it last waited.
+	reachedMs           int64 // The latest birth that it has passed, before a new start too.
 }
 
 const (
@@ -52,7 +51,10 @@ func (l *leadership) sweepIdle(now time.Duration) {
 		return
 	}
 	var step retention.Step
-	cursor, seen := w.cursor, l.timeServed()
+	cursor, seen, looksAhead := w.cursor, l.timeServed(), now < w.at
+	if looksAhead {
+		cursor = w.ahead
+	}
 	s.out, s.beganAt = 1, now
 	l.replica.ReadStore(func(store *storage.GroupState) {
 		if len(store.Holes()) > 0 {
@@ -60,7 +62,7 @@ func (l *leadership) sweepIdle(now time.Duration) {
 			return
 		}
 		var err error
-		if step, err = retention.Walk(store, cursor, periods, w.periodMs, seen); err != nil {
+		if step, err = retention.Walk(store, cursor, periods, w.periodMs, seen, looksAhead); err != nil {
 			panic(err) // As any other read of the store does.
 		}
 	}, func() {
@@ -70,6 +72,12 @@ func (l *leadership) sweepIdle(now time.Duration) {
 			s.out = 0
 		case len(step.Due) > 0 && l.host.Uptime() >= s.confirmedUntil:
 			l.confirmPeriods()
+		case looksAhead:
+			if w.ahead = step.Next; step.Waits {
+				w.ahead = nil
+			}
+			l.replica.Pacer().Report(pace.Retention, ^l.replica.Group(), int64(len(step.Due)), 0)
+			l.closeIdle(step.Due)
 		default:
 			w.advance(step, l.host.Now())
 			l.replica.Pacer().Report(pace.Retention, ^l.replica.Group(), int64(len(step.Due)), w.tasksLeft(step))
@@ -85,7 +93,7 @@ func (s *idleSweep) nextWalk(lengths []uint64, now time.Duration) (next *idleWal
 		if i == len(s.walks) || s.walks[i].periodMs != periodMs {
 			s.walks = slices.Insert(s.walks, i, &idleWalk{periodMs: periodMs})
 		}
-		if w := s.walks[i]; w.at <= now && (next == nil || w.at < next.at) {
+		if w := s.walks[i]; (w.at <= now || w.ahead != nil) && (next == nil || w.at < next.at) {
 			next = w
 		}
 	}
@@ -102,8 +110,9 @@ func (w *idleWalk) advance(step retention.Step, now time.Duration) {
 	}
 	if w.startsAgain == 0 { // A new start reads every key, which must not take most of a short period's time.
 		w.startsAgain = w.beganAt + min(max(period/10, 10*(now-w.beganAt)), longestWalk)
+		w.ahead = w.cursor
 	}
-	if w.at += w.pause(); w.at >= w.startsAgain {
+	if w.at += w.pause(); w.at >= w.startsAgain && w.ahead == nil {
 		w.cursor = nil
 	}
 }
@@ -113,9 +122,11 @@ func (w *idleWalk) pause() time.Duration {
 	return min(max(time.Duration(w.periodMs)*time.Microsecond, sweepEvery), longestWalkPause)
 }
 
-// tasksLeft takes the time that it is behind to hold as many idle tasks as the time that it has passed.
+// tasksLeft takes the time that it is behind to hold as many idle tasks as the time that it has passed. That is
+// not so of what it passes once more, where few are left.
 func (w *idleWalk) tasksLeft(step retention.Step) int64 {
-	if step.Waits || w.closed == 0 || w.firstBornMs == 0 {
+	again := step.BornMs <= w.reachedMs
+	if w.reachedMs = max(w.reachedMs, step.BornMs); again || step.Waits || w.closed == 0 || w.firstBornMs == 0 {
 		w.closed, w.firstBornMs = 0, step.BornMs
 	}
 	if w.closed += int64(len(step.Due)); step.BornMs <= w.firstBornMs {
@@ -140,9 +151,7 @@ func (l *leadership) confirmPeriods() {
 func (l *leadership) closeIdle(due []retention.Due) {
 	l.sweep.idle.out = len(due) + 1
 	for _, d := range due {
-		q := call.For(wire.ForReview(d.Task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: d.Task.Name}, Seen: l.timeServed(), Idle: d.Idle}))
-		q.Owner = idleOwner{l}
-		l.proposeAs(call.Background, q)
+		l.proposeUpkeep(d.Task, d.Idle, idleOwner{l})
 	}
 	idleOwner{l}.Bounced()
 }
@@ -158,20 +167,4 @@ func (l idleOwner) Bounced() {
 	if s.out--; s.out == 0 {
 		s.at = now + l.replica.Pacer().Book(pace.Retention, now-s.beganAt)
 	}
-}
-
-func (p *Partition) previewRetention(q *call.Request) {
-	var page *v1.PreviewRetentionResponse
-	namespace, request, seen := strings.Clone(q.Command.Namespace), q.Command.GetBackup().GetPreview().CloneVT(), p.lead.timeServed()
-	p.replica.ReadStore(func(store *storage.GroupState) {
-		if len(store.Holes()) == 0 {
-			page = retention.Preview(store, namespace, request, seen)
-		}
-	}, func() {
-		if page == nil {
-			q.Answer(&wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "partition %d: its leader is mending damage", p.replica.Group())})
-			return
-		}
-		q.Answer(&wire.Reply{Result: &v1.Result{}, Backup: &wire.BackupReply{Preview: page}})
-	})
 }

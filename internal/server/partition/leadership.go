@@ -45,6 +45,7 @@ type leadership struct {
 	indexWork indexWork
 	sweep     sweep
 	service   service
+	previews  []preview
 	lastPage  keptPage
 }
 

@@ -17,8 +17,8 @@ type sweep struct {
 	at      time.Duration // When the next page may be read.
 	beganAt time.Duration // Of the page that is under way.
 	cursor  []byte
-	out     int // The page's read, and then its commands that have no answer yet.
-	putOff  int // Tasks that were due by the clock, and not by the time that has been seen to pass.
+	out     int    // The page's read, and then its commands that have no answer yet.
+	putOff  putOff // The page's read has it while that is under way.
 
 	// The backlog is counted by a second cursor, which runs ahead.
 	counter []byte
@@ -34,8 +34,6 @@ const (
 	sweepEvery = 2 * time.Second
 	sweepPage  = 32
 	countPage  = 4096
-	// Each task that is put off is read again by the next sweep. So it makes the pause longer, up to a limit.
-	pausePerPutOff, longestSweepPause = 5 * time.Millisecond, 10 * time.Minute
 )
 
 func (l *leadership) sweepClosed(now time.Duration) {
@@ -43,15 +41,27 @@ func (l *leadership) sweepClosed(now time.Duration) {
 		return
 	}
 	var due, listed []ledger.Key
-	store, unixMs, cursor := l.tasks.Env.Store, l.host.UnixMs(), l.sweep.cursor
-	counter, counted, counts := l.sweep.counter, 0, cursor == nil || l.sweep.counter != nil
+	store, unixMs, cursor := l.tasks.Env.Store, earliestUnixMs(l.host), l.sweep.cursor
+	if l.tasks.Env.Held {
+		unixMs = 0 // Only work that waits for no time goes on.
+	}
+	counter, met, counted, counts := l.sweep.counter, 0, 0, cursor == nil || l.sweep.counter != nil
 	if !counts && l.sweep.left < sweepPage { // More have fallen due meanwhile.
 		counter, counts, l.sweep.left = cursor, true, 0
 	}
 	l.sweep.out, l.sweep.beganAt = 1, now
 	l.replica.Fetch(func() {
-		listed, _ = ledger.DueForUpkeep(store, math.MaxInt64-1, nil, 1)
-		if due, cursor = ledger.DueForUpkeep(store, unixMs, cursor, sweepPage); counts && cursor != nil {
+		listed, _ = ledger.DueForUpkeep(store, math.MaxInt64-1, cursor, 1)
+		cursor = ledger.ScanUpkeep(store, unixMs, cursor, func(listedMs int64, task ledger.Key) bool {
+			if len(due) == sweepPage || met == countPage {
+				return false
+			}
+			if met++; !l.sweep.putOff.passesOver(listing{listedMs, task}, now) {
+				due = append(due, task)
+			}
+			return true
+		})
+		if counts && cursor != nil {
 			var ahead []ledger.Key
 			ahead, counter = ledger.DueForUpkeep(store, unixMs, counter, countPage)
 			counted = len(ahead)
@@ -60,7 +70,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 		if l.lead != l {
 			return
 		}
-		if l.sweep.counter, l.sweep.left = counter, max(l.sweep.left+counted-len(due), 0); cursor == nil {
+		if l.sweep.counter, l.sweep.left = counter, max(l.sweep.left+counted-met, 0); cursor == nil {
 			l.sweep.counter, l.sweep.left = nil, 0
 		}
 		l.replica.Pacer().Report(pace.Retention, l.replica.Group(), int64(len(due)), int64(l.sweep.left))
@@ -69,7 +79,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 			l.endPage(0)
 		}
 		for _, task := range due {
-			l.proposeUpkeep(task)
+			l.proposeUpkeep(task, nil, upkeepOwner{l, task})
 		}
 	})
 }
@@ -77,24 +87,29 @@ func (l *leadership) sweepClosed(now time.Duration) {
 // endPage sets the time of the next one.
 func (l *leadership) endPage(rest time.Duration) {
 	if l.sweep.cursor == nil {
-		rest = max(rest, min(sweepEvery+time.Duration(l.sweep.putOff)*pausePerPutOff, longestSweepPause))
-		l.sweep.putOff = 0
+		rest = max(rest, l.sweep.putOff.endSweep())
 	}
 	l.sweep.at = l.host.Now() + rest
 }
 
-func (l *leadership) proposeUpkeep(task ledger.Key) {
-	q := call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.timeServed()}))
-	q.Owner = upkeepOwner{l}
+// proposeUpkeep also closes the task, if idle is not nil. The owner may be nil too.
+func (l *leadership) proposeUpkeep(task ledger.Key, idle *wire.Idle, owner call.Owner) {
+	q := call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.timeServed(), Idle: idle}))
+	q.Owner = owner
 	l.proposeAs(call.Background, q)
 }
 
 // upkeepOwner implements call.Owner.
-type upkeepOwner struct{ *leadership }
+type upkeepOwner struct {
+	*leadership
+	task ledger.Key
+}
 
-func (l upkeepOwner) Answered(reply *wire.Reply) {
-	if at := reply.GetReview().GetTask().GetClosure().GetShrinksAtMs(); at != 0 && at <= l.host.UnixMs() {
-		l.sweep.putOff++
+func (l upkeepOwner) Answered(*wire.Reply) {
+	if e := l.tasks.Find(l.task); e != nil && l.served != nil { // Until there is a record, a peer's word may add time at any moment.
+		if listedMs, leftMs := e.Task.PutOff(l.timeServed()); leftMs > 0 {
+			l.sweep.putOff.add(listing{listedMs, l.task}, l.host.Now()+time.Duration(leftMs)*time.Millisecond)
+		}
 	}
 	l.Bounced()
 }

@@ -1,7 +1,7 @@
 // Package retention finds the stored tasks that their namespace's retention period closes.
 //
 // It walks a partition's chunks in the order in which they were written, and waits where the tasks become too young.
-// So it reads what has just fallen due, and the few old tasks that something keeps, but never the whole store.
+// So it reads what has just fallen due at once. The rest of the store is read about once a day, for tasks that are out of order.
 // Everything here reads the disk, and belongs on the state lane.
 package retention
 
@@ -66,7 +66,8 @@ type Step struct {
 }
 
 // Walk goes on from a cursor, which is nil at first, for the namespaces whose period has one length.
-func Walk(store *storage.GroupState, cursor []byte, periods Periods, periodMs uint64, seen *wire.SeenTime) (step Step, err error) {
+// If it goes to the end, it passes over young tasks, and looks only at tasks' first chunks.
+func Walk(store *storage.GroupState, cursor []byte, periods Periods, periodMs uint64, seen *wire.SeenTime, toTheEnd bool) (step Step, err error) {
 	examined := map[ledger.Key]bool{}
 	ripeMs := int64(periodMs) + min(int64(periodMs)/10, usualLife.Milliseconds())
 	step.Next = cursor
@@ -86,14 +87,14 @@ func Walk(store *storage.GroupState, cursor []byte, periods Periods, periodMs ui
 				bornMs := ledger.BornAtMs(chunk)
 				ageMs := clock.PassedMs(seen, bornMs)
 				// A birth in the future, by a wrong clock, must not hold up the tasks behind it.
-				step.Waits = step.Waits || page.ByTime && ageMs < ripeMs && bornMs <= seen.GetNowMs()
+				step.Waits = step.Waits || !toTheEnd && page.ByTime && ageMs < ripeMs && bornMs <= seen.GetNowMs()
 				if page.ByTime && !step.Waits {
 					step.BornMs, step.BehindMs = bornMs, ageMs-ripeMs
 				}
 				if ageMs < int64(periodMs) {
 					return nil
 				}
-			} else if step.Waits {
+			} else if step.Waits || toTheEnd {
 				return nil
 			}
 			task, _ := ledger.ParseTaskKey(key)

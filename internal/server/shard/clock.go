@@ -10,6 +10,9 @@ import (
 // SetTime gives all shards what the control loop knows of the time. It must be called before any of them runs.
 func (s *Set) SetTime(t clock.Time) { s.time.Store(&t) }
 
+// Time is the last that was set. Any goroutine may call it.
+func (s *Set) Time() *clock.Time { return s.time.Load() }
+
 func (s *Shard) readClocks(r clock.Reading) {
 	s.known = s.time.Load()
 	steady := s.known.Steady(r)

@@ -16,7 +16,7 @@ import (
 type Copies []*v1.SourceCopy
 
 // With returns a new list that has come as far as reached, unless the copy had not come as far as afterIndex.
-// Two commands may copy at once, so nothing goes back.
+// Two commands may copy at once, so no position goes back. The time does, if a clock was ahead.
 func (c Copies) With(reached *v1.SourceCopy, afterIndex uint64) (_ Copies, fits bool) {
 	i, found := slices.BinarySearchFunc(c, reached.FirstHash, func(s *v1.SourceCopy, hash uint64) int { return cmp.Compare(s.FirstHash, hash) })
 	c, next := slices.Clone(c), reached.CloneVT()
@@ -25,7 +25,7 @@ func (c Copies) With(reached *v1.SourceCopy, afterIndex uint64) (_ Copies, fits 
 	}
 	had := c[i]
 	if next.WholeBeforeMs == 0 || had.Position.GetIndex() > next.Position.GetIndex() {
-		next.Served = had.Served
+		next.WholeBeforeMs, next.Served = had.WholeBeforeMs, had.Served
 	}
 	if had.Position.GetIndex() > next.Position.GetIndex() {
 		next.Position = had.Position
@@ -33,7 +33,7 @@ func (c Copies) With(reached *v1.SourceCopy, afterIndex uint64) (_ Copies, fits 
 	if Floors(had.Floors).Highest() > Floors(next.Floors).Highest() {
 		next.Floors = had.Floors
 	}
-	next.WholeBeforeMs, next.SealedFor = max(next.WholeBeforeMs, had.WholeBeforeMs), max(next.SealedFor, had.SealedFor)
+	next.SealedFor = max(next.SealedFor, had.SealedFor)
 	c[i] = next
 	return c, afterIndex <= had.Position.GetIndex()
 }

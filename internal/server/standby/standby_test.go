@@ -56,7 +56,9 @@ func TestAPartitionIsWholeOnlyWithAllItsSources(t *testing.T) {
 		{&v1.SourceCopy{FirstHash: 300, LastHash: math.MaxUint64, WholeBeforeMs: 5}, 0},
 		{&v1.SourceCopy{LastHash: 149, WholeBeforeMs: 6}, 0},
 		{&v1.SourceCopy{FirstHash: 150, LastHash: 299, WholeBeforeMs: 7}, 5},
-		{&v1.SourceCopy{LastHash: 149, WholeBeforeMs: 1}, 5},
+		{&v1.SourceCopy{LastHash: 149}, 5},
+		{&v1.SourceCopy{LastHash: 149, WholeBeforeMs: 2, Position: &v1.LogPosition{Index: 1}}, 2}, // A clock was ahead.
+		{&v1.SourceCopy{LastHash: 149, WholeBeforeMs: 1}, 2},
 	} {
 		if copies, _ = copies.With(c.reached, 0); copies.WholeBeforeMs(routes, 2) != c.want {
 			t.Errorf("%v is not whole before %d", copies, c.want)

@@ -31,7 +31,7 @@ func (f *Firm) auditRetention(ctx context.Context) error {
 	if err := eachOf(len(before), func(i int) (err error) { before[i], err = f.remains(ctx, api, uint32(i)); return err }); err != nil {
 		return err
 	}
-	retention := &v1.Retention{PeriodMs: 1, Spans: []*v1.KindUnit{{Kind: "lodging", Unit: v1.SpanUnit_SPAN_UNIT_NO_TIME}}}
+	retention := &v1.Retention{PeriodMs: 1, Spans: []*v1.KindUnit{{Kind: "lodging", Unit: v1.SpanUnit_SPAN_UNIT_MILLISECONDS}}}
 	if _, err := api.Review.SetRetention(ctx, &v1.SetRetentionRequest{Retention: retention}); err != nil {
 		return fmt.Errorf("set a retention period: %w", err)
 	}
