@@ -93,7 +93,7 @@ func printPreview(samples []*sample) {
 		}
 	}
 	kept(recent, "they have changed within the period, or have a span that has not been over for that long")
-	kept(busy, "something in them is open, pending, watched, held, listed or awaits approval")
+	kept(busy, "something in them is open, pending, watched, held, listed, awaits approval or is exclusive with no end")
 	kept(own, "they were closed with a retention of their own")
 	for _, kind := range slices.Sorted(maps.Keys(unknown)) {
 		kept(unknown[kind], "their spans of %q are not dates, so say what those count with --span", kind)

@@ -39,6 +39,13 @@ func TestWhenAPeriodOfThirtyDaysClosesATask(t *testing.T) {
 	hold := func(r *replica) {
 		r.bookOne("s", &v1.Intent{Kind: "payment"}, &v1.Terms{Purpose: v1.Purpose_PURPOSE_HOLD})
 	}
+	exclusive := func(intent *v1.Intent) func(*replica) {
+		return func(r *replica) {
+			claim := &v1.ClaimRequest{Attempt: r.begin("s", "a").Attempt, ClaimId: "c", Intent: intent, Provider: "p", Exclusive: true}
+			r.env.Accounts.Answer = &ledger.AccountAnswer{Asks: r.Apply(command(r.tb, claim), r.nowMs, true).Asks, AskedAtMs: r.nowMs}
+			r.must(&v1.CommitRequest{Attempt: claim.Attempt, Token: r.must(claim).GetClaim().Claim.Token, Finish: true})
+		}
+	}
 	pause := func(r *replica) {
 		a := r.begin("s", "a").Attempt
 		r.must(&v1.PauseTurnRequest{Attempt: a, Key: "k"})
@@ -65,6 +72,27 @@ func TestWhenAPeriodOfThirtyDaysClosesATask(t *testing.T) {
 		"a question whose step has finished": {dueDay: 30, do: func(r *replica) {
 			pause(r)
 			r.must(&v1.FinishRequest{Attempt: r.begin("s", "b").Attempt})
+		}},
+		"a question whose task is closed": {dueDay: 30, do: func(r *replica) {
+			pause(r)
+			r.must(&v1.CloseTaskRequest{Task: key.Name})
+		}},
+		"an exclusive locker": {do: exclusive(&v1.Intent{Kind: "locker", Subject: "7"}), never: ledger.IdleBusy},
+		"exclusive seats":     {do: exclusive(&v1.Intent{Kind: "seats", Subject: "LH1", Span: &v1.Span{From: 3, To: 5}}), never: ledger.IdleBusy},
+		"a released locker": {dueDay: 30, do: func(r *replica) {
+			exclusive(&v1.Intent{Kind: "locker", Subject: "7"})(r)
+			r.must(&v1.CloseTaskRequest{Task: key.Name, ReleaseAccounts: true})
+		}},
+		"a late stay in 100 days that is written off": {dueDay: 130, do: func(r *replica) {
+			a, end := r.begin("s", "a").Attempt, r.nowMs/dayMs+100
+			stay := &v1.Intent{Kind: "lodging", Span: &v1.Span{From: end - 2, To: end}}
+			token := r.must(&v1.ClaimRequest{Attempt: a, ClaimId: "c", Intent: stay, Provider: "p"}).GetClaim().Claim.Token
+			r.must(&v1.ReleaseRequest{Attempt: a})
+			for i, outcome := range []v1.Outcome{v1.Outcome_OUTCOME_BARRED, v1.Outcome_OUTCOME_EXISTS, v1.Outcome_OUTCOME_KEPT, v1.Outcome_OUTCOME_KEPT} {
+				word := settlement(token, outcome)
+				word.Finding.Manual, word.Finding.Note = true, fmt.Sprint("call ", i)
+				r.must(word)
+			}
 		}},
 		"a deadline to come": {never: ledger.IdleBusy, do: func(r *replica) {
 			r.must(&v1.SetTaskRequest{Task: key.Name, Deadline: &v1.Deadline{WithinMs: 90 * dayMs, Requires: []*v1.Intent{{Kind: "payment"}}}})
