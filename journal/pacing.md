@@ -119,4 +119,4 @@ Closing the million at up to 11,000 a second shed nothing this time, so the earl
 
 Nothing was shed, no answer was wrong, and no node took more than 913 MiB. At each of ten looks, all sampled tasks from 100 s before had shrunk. The backup never warned that it was behind.
 Four of the ten spans had more than twice the calm p99. In samples about 15 s apart, a node's count of due tasks twice jumped, to 16,946 and 25,406, and was under 2,000 by the next.
-That is more than can fall due in the time, so the count may include tasks that have already shrunk. It is not traced.
+That is more than can fall due in the time, and [VB19](bugs/VB19-due-count-jumps.md) has the likely cause.

@@ -20,8 +20,10 @@ Logging monotonic time, as for a claim in doubt, would have taken entries for ea
 To count none of that time would start every retention period again at each new disk. So a young record now inherits a peer's gaps, and a restored cluster's begins with a gap from its backup's time.
 The tests are `TestANewDiskBesideClocksThatBootAheadErasesNothing` and `TestTheTimeSinceABackupEndsNoRetention`.
 
-**Limits.** The first start after an upgrade from 0.1.0 or 0.2.0 believes the clocks, since no node has a record. A restore believes the clock of the machine that made the backup, and forgets the gaps before that.
-A step of under a second is not noted, and a clock may be 5 s off before it is outvoted.
+**Later.** Retention now goes by [the partition's own record](../time-served.md), which backups carry, and no time before a record's beginning counts. So neither the first start after 0.1.0 or 0.2.0
+nor a restore believes a clock. The tests are `TestANodeCountsNoTimeBeforeItsRecordUnlessAPeerSawIt` and `TestPeriodsCountTheTimeServedThroughOutagesAndMoves`.
+
+**Limits.** A step of under a second is not noted, and a clock may be 5 s off before it is outvoted.
 
 **Cost.** An outage of all nodes cannot be told from a step of their clocks, so it delays erasure by its length and up to a minute more. The sweep reads such tasks more than once, and
 pauses for up to ten minutes if there are many. Each node flushes its state once a minute, even when idle. The record is a new key of the state, which 0.2.0 ignores.

@@ -82,3 +82,14 @@ func TestTasksThatAnOutagePutOffDelayNoOther(t *testing.T) {
 		s.erases(last, retention)
 	})
 }
+
+func TestALeaderThatHearsFewNeighboursCountsItsTime(t *testing.T) {
+	const retention = 20 * time.Second
+	play(t, set(6, 3, 6), func(s scene) {
+		leader, follower, _ := s.trio()
+		closed, lost := s.closeAfterBooking(retention), s.others(leader, follower)
+		each(lost, (*machine).kill)
+		s.erases(closed, retention+10*time.Second)
+		each(lost, (*machine).start)
+	})
+}

@@ -19,7 +19,8 @@ func TestNoLimitIsAskedWhileTheClocksDisagreeOnThePeriod(t *testing.T) {
 			Attempt: g.begin(g.unique(), "pay", testLease), ClaimId: "c", Provider: "bank",
 			Intent: &v1.Intent{Kind: "payment"}, Amount: 300, Accounts: []string{"card"},
 		})
-		if g.await(claim); !strings.Contains(claim.result.GetError().GetMessage(), "clocks disagree") {
+		g.until("it is answered", func() bool { return claim.replied })
+		if !strings.Contains(claim.result.GetError().GetMessage(), "clocks disagree") {
 			t.Errorf("it is answered %v", claim.result)
 		}
 	}
