@@ -8,4 +8,4 @@ A tester (a model) found it. That clock was an hour ahead for 2 s. The standby l
 
 **Fix.** Standbys and backups take the leader's time, less the round trip. A standby's time goes with its position, so it recovers even if the whole first cluster was ahead.
 
-**Test.** `TestAPartitionIsWholeOnlyWithAllItsSources`.
+**Test.** `TestACopyIsDatedByTheClustersClock` and `TestAPartitionIsWholeOnlyWithAllItsSources`.

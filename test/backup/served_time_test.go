@@ -19,7 +19,7 @@ const (
 	// After each, it serves for this long by its own count. The next may cost it the last second of that.
 	service, mayLose = 3 * time.Second, time.Second
 	// The manual allows a period to end a few seconds early.
-	fewSeconds = 2 * time.Second
+	mayBeEarly = 2 * time.Second
 )
 
 // A journey takes one ledger through outages and moves, and keeps bounds on the time for which it has served.
@@ -74,7 +74,7 @@ func (j *journey) serve(after string) {
 	}
 	for _, p := range j.periods {
 		switch ended, least, most := j.hasEnded(p), j.served-p.least, j.mostServed()-p.most; {
-		case ended && most+fewSeconds < p.length:
+		case ended && most+mayBeEarly < p.length:
 			j.t.Fatalf("after %s, the %v of %s are over, though it was served for at most %v", after, p.length, p.task, most)
 		case !ended && least >= p.length:
 			j.t.Fatalf("after %s, the %v of %s are not over, though it was served for at least %v", after, p.length, p.task, least)

@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 func (s scene) erases(t *trip, within time.Duration) {
@@ -31,11 +34,13 @@ func TestANewNodesSlowClockStartsNoPeriodAgain(t *testing.T) {
 	play(t, set(3, 3, 1), func(s scene) {
 		closed := s.closeAfterBooking(retention)
 		s.sleep(retention - 10*time.Second)
-		s.addNode(nil)
-		newcomer := s.machines[len(s.machines)-1]
+		newcomer := s.join()
 		setClock(-52*week, newcomer)
-		s.erases(closed, 15*time.Second)
+		s.sleep(time.Second)
+		s.drain(s.holders(1)[2], false) // This gives it neighbours, which outvote it.
+		s.sleep(7 * time.Second)
 		setClock(0, newcomer)
+		s.erases(closed, 10*time.Second)
 	})
 }
 
@@ -85,11 +90,22 @@ func TestTasksThatAnOutagePutOffDelayNoOther(t *testing.T) {
 
 func TestALeaderThatHearsFewNeighboursCountsItsTime(t *testing.T) {
 	const retention = 20 * time.Second
-	play(t, set(6, 3, 6), func(s scene) {
+	play(t, set(7, 3, 14), func(s scene) {
 		leader, follower, _ := s.trio()
 		closed, lost := s.closeAfterBooking(retention), s.others(leader, follower)
 		each(lost, (*machine).kill)
 		s.erases(closed, retention+10*time.Second)
 		each(lost, (*machine).start)
+	})
+}
+
+func TestAPreviewCountsATaskThatTheStoreLacksYet(t *testing.T) {
+	shape := set(3, 3, 1)
+	shape.tiny = false
+	play(t, shape, func(s scene) {
+		s.book(s.tripIn(1))
+		request := &v1.PreviewRetentionRequest{Retention: &v1.Retention{PeriodMs: 60_000}}
+		reply := s.insist(&wire.Command{Namespace: s.namespace, Kind: &wire.Command_Backup{Backup: &wire.Backup{Partition: 1, Kind: &wire.Backup_Preview{Preview: request}}}})
+		s.expect(reply.Backup.GetPreview().GetRecent() == 1, "the preview is %v", reply)
 	})
 }

@@ -64,7 +64,7 @@ func TestAPartitionIsWholeOnlyWithAllItsSources(t *testing.T) {
 			t.Errorf("%v is not whole before %d", copies, c.want)
 		}
 	}
-	if _, fits := copies.With(&v1.SourceCopy{LastHash: 149}, 1); fits {
+	if _, fits := copies.With(&v1.SourceCopy{LastHash: 149}, 2); fits {
 		t.Error("a load may leave a gap")
 	}
 }

@@ -54,3 +54,19 @@ func TestPagesThatAreStillArrivingAreAwaitedAFewAtATime(t *testing.T) {
 		t.Errorf("%d pages were asked for, and %d at once", asked, most)
 	}
 }
+
+func TestACopyIsDatedByTheClustersClock(t *testing.T) {
+	clusterTime := time.Now().Add(-time.Hour)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/proto")
+		_, _ = w.Write(wire.Encode(&v1.ReadLogResponse{Current: true, SamePast: true, UnixMs: clusterTime.UnixMilli()}))
+	}))
+	defer node.Close()
+	client, err := apiclient.New(node.URL, apiclient.Credentials{})
+	must(t, err)
+	c, p := newCluster(Options{Client: client, Timeout: time.Minute, Progress: &Progress{}}, ""), &Partition{ID: 1, Index: 1}
+	must(t, c.readLog(t.Context(), p, func([]change) error { return nil }))
+	if early := clusterTime.Sub(p.Time); early < 0 || early > time.Minute {
+		t.Errorf("it is dated %v before the cluster's time", early)
+	}
+}
