@@ -6,13 +6,16 @@ import "fmt"
 type Remains struct {
 	Known, Busy     bool // Busy: it has an open claim, or a live attempt.
 	Held            int64
+	Excludes        bool // It holds an exclusive slot that has no end in time.
 	Claims, Effects uint64
 	Shrunk          bool
 	Begins          bool // Its tombstone did not refuse a Begin as closed.
 }
 
 // MustShrink says whether a retention period that has passed has yet to make a tombstone of the task.
-func (r Remains) MustShrink() bool { return r.Known && !r.Busy && r.Held == 0 && !r.Shrunk }
+func (r Remains) MustShrink() bool {
+	return r.Known && !r.Busy && r.Held == 0 && !r.Excludes && !r.Shrunk
+}
 
 // JudgeErasure compares a task before its namespace got a retention period, and after that has passed.
 func (a *Auditor) JudgeErasure(number uint32, before, after Remains) {

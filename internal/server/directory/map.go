@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
@@ -161,4 +163,11 @@ func (m *Map) Catalog() *v1.Catalog {
 		catalog.Keys = append(catalog.Keys, &v1.CatalogKey{Key: k.Key, Hash: k.Hash})
 	}
 	return catalog
+}
+
+// BackupTime is that of the backup which the cluster was made to take. Its name ends with "@" and the time.
+func (m *Map) BackupTime() (_ time.Time, restored bool) {
+	_, stamp, _ := strings.Cut(m.RestoredFrom, "@")
+	at, err := time.Parse(time.RFC3339Nano, stamp)
+	return at, err == nil
 }

@@ -58,6 +58,6 @@ func (c *copier) noteCatalog(response *v1.ReadCatalogResponse, asked time.Time) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.catalog = catalogCopy{content: response.Catalog, version: response.Version, level: response.Level, time: stamp(asked), departure: response.Departure}
+	c.catalog = catalogCopy{content: response.Catalog, version: response.Version, level: response.Level, time: asked, departure: response.Departure}
 	return nil
 }

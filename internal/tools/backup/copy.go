@@ -226,10 +226,10 @@ func (c *copier) writeUnsaved() error {
 	}
 	return c.folder.update(func(m *Manifest) {
 		addTasks(m)
-		m.Catalog, m.CatalogVersion, m.Time = catalogFile, catalog.version, catalog.time
+		m.Catalog, m.CatalogVersion, m.Time = catalogFile, catalog.version, partitions[0].timeWith(catalog)
 		for _, p := range partitions {
-			if p.Time.Before(m.Time) {
-				m.Time = p.Time
+			if at := p.timeWith(catalog); at.Before(m.Time) {
+				m.Time = at
 			}
 		}
 	})

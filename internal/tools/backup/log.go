@@ -70,6 +70,11 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 	}
 }
 
+// timeWith is the cluster's time before which a copy has the partition's writes, and a catalog's too.
+func (p *Partition) timeWith(catalog catalogCopy) time.Time {
+	return stamp(p.Time.Add(-max(p.currentAt.Sub(catalog.time), 0)))
+}
+
 func (p *Partition) position() *v1.LogPosition {
 	return &v1.LogPosition{Index: p.Index, Term: p.Term, Checksum: uint64(p.Checksum), Stamp: uint64(p.Stamp)}
 }

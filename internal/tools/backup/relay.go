@@ -88,8 +88,8 @@ func (r *Relay) tasksReached() (reached, of int, at time.Time) {
 	at = time.Now()
 	for _, s := range r.links {
 		if p := s.loaded.Load(); p != nil && !p.Time.IsZero() && (s.feedsReached.Load() || !r.hasFeeds()) {
-			if reached++; p.Time.Before(at) {
-				at = p.Time
+			if reached++; p.currentAt.Before(at) {
+				at = p.currentAt
 			}
 		}
 	}

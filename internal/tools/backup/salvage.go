@@ -265,11 +265,11 @@ func (s *salvager) writeTo(f *Folder) error {
 // salvagePartition also corrects what the manifest says of the writes that it has.
 func (s *salvager) salvagePartition(f *Folder, m *Manifest, p *Partition, dir *directory.Map) ([]File, error) {
 	logs := logsOf(s.sources, p.ID)
-	p.Served = s.servedBy(p.ID, logs)
 	logged, err := s.readLogs(logs)
 	if err != nil {
 		return nil, err
 	}
+	p.Served = s.servedBy(p.ID, logs)
 	doubt, inDoubt := s.doubtOf(*p, logs, dir.Replicas(p.ID))
 	var lackedSince time.Time
 	if lackedSince, doubt.Lacked = lackOf(dir, p.ID, s.holdOf(p.ID, logs)); inDoubt || doubt.Lacked != "" {

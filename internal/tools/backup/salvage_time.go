@@ -9,6 +9,7 @@ import (
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/partition"
+	"intentledger/internal/server/standby"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -61,8 +62,11 @@ func (from *source) lastWrite() time.Time {
 	return time.UnixMilli(unixMs)
 }
 
-// servedBy returns a partition's latest record in any state or log, encoded.
+// servedBy returns a partition's latest record in any state or log, encoded. A standby has only its sources'.
 func (s *salvager) servedBy(id uint32, logs *groupLogs) []byte {
+	if copies := standby.Copies(s.holdOf(id, logs).GetCopies()); len(copies) > 0 {
+		return wire.Encode(clock.CommonOfEncoded(copies.Served()...))
+	}
 	var latest servedRecords
 	for _, from := range s.sources {
 		latest.note(id, from.served[id])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +76,13 @@ func (f *Firm) remains(ctx context.Context, api *apiclient.Client, task uint32) 
 		for _, e := range entries {
 			r.Held += e.Held
 		}
+	}
+	if !r.Shrunk && f.w.Sharing.TripsPerTraveller > 0 && err == nil {
+		var standing *client.Standing
+		if standing, err = f.others.Standing(ctx, name); errors.Is(err, client.ErrTaskClosed) {
+			return f.remains(ctx, api, task)
+		}
+		r.Excludes = err == nil && slices.ContainsFunc(standing.Effects, func(e *v1.StandingEffect) bool { return e.Claim.Exclusive && e.Claim.Intent.Span == nil })
 	}
 	return r, errors.Join(err, describeErr)
 }
