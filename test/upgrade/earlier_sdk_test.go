@@ -9,7 +9,7 @@ import (
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
-var earlierSDKs = flag.String("earlier-sdks", "", "a Python for each release before 0.6.0, with its SDK, oldest first and joined by commas")
+var earlierSDKs = flag.String("earlier-sdks", "", "a Python for each release before the last, with its SDK, oldest first and joined by commas")
 
 func TestAnEarlierSDKWorksRightlyOrIsRefusedClearly(t *testing.T) {
 	if *earlierSDKs == "" {

@@ -17,21 +17,29 @@ import (
 
 var lastRelease = flag.String("last-release", "", "the folder with the last release's intentledger and wayfarer, which .ci/released builds")
 
-// The load is that release's too, as an upgrade meets it: its Go SDK, and its own audit of the providers' books.
-func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
+func lastAndThis(t *testing.T) (last, this build) {
 	if *lastRelease == "" {
 		t.Skip("it needs the last release: run .ci/released")
 	}
-	old := build{filepath.Join(*lastRelease, "intentledger"), "0.6.0", 4}
-	this := build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
-	cluster := clustertest.StartWith(t, localcluster.Options{Binary: old.path, Nodes: 3, Partitions: 6})
-	var nodes []*node
+	return build{filepath.Join(*lastRelease, "intentledger"), "0.7.0", 5}, build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
+}
+
+func startNodes(t *testing.T, b build, o localcluster.Options) (nodes []*node, addrs []string) {
+	o.Binary = b.path
+	cluster := clustertest.StartWith(t, o)
 	for _, n := range cluster.Nodes {
-		nodes = append(nodes, newNode(t, n, old))
+		nodes = append(nodes, newNode(t, n, b))
 	}
+	return nodes, cluster.Addrs()
+}
+
+// The load is that release's too, as an upgrade meets it: its Go SDK, and its own audit of the providers' books.
+func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
+	old, this := lastAndThis(t)
+	nodes, addrs := startNodes(t, old, localcluster.Options{Nodes: 3, Partitions: 6})
 	a, b, c := nodes[0], nodes[1], nodes[2]
 
-	endLoad := keepLoaded(t, cluster.Addrs())
+	endLoad := keepLoaded(t, addrs)
 	a.awaitWork()
 	wantVersions(t, old.level, nodes)
 
@@ -58,7 +66,7 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	b.start(this)
 	b.awaitFullPart()
 
-	endLoad()
+	endLoad(func() {})
 	for _, n := range nodes {
 		n.wantRunning()
 	}
@@ -66,7 +74,7 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 
 // keepLoaded runs the last release's wayfarer, whose load lasts a fixed time. On a slow machine the roll
 // takes longer, so it is run again until end is called. Each run goes to its end, and its audit must be clean.
-func keepLoaded(t *testing.T, addrs []string) (end func()) {
+func keepLoaded(t *testing.T, addrs []string) (end func(duringLastRun func())) {
 	var (
 		runs  sync.WaitGroup
 		ended atomic.Bool
@@ -85,8 +93,9 @@ func keepLoaded(t *testing.T, addrs []string) (end func()) {
 		}
 	})
 	t.Cleanup(runs.Wait)
-	return func() {
+	return func(duringLastRun func()) {
 		ended.Store(true)
+		duringLastRun()
 		runs.Wait()
 	}
 }

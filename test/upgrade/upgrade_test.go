@@ -10,7 +10,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
-	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/localcluster"
 	"intentledger/internal/tools/localcluster/clustertest"
 	"intentledger/test/overlay"
@@ -129,31 +128,22 @@ func wantOldBuildStops(t *testing.T, n *node, old build) {
 	logged, err := os.ReadFile(n.LogFile)
 	must(t, err)
 	n.start(old)
-	if old.level < wire.MoneyLevel && slices.Contains(before, "intentledger-format-3") { // It cannot get as far as the level.
-		wantStops(t, n.Node, len(logged), regexp.MustCompile(`it has format 3, .* run a newer one`))
-	} else {
-		wantStopsAsTooOld(t, n.Node, len(logged))
-	}
+	wantStopsAsTooOld(t, n.Node, len(logged))
 	if after := namesIn(t, n.Data); !slices.Equal(before, after) {
 		t.Errorf("the old build turned %v into %v", before, after)
 	}
 }
 
+// wantStopsAsTooOld waits for a node to end by itself, and reads its log from an offset.
 func wantStopsAsTooOld(t *testing.T, n *localcluster.Node, logOffset int) {
-	t.Helper()
-	wantStops(t, n, logOffset, stoppedByLevel)
-}
-
-// wantStops waits for a node to end by itself, and reads its log from an offset.
-func wantStops(t *testing.T, n *localcluster.Node, logOffset int, says *regexp.Regexp) {
 	t.Helper()
 	until(t, n.Name+" stops by itself", func() bool { return !n.Running() })
 	logged, err := os.ReadFile(n.LogFile)
 	must(t, err)
 	output := logged[logOffset:]
 	var exit *exec.ExitError
-	if !errors.As(n.Wait(), &exit) || exit.ExitCode() != 1 || !says.Match(output) {
-		t.Fatalf("%s ended with %v, want exit status 1 and %s in:\n%s", n.Name, n.Wait(), says, output)
+	if !errors.As(n.Wait(), &exit) || exit.ExitCode() != 1 || !stoppedByLevel.Match(output) {
+		t.Fatalf("%s ended with %v, want exit status 1 and %s in:\n%s", n.Name, n.Wait(), stoppedByLevel, output)
 	}
 }
 
