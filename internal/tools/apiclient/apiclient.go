@@ -228,7 +228,8 @@ func Retry(ctx context.Context, try func() error) error {
 	var last error
 	for {
 		err := try()
-		if err != nil && ctx.Err() != nil && last != nil {
+		timedOut := ctx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded // The node may see the deadline first.
+		if err != nil && timedOut && last != nil {
 			return last
 		}
 		var untrusted *tls.CertificateVerificationError
