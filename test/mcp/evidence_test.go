@@ -21,6 +21,8 @@ func TestSuccessNeedsEvidence(t *testing.T) {
 		"the same, with nothing to cancel by":     noBooking(`{"status": "sold_out"}`, "providers.harbour.cancel"),
 		"the same, with no search":                noBooking(`{"status": "sold_out"}`, "providers.harbour.cancel", "providers.harbour.check", "providers.harbour.late_call_bound"),
 		"fields that say nothing":                 noBooking(`{"rooms_left": 0}`, "providers.harbour.cancel", "providers.harbour.check", "providers.harbour.late_call_bound"),
+		"an id alone":                             noBooking(`{"id": "R1"}`),
+		"an id alone, with no search":             noBooking(`{"id": "R1"}`, "providers.harbour.check", "providers.harbour.late_call_bound"),
 		"an odd status that the search confirms":  oddStatusConfirmed,
 		"plain text that the search confirms":     plainTextConfirmed,
 		"a decline in wrapped JSON":               wrappedDecline,

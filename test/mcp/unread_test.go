@@ -55,7 +55,7 @@ var ofBo = object{"guest": "bo"}
 // addFlights adds a third kind, with no needs.
 func (w *world) addFlights() func(...object) *mcp.CallToolParams {
 	mcp.AddTool(w.Server, &mcp.Tool{Name: "fly"}, answering(`{"id": "F1"}`))
-	w.set("tools.fly", `{"provider": "summit", "kind": "flight", "token": "idempotency_key"}`)
+	w.set("tools.fly", `{"provider": "summit", "kind": "flight", "token": "idempotency_key", "done": [{"path": "id", "equals": "F1"}]}`)
 	return func(args ...object) *mcp.CallToolParams { return tool("fly", args...) }
 }
 

@@ -44,7 +44,10 @@ func (u stepTurns) hasFollowedUp(intent *v1.Intent, terms *v1.Terms, failedBefor
 	}
 	if sale == nil {
 		gone := cmp.Or(meant, u.lastGone(&wanted))
-		return gone != nil && (u.cancellerOf(gone) == u.step.name || terms.Purpose == purposeRelease && u.onlyHeld(gone))
+		if gone == nil || terms.Purpose == purposeCapture && u.leavesUnpaid(gone) {
+			return false
+		}
+		return u.cancellerOf(gone) == u.step.name || terms.Purpose == purposeRelease && u.onlyHeld(gone)
 	}
 	if u.hasMade(sale, terms) {
 		return true
@@ -57,6 +60,19 @@ func (u stepTurns) hasFollowedUp(intent *v1.Intent, terms *v1.Terms, failedBefor
 		return isNew && !u.onlyHeld(sale)
 	}
 	return isNew
+}
+
+// leavesUnpaid reports whether a booking stands that a hold was for. One with no needs may be for any of the step's.
+func (u stepTurns) leavesUnpaid(hold *claim) bool {
+	if wants := u.graph.at(hold.at).wants; len(wants) > 0 {
+		return slices.ContainsFunc(wants, func(wanted slot) bool { return u.oldestSale(&wanted) != nil })
+	}
+	for i := range u.step.claims {
+		if c := u.claimOf(&u.step.claims[i]); c.state == committed && c.amount > 0 && u.isBooking(c) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t rulebook) hasMade(sale *claim, followUp *v1.Terms) bool {

@@ -33,6 +33,7 @@ interface Reads {
   request(): unknown;
   fence(): number;
   token(): string;
+  sale(): string;
   basis: Basis;
   stop: Stop;
 }
@@ -41,6 +42,7 @@ const withReads = getters({
   request: (reads: Reads) => reads.request(),
   fence: (reads: Reads) => reads.fence(),
   token: (reads: Reads) => reads.token(),
+  sale: (reads: Reads) => reads.sale(),
   needs: ({ basis }: Reads) => basis.needs,
   total: ({ basis }: Reads) => basis.total,
   signal: ({ stop }: Reads) => stop.native,
@@ -75,7 +77,7 @@ export class GrantState {
   grantFor({ claim, needs, payloads }: Granted): Grant {
     const { token, fence, refunded } = claim;
     const { codec } = this.life.bridge;
-    const reads = {
+    const reads: Reads = {
       request: () => codec.decode(payloads.request),
       fence: () => ((this.#fenceRead = true), fence),
       token: () => {
@@ -83,6 +85,7 @@ export class GrantState {
         if (this.#kind === "idempotent") throw invalid("at this provider, use `await grant.readToken()` just before sending, in place of grant.token");
         return this.#take(token);
       },
+      sale: () => (claim.sale === token && this.#state !== "read" ? reads.token() : claim.sale), // A new sale goes by its token.
       basis: basisOf(() => ({ needs, refunded })),
       stop: this.#stop,
     };

@@ -33,6 +33,7 @@ class Grant(HasPart):
         self._exposed: set[str] = set()
         """The tokens of this call that have been read, at any kind of provider. Copies share it."""
         self._charged: int | None = None
+        self._amount_write: Write | None = None
         self._bad_amount: Exception | None = None
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
         self._stop = Latch()
@@ -128,7 +129,9 @@ class Grant(HasPart):
         try:
             self._charged = None if amount is None else whole("grant.charged", amount)
             before_call = not self._exposed and (self._needs_token or unpriced)
-            yield None if amount is None or self._pid != os.getpid() else self._record_amount(amount, before_call)
+            is_sent = amount is not None and self._pid == os.getpid()
+            self._amount_write = self._record_amount(amount or 0, before_call) if is_sent else None
+            yield self._amount_write
         except (Invalid, OverBudget) as error:
             self._bad_amount = error
             raise
@@ -174,6 +177,10 @@ class Grant(HasPart):
 
     def _start_read(self) -> Write | None:
         """Returns what to wait for. Until the ledger knows of the read, it would void a call that went out."""
+        # The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider.
+        if not self._exposed and self._amount_write and isinstance(refusal := self._amount_write.failure, OverBudget):
+            self._bad_amount = refusal
+            raise refusal
         self._exposed.add(self._token)
         if not self._needs_token or self._first.get("was") == "read":
             return None

@@ -107,7 +107,7 @@ async function finish(session: Session, { task, step, requires, allowUndone = fa
     throw new Paused();
   }
   // The default stopWhen ends a run after one message, which may have booked and not yet paid.
-  if (stoppedBy !== "model" && !allowUndone && !requires?.length && !observed) {
+  if (stoppedBy !== "model" && !requires?.length && !observed) {
     throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or name what it must do in the step's requires`);
   }
   if (!session.conversation.called && !requires && !allowUndone && !observed) {

@@ -1,6 +1,7 @@
 """The hand-over of a grant to the caller's thread, and of the call's outcome back to the core."""
 
 import asyncio
+import inspect
 import threading
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -40,6 +41,8 @@ Outcome = Receipt | BaseException
 
 def _receipt(grant: Grant, returned: object, observed: bool) -> Receipt:
     value = returned.receipt if isinstance(returned, Pending) else returned
+    if inspect.isasyncgen(value) or (inspect.isgenerator(value) and value.__name__ != "<genexpr>"):
+        raise Invalid("a protected tool cannot be a generator: its body has not run when it returns")
     try:
         data = payload("receipt", value)
     except Exception:

@@ -10,7 +10,8 @@ from contextlib import suppress
 from functools import partial
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from ..errors import Ended
+from .._grant import Grant
+from ..errors import Ended, OverBudget
 from .attempt import AttemptState
 from .call import Call
 from .scope import GRACE, Scope
@@ -29,7 +30,7 @@ class Marks:
         for grant in call.grants:
             if starts_unread:
                 grant._record_read = partial(Write, self._loop, self._mark_tokens, needed=True)
-            grant._record_amount = partial(self._record_amount, grant._token)
+            grant._record_amount = partial(self._record_amount, grant)
 
     async def close(self) -> None:
         """Gives the amounts that are on their way a moment to land, since a Fail carries none."""
@@ -41,18 +42,24 @@ class Marks:
         for scope in self._scopes:
             scope.cancel(self._over)
 
-    def _record_amount(self, token: str, amount: int, before_call: bool) -> Write:
+    def _record_amount(self, grant: Grant, amount: int, before_call: bool) -> Write:
         """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""
-        request = pb.MarkRequest(attempt=self._a.ref, token=token, amount=amount, read=not before_call)
-        return Write(self._loop, partial(self._mark_amount, request), needed=before_call)
+        request = pb.MarkRequest(attempt=self._a.ref, token=grant._token, amount=amount, read=bool(grant._exposed))
+        return Write(self._loop, partial(self._mark_amount, request, before_call), needed=before_call)
 
     async def _mark_tokens(self) -> None:
         await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=True) for token in self._tokens])
 
-    async def _mark_amount(self, request: pb.MarkRequest) -> None:
+    async def _mark_amount(self, request: pb.MarkRequest, before_call: bool) -> None:
         async with self._sending_amount:
             request.seq = next(self._a.seq)
-            await self._send([request])
+            try:
+                await self._send([request])
+            except OverBudget:
+                if not before_call:  # The call may have gone without its token, so its amount must be on record.
+                    request.read, request.seq = True, next(self._a.seq)
+                    await self._send([request])
+                raise
 
     async def _send(self, requests: list[pb.MarkRequest]) -> None:
         if self._over is not None:

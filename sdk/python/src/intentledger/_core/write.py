@@ -17,6 +17,7 @@ class Write:
     def __init__(self, core: asyncio.AbstractEventLoop, send: Callable[[], Awaitable[None]], *, needed: bool) -> None:
         """A write that is not `needed` is waited for only briefly, and its failure is ignored."""
         self._core, self._send, self._needed = core, send, needed
+        self.failure: Exception | None = None
 
     def block(self, name: str, instead: str) -> None:
         """Sends it, and blocks this thread. The arguments name the caller's code, for a warning."""
@@ -60,5 +61,6 @@ class Write:
         soon(self._core, lambda: spawn(run()))
 
     def _heed(self, failure: Exception | None) -> None:
+        self.failure = failure
         if failure is not None and self._needed:
             raise failure
