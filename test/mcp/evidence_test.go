@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"intentledger/client"
 )
 
 func TestSuccessNeedsEvidence(t *testing.T) {
@@ -23,6 +25,8 @@ func TestSuccessNeedsEvidence(t *testing.T) {
 		"fields that say nothing":                 noBooking(`{"rooms_left": 0}`, "providers.harbour.cancel", "providers.harbour.check", "providers.harbour.late_call_bound"),
 		"an id alone":                             noBooking(`{"id": "R1"}`),
 		"an id alone, with no search":             noBooking(`{"id": "R1"}`, "providers.harbour.check", "providers.harbour.late_call_bound"),
+		"a failure beside a nested id":            nestedFailure,
+		"a second cancel that may be a replay":    replayedCancel,
 		"an odd status that the search confirms":  oddStatusConfirmed,
 		"plain text that the search confirms":     plainTextConfirmed,
 		"a decline in wrapped JSON":               wrappedDecline,
@@ -55,6 +59,27 @@ func noBooking(text string, without ...string) func(*world, *cards) {
 		a.expect(pay(), "error: Not done")
 		a.expect(harbour("Quayside"), "error: Not done")
 		c.hold(w, 0)
+	}
+}
+
+func nestedFailure(w *world, c *cards) {
+	w.set("providers.harbour.cancel.arguments", `{"id": "{result.booking.id}"}`)
+	noBooking(`{"ok": true, "booking": {"id": "B1", "status": "failed"}}`)(w, c)
+}
+
+func replayedCancel(w *world, _ *cards) {
+	w.recordCancels(`{"id": "{result.id}", "key": "{token}"}`)
+	w.set("tools.harbour_book.purpose", `"book"`)
+	a := w.start()
+	a.expect(harbour("Quayside"), "ok")
+	token := w.firstEffect().Token
+	cancel := tool("harbour_cancel", object{"id": "B1", "key": token})
+	a.expect(cancel, "ok: Cancelled")
+	_, err := w.ledger().Report(w.Context(), client.Report{Token: token, Outcome: client.ReportUndoFailed})
+	w.must(err)
+	a.expect(cancel, "error: ")
+	if len(w.listed()) != 1 {
+		w.Fatal("the room is not listed")
 	}
 }
 

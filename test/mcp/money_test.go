@@ -13,17 +13,21 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
 func TestProxyRecordsMoneyAsTheFileStatesIt(t *testing.T) {
 	addrs := clustertest.Start(t, 1).Addrs()
 	for name, scenario := range map[string]func(*world, *bank){
-		"a hold is captured in part":            holdAndCapture,
-		"two sessions refund one return once":   refundsByKey,
-		"a capture with no answer is checked":   lostCapture,
-		"a sale is cancelled with its captures": cancelledSale,
-		"a hold does not meet a deadline":       unpaidInTime,
+		"a hold is captured in part":               holdAndCapture,
+		"two sessions refund one return once":      refundsByKey,
+		"a capture with no answer is checked":      lostCapture,
+		"a sale is cancelled with its captures":    cancelledSale,
+		"a repeated release is handed the first":   repeatedRelease,
+		"a capture has its hold's needs":           captureAfterChange,
+		"a hold and its open capture are one sale": cancelWithOpenCapture,
+		"a hold does not meet a deadline":          unpaidInTime,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -141,6 +145,37 @@ func lostCapture(w *world, b *bank) {
 func cancelledSale(w *world, b *bank) {
 	a := w.bookAndHold()
 	a.expect(capture(42050), "ok")
+	a.expect(tool("reverse", object{"id": "P1"}), "ok: Cancelled")
+	b.agrees(w, 0, 0, captured+", CANCEL -42050 0 eur")
+}
+
+func repeatedRelease(w *world, _ *bank) {
+	mcp.AddTool(w.Server, &mcp.Tool{Name: "release"}, answering(`{"id": "P1", "status": "released"}`))
+	w.set("tools.release", `{"provider": "bank", "kind": "payment", "token": "idempotency_key", "purpose": "release", "of": {"id": "{result.id}"}}`)
+	a := w.bookAndHold()
+	a.expect(tool("release", object{"id": "P1"}), "ok")
+	a.expect(tool("release", object{"id": "P1"}), `ok: .*already made`)
+}
+
+func captureAfterChange(w *world, b *bank) {
+	other := w.bookAndHold()
+	other.expect(tool("harbour_cancel", object{"id": "B1"}), "ok: Cancelled")
+	other.expect(harbour("Hostel"), "ok")
+	w.start().expect(capture(30000), "error: Not done")
+	b.agrees(w, 0, 50000, "HOLD 0 50000 eur")
+}
+
+func cancelWithOpenCapture(w *world, b *bank) {
+	a := w.bookAndHold()
+	effects, err := w.ledger().Effects(w.Context(), "trip-"+w.trip, 0)
+	w.must(err)
+	dead, err := w.ledger().Do(w.Context(), &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{Task: "trip-" + w.trip, Step: "capture", AttemptId: "a", LeaseMs: 1000}}})
+	w.must(err)
+	_, err = w.ledger().Do(w.Context(), &v1.Op{Request: &v1.Op_Claim{Claim: &v1.ClaimRequest{
+		Attempt: dead.GetBegin().Attempt, ClaimId: "c", Intent: &client.Intent{Kind: "payment"}, Provider: effects[1].Claim.Provider, Amount: 42050,
+		Terms: &v1.Terms{Purpose: client.Capture, ReleasesRest: true}, Request: []byte(`{"tool": "capture", "arguments": {"id": "P1", "cents": 42050}}`),
+	}}})
+	w.must(err)
 	a.expect(tool("reverse", object{"id": "P1"}), "ok: Cancelled")
 	b.agrees(w, 0, 0, captured+", CANCEL -42050 0 eur")
 }

@@ -151,7 +151,7 @@ func chargedAmount(w *world) {
 	w.set("tools.harbour_book.charged", `"{result.total}"`)
 	w.set("budgets.travel", `100000`)
 	mcp.AddTool(w.Server, &mcp.Tool{Name: "harbour_book"}, func(context.Context, *mcp.CallToolRequest, object) (*mcp.CallToolResult, object, error) {
-		return nil, object{"id": "B1", "total": 999.5}, nil
+		return nil, object{"id": "B1", "total": 999.5, "status": "confirmed"}, nil
 	})
 	a := w.start()
 	a.expect(harbour("Quayside"), `ok`)

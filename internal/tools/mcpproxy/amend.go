@@ -27,6 +27,11 @@ func (c *call) findTarget(ctx context.Context) (*client.Claim, error) {
 		return claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED && claim.Provider == c.tool.Provider
 	})
 	picked := where(candidates, c.names)
+	if len(picked) == 0 && c.effect.Purpose == client.Release { // The ledger hands a repeat the release that ended its hold.
+		if released := where(claims, c.hasReleased); len(released) > 0 {
+			return released[len(released)-1], nil
+		}
+	}
 	c.onlyChoice = len(where(candidates, func(claim *client.Claim) bool { return sameName(claim.Intent.Kind, c.tool.Kind) })) == 1
 	switch {
 	case len(candidates) == 0:
@@ -37,6 +42,25 @@ func (c *call) findTarget(ctx context.Context) (*client.Claim, error) {
 		return nil, correction{notDone("these arguments fit %d effects, so none was changed. Tell the user.", len(picked))}
 	}
 	return picked[0], nil
+}
+
+func (c *call) hasReleased(claim *client.Claim) bool {
+	isGone := claim.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && claim.Part.GetPurpose() == client.Release
+	return isGone && claim.Provider == c.tool.Provider && c.names(claim)
+}
+
+// needsOf returns the needs that a claim was made with, if one of this file's tools made it.
+func (c *Config) needsOf(claim *client.Claim) []*client.Need {
+	t := c.toolOf(claim)
+	if t == nil {
+		return nil
+	}
+	req, _ := journaled(claim) // toolOf has read it.
+	_, e, err := t.effect(req.Arguments)
+	if err != nil { // The file has changed since.
+		return nil
+	}
+	return e.Needs
 }
 
 // aimAmendment makes e an amendment of the effect that the call names.

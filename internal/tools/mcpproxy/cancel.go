@@ -187,6 +187,7 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 			standing = append(standing, claim)
 		}
 	}
+	picked = where(picked, func(part *client.Claim) bool { return !amendsAny(part, picked) })
 	taskArgs := object{}
 	for _, ref := range p.config.Task.refs() {
 		taskArgs = with(taskArgs, ref.path, at(given, ref.path))
@@ -209,6 +210,12 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task)), false
 	}
 	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.describe(standing, taskArgs)), false
+}
+
+// amendsAny reports whether a claim is an open part of one of some effects, as a capture in doubt is of its hold.
+func amendsAny(part *client.Claim, effects []*client.Claim) bool {
+	return part.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND &&
+		slices.ContainsFunc(effects, func(base *client.Claim) bool { return base.Token == part.Follows.Token })
 }
 
 // hasUnseenAmendment does for a cancel what the ledger cannot: its step counts on nothing.
