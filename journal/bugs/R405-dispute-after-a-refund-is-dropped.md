@@ -1,9 +1,11 @@
-# R405: dispute after a refund is dropped
+# R405: a lost dispute after a refund is refused for ever
 
-Status: open.
+Status: fixed.
 
-A model tester found it. 80 of a Stripe charge of 300 is refunded, and a dispute over all 300 is lost. The ledger has 220, Stripe has -80, and nothing is listed. That breaks C84, C97. 0.7.0 recorded no disputes.
+A model tester found it on real nodes. The ledger kept 220 where the bank had −80, with nothing listed.
 
-**Cause.** `partMadeOutside` in `outside.go` refuses for good a refund of more than is paid.
+**Cause.** An outside refund could not be more than was paid.
 
-Test: `test/finds/new-rules/dispute_after_a_refund_is_dropped.py`.
+**Fix.** It may be as much as the sale ever took. If it overdraws the sale, that is listed as CONTRADICTED.
+
+**Test.** `internal/server/ledger/testdata/scenarios/outside_events.txt`.

@@ -61,11 +61,11 @@ func (b *balance) whyNot(terms *v1.Terms, amount int64) string {
 	return ""
 }
 
-// allowsAfterCapture reports whether a follow-up could be made once all that is held has been captured.
-func (b *balance) allowsAfterCapture(terms *v1.Terms, amount int64) bool {
+// awaitsCapture reports whether a follow-up could be made only once all that is held has been captured.
+func (b *balance) awaitsCapture(terms *v1.Terms, amount int64) bool {
 	after := *b
 	after.saleTotals, after.captured = saleTotals{paid: signedPlus(b.paid, b.held)}, true
-	return b.held > 0 && after.whyNot(terms, amount) == ""
+	return b.whyNot(terms, amount) != "" && b.held > 0 && after.whyNot(terms, amount) == ""
 }
 
 // netCapture takes the refunds of earlier sales off a hold's captures, until all are taken. With 80 refunded, captures of 50 and 400 become 0 and 370.

@@ -42,7 +42,7 @@ func TestWhenAPeriodOfThirtyDaysClosesATask(t *testing.T) {
 	exclusive := func(intent *v1.Intent) func(*replica) {
 		return func(r *replica) {
 			claim := &v1.ClaimRequest{Attempt: r.begin("s", "a").Attempt, ClaimId: "c", Intent: intent, Provider: "p", Exclusive: true}
-			r.env.Accounts.Answer = &ledger.AccountAnswer{Asks: r.Apply(command(r.tb, claim), r.nowMs, true).Asks, AskedAtMs: r.nowMs}
+			r.env.Accounts.Answer = &ledger.AccountAnswer{Asks: r.Apply(command(r.tb, claim), r.nowMs, true).Asks}
 			r.must(&v1.CommitRequest{Attempt: claim.Attempt, Token: r.must(claim).GetClaim().Claim.Token, Finish: true})
 		}
 	}

@@ -191,6 +191,26 @@ def test_a_cancellation_whose_refund_fails_later_can_be_tried_again(shop, server
     assert shop.books() == (0, 0)
 
 
+def test_half_a_cancellation_is_recorded(shop, server):
+    shop.send("charge", 300)
+    shop.send("add", 100, key="night")
+    server.payments[1]["disputed"] = True
+    with pytest.raises(il.Kept):
+        shop.cancel()
+    assert shop.books() == (100, 0) and shop.listed()
+
+
+def test_one_of_a_cancellations_refunds_fails_later(shop, server):
+    shop.send("charge", 300)
+    shop.send("add", 100, key="night")
+    shop.cancel()
+    server.end_refund("re_2", "failed")
+    shop.take_webhooks()
+    assert shop.books() == (100, 0) and shop.listed()
+    shop.cancel("again")
+    assert shop.books() == (0, 0)
+
+
 def test_a_webhook_needs_its_signature_and_ignores_strangers(shop, server):
     for metadata in {}, {"metadata[slot_token]": "A" * 20}:
         name = server._pay(CARD | {"amount": "300"} | metadata).body["id"]

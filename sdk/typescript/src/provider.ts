@@ -32,8 +32,8 @@ export type CancelFinding =
    * function has read `claim.amended`, or says `coversAmendments`. Otherwise the effect is taken as kept.
    */
   | { outcome: "cancelled"; amount?: number; coversAmendments?: boolean }
-  /** The effect exists and will never be undone. */
-  | { outcome: "kept" }
+  /** The effect exists and will never be undone. If some of a payment has gone back, the amount is what is left. */
+  | { outcome: "kept"; amount?: number }
   | HasEnded
   | Undecided;
 

@@ -4,16 +4,28 @@ import type Stripe from "stripe";
 import type { Claim } from "../claim.js";
 import type { CancelFinding } from "../provider.js";
 import { hasFailed, paymentOf, refundsOf, release } from "./calls.js";
+import { fromStripe } from "./units.js";
 
 type Outcome = "cancelled" | "kept" | "unknown";
 
 export async function cancel(stripe: Stripe, claim: Claim): Promise<CancelFinding> {
-  const payments = new Set([...claim.amended, claim].map(paymentOf).filter(Boolean));
+  const payments = [...new Set([...claim.amended, claim].map(paymentOf).filter(Boolean))];
   for (const payment of payments) {
     const outcome = await undo(stripe, claim, payment).catch(outcomeOfRefusal);
+    if (outcome === "kept" && payment !== payments[0]) {
+      const left = await Promise.all(payments.map((id) => stillPaid(stripe, id))); // The earlier ones have gone back.
+      return { outcome, amount: left.reduce((sum, paid) => sum + paid) };
+    }
     if (outcome !== "cancelled") return { outcome };
   }
-  return { outcome: payments.size > 0 || claim.amount === 0 ? "cancelled" : "unknown" };
+  return { outcome: payments.length > 0 || claim.amount === 0 ? "cancelled" : "unknown" };
+}
+
+/** What a payment has taken, less its refunds that have not failed. */
+export async function stillPaid(stripe: Stripe, id: string): Promise<number> {
+  const { amount_received: taken, currency } = await stripe.paymentIntents.retrieve(id);
+  const returned = (await refundsOf(stripe, id)).reduce((sum, refund) => sum + (hasFailed(refund) ? 0 : refund.amount), 0);
+  return fromStripe(taken - returned, currency);
 }
 
 function outcomeOfRefusal(error: unknown): Outcome {

@@ -2,7 +2,8 @@
 import type Stripe from "stripe";
 import { isCode } from "../errors.js";
 import type { Ledger } from "../ledger.js";
-import { hasFailed, isOwnCancellation, refundsOf } from "./calls.js";
+import { hasFailed, isOwnCancellation } from "./calls.js";
+import { stillPaid } from "./cancel.js";
 import { fromStripe } from "./units.js";
 
 export async function passOn(stripe: Stripe, ledger: Ledger, { type, data }: Stripe.Event): Promise<void> {
@@ -31,7 +32,7 @@ async function refundMoved(stripe: Stripe, ledger: Ledger, refund: Stripe.Refund
   const failed = hasFailed(refund);
   if (cancelled) {
     // A later try, or a refund by hand, may have made up for it.
-    if (failed && (await keepsSome(stripe, receipt.payment))) await ledger.report(cancelled, "undo_failed");
+    if (failed && (await stillPaid(stripe, receipt.payment)) > 0) await ledger.report(cancelled, "undo_failed", { receipt, amount: fromStripe(refund.amount, refund.currency) });
   } else if (own) {
     if (failed) await ledger.report(own, "ended");
     else if (refund.status === "succeeded") await ledger.report(own, "confirmed", { receipt });
@@ -39,11 +40,6 @@ async function refundMoved(stripe: Stripe, ledger: Ledger, refund: Stripe.Refund
     const sale = (await stripe.paymentIntents.retrieve(receipt.payment)).metadata.slot_token;
     if (sale) await ledger.record(sale, "refund", { key: refund.id, amount: fromStripe(refund.amount, refund.currency), receipt, failed });
   }
-}
-
-async function keepsSome(stripe: Stripe, payment: string): Promise<boolean> {
-  const returned = (await refundsOf(stripe, payment)).reduce((sum, refund) => sum + (hasFailed(refund) ? 0 : refund.amount), 0);
-  return returned < (await stripe.paymentIntents.retrieve(payment)).amount_received;
 }
 
 /** A dispute that is lost has returned the money for good, as a refund does. */

@@ -8,20 +8,35 @@ import stripe
 from .._model import Claim
 from .._provider import Finding
 from ._calls import FAILED, payment_of, refunds_of, release, tag
+from ._units import from_stripe
 
 
 def cancel(client: stripe.StripeClient, claim: Claim) -> Finding:
     payments = sorted({*map(payment_of, claim.amended), payment_of(claim)} - {""})
+    for payment in payments:
+        outcome = _try_undo(client, claim, payment).outcome
+        if outcome == "kept" and payment != payments[0]:  # The earlier ones have gone back.
+            return Finding("kept", amount=sum(still_paid(client, name) for name in payments))
+        if outcome != "cancelled":
+            return Finding(outcome)
+    return Finding("cancelled" if payments or not claim.amount else "unknown")
+
+
+def still_paid(client: stripe.StripeClient, name: str) -> int:
+    """What a payment has taken, less its refunds that have not failed."""
+    payment = client.v1.payment_intents.retrieve(name)
+    returned = sum(refund.amount for refund in refunds_of(client, name) if refund.status not in FAILED)
+    return from_stripe(payment.amount_received - returned, payment.currency)
+
+
+def _try_undo(client: stripe.StripeClient, claim: Claim, name: str) -> Finding:
     try:
-        for payment in payments:
-            if (finding := _undo(client, claim, payment)).outcome != "cancelled":
-                return finding
+        return _undo(client, claim, name)
     except stripe.InvalidRequestError as e:
         if e.code not in ("charge_already_refunded", "charge_disputed"):
             raise
         # Someone else's refund may be pending, and the next look will show how it ends.
         return Finding("kept" if e.code == "charge_disputed" else "unknown")
-    return Finding("cancelled" if payments or not claim.amount else "unknown")
 
 
 def _undo(client: stripe.StripeClient, claim: Claim, name: str) -> Finding:

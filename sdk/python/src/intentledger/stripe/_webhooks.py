@@ -9,7 +9,8 @@ import stripe
 
 from .._blocking import Ledger
 from ..errors import NotFound, TaskClosed
-from ._calls import FAILED, is_own_cancellation, refunds_of, tag
+from ._calls import FAILED, is_own_cancellation, tag
+from ._cancel import still_paid
 from ._units import from_stripe
 
 
@@ -37,8 +38,8 @@ def _refund_moved(client: stripe.StripeClient, ledger: Ledger, refund: stripe.Re
     payment, failed = str(refund.payment_intent or ""), refund.status in FAILED
     receipt = {"id": refund.id, "payment": payment}
     if token := tag(refund, "slot_token"):  # A cancellation made it.
-        if failed and _keeps_some(client, payment):  # Otherwise a later try has made up for it.
-            ledger.report(token, "undo_failed")
+        if failed and still_paid(client, payment) > 0:  # Otherwise a later try has made up for it.
+            ledger.report(token, "undo_failed", receipt=receipt, amount=from_stripe(refund.amount, refund.currency))
     elif token := tag(refund, "refund_token"):
         if failed:
             ledger.report(token, "ended")
@@ -56,8 +57,3 @@ def _dispute_closed(client: stripe.StripeClient, ledger: Ledger, dispute: stripe
     if token := tag(client.v1.payment_intents.retrieve(payment), "slot_token"):
         amount = from_stripe(dispute.amount, dispute.currency)
         ledger.record(token, "refund", key=dispute.id, amount=amount, receipt={"id": dispute.id, "payment": payment})
-
-
-def _keeps_some(client: stripe.StripeClient, payment: str) -> bool:
-    returned = sum(refund.amount for refund in refunds_of(client, payment) if refund.status not in FAILED)
-    return returned < client.v1.payment_intents.retrieve(payment).amount_received
