@@ -26,7 +26,8 @@ Each guess mended one pattern, and a generator found another: RU17, RU18, RU28 a
 
 - A call that is made twice in a row gets the same answer twice. At first that also caught a `replace` after an equal `keep`, and a replacement that came back after cancelling its own base.
 - The needs in a call's request do not say which loss cancelled its effect, since a call may keep a charge that was made for other needs. The effect's own grant does.
-- A step that charges, is declined its hotel and cancels the charge does not mean to repeat that cancel (R403). Its book now ends with the attempt.
+- A step that charges, is declined its hotel and cancels the charge does not mean to repeat that cancel (R403). The book now forgets that sale.
+  Dropping the whole book brought RU34 back (R410), and looking only at the last act missed a rollback that ends with a mail (R408).
 - A price that differs is a repeat only if its needs or refunds differ, and needs by token count as much as those by intent (R401, R402).
 
 ## Cost

@@ -31,11 +31,11 @@ var bugs = []bug{
 	{"standing: the first effect is left out", wrongMoney,
 		"standing.go", "c.commitSeq == seq+1 &&", "seq > 0 && c.commitSeq == seq+1 &&"},
 	{"entries: an amendment is entered with its whole total", wrongEntries,
-		"entries.go", "\t\tbefore = x.claimAt(at).totals()\n", "\t\tbefore = saleTotals{}\n"},
+		"entries.go", "\t\tbefore = x.claimAt(at).sums()\n", "\t\tbefore = saleTotals{}\n"},
 	{"pending: a swap does not wait for its confirmation", "lost",
 		"report.go", "return c.withPending(pending).has(flagPending) &&", "return false &&"},
 	{"pending: a pending effect meets a need", listedTrips,
-		"needs.go", "c.flags.has(flagPending|flagDisputed|flagAmountUnknown) || isLeaving(c) {", "c.flags.has(flagDisputed|flagAmountUnknown) || isLeaving(c) {"},
+		"needs.go", "!c.flags.has(flagPending|flagDisputed|flagAmountUnknown)", "!c.flags.has(flagDisputed|flagAmountUnknown)"},
 }
 
 // edits has none for the zero bug.
