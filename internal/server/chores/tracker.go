@@ -92,6 +92,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	if job == jobNone {
 		return
 	}
+	task, c.Token = task.Clone(), strings.Clone(c.Token) // Both lie in the task, which may leave memory.
 	d := &duty{task: task, token: c.Token, job: job, link: l, searchOnly: c.SearchOnly, mayBeOut: !t.flushed, mayBeCancelled: !t.flushed}
 	d.mayBeTaken = mayBeTaken
 	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond

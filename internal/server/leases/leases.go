@@ -43,7 +43,7 @@ type Owner interface {
 	Expired(a Attempt)
 }
 
-// Attempt can hold its task by address, because a live task stays in memory.
+// Attempt can hold its task by address, because a task with an attempt stays in memory.
 type Attempt struct {
 	Task  *tasks.Entry
 	Step  string

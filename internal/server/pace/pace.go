@@ -70,6 +70,9 @@ func (p *Pacer) Observe(writes int, took time.Duration, overloaded bool) {
 	p.overloaded = p.overloaded || overloaded
 }
 
+// NoteShortage says that new tasks are being shed for memory. The node is then not idle, though it may see no writes.
+func (p *Pacer) NoteShortage() { p.Observe(0, 0, true) }
+
 // Tick must be called many times in a window, by one loop.
 func (p *Pacer) Tick(now time.Duration, unixMs int64) {
 	p.mu.Lock()

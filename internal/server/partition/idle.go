@@ -46,7 +46,7 @@ func (l *leadership) sweepIdle(now time.Duration) {
 	}
 	periods := retention.Periods(l.host.Retentions())
 	w := s.nextWalk(periods.Lengths(), now)
-	if w == nil || l.tasks.Env.Held || l.replica.Damaged() {
+	if w == nil || l.tasks.Env.Held || l.replica.Damaged() || l.replica.Writes().MemoryShort {
 		s.at = now + time.Second
 		return
 	}

@@ -66,7 +66,7 @@ func (p *Partition) Serve(q *call.Request) {
 	case *v1.Op_Claim, *v1.Op_ClaimAll, *v1.Op_Decide:
 		p.proposeAs(call.Growth, q)
 	default:
-		p.proposeAs(classOfOther(q), q)
+		p.proposeOther(q)
 	}
 }
 

@@ -47,6 +47,7 @@ func (p *Partition) loadStep() (done bool) {
 		p.loadProviders()
 	}
 	done = p.tasks.LoadStep(p.loader)
+	p.evict()
 	if done {
 		p.closeLoader()
 	}

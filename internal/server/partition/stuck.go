@@ -40,9 +40,9 @@ type claimKey struct {
 	token string
 }
 
-// stuckClaim can hold the task by address, because a live task stays in memory.
+// A stuckClaim shares no memory with its task, which may be shelved.
 type stuckClaim struct {
-	task            *ledger.Task
+	task            ledger.Key
 	taskHash        uint64 // Orders the claims that share a token.
 	token, provider string
 	sinceMs         int64
@@ -88,12 +88,12 @@ func stuckBefore(a, b *stuckClaim) bool {
 }
 
 func (c *stuckClaim) listNames() [2]listName {
-	namespace := chores.Provider{Namespace: c.task.Key().Namespace}
+	namespace := chores.Provider{Namespace: c.task.Namespace}
 	return [2]listName{{namespace, c.onlyPending}, {c.fullProvider(), c.onlyPending}}
 }
 
 func (c *stuckClaim) fullProvider() chores.Provider {
-	return chores.Provider{Namespace: c.task.Key().Namespace, Name: c.provider}
+	return chores.Provider{Namespace: c.task.Namespace, Name: c.provider}
 }
 
 // count keeps the numbers for metrics.
@@ -153,10 +153,13 @@ func (s *stuck) addHanging(now time.Duration, t *ledger.Task, call ledger.ClaimV
 }
 
 func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, onlyPending bool) {
-	c := &stuckClaim{task: t, token: view.Token, provider: view.Provider, sinceMs: s.sinceMs(view), state: view.State, onlyPending: onlyPending}
+	c := &stuckClaim{
+		task: t.Key().Clone(), token: strings.Clone(view.Token), provider: strings.Clone(view.Provider),
+		sinceMs: s.sinceMs(view), state: view.State, onlyPending: onlyPending,
+	}
 	c.taskHash, c.learntAt = ledger.RoutingHash(t.Key().Name), now-time.Duration(view.WaitedMs)*time.Millisecond
 	s.count(c, +1)
-	s.claims[claimKey{t.Key(), c.token}] = c
+	s.claims[claimKey{c.task, c.token}] = c
 	for _, name := range c.listNames() {
 		if s.lists[name] == nil {
 			s.lists[name] = btree.NewBTreeGOptions(stuckBefore, btree.Options{NoLocks: true})
@@ -185,7 +188,7 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 		if l.stuck.ageMs(c) < query.MinAgeMs {
 			return false
 		}
-		if query.State != anyState && c.state != query.State || query.OfTask != "" && c.task.Key().Name != query.OfTask {
+		if query.State != anyState && c.state != query.State || query.OfTask != "" && c.task.Name != query.OfTask {
 			return true
 		}
 		page.More = len(page.Waiters) == int(query.Limit)
@@ -198,9 +201,10 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 }
 
 func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
+	task := &l.tasks.Get(c.task).Task
 	w := &wire.Waiter{
-		Claim:  &v1.WaitingClaim{Claim: c.task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last, AgeMs: l.stuck.ageMs(c)},
-		Closed: c.task.Closed(),
+		Claim:  &v1.WaitingClaim{Claim: task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last, AgeMs: l.stuck.ageMs(c)},
+		Closed: task.Closed(),
 		Held:   l.tasks.Env.Held,
 	}
 	w.NoCancel = l.Cancels(c.fullProvider()) == wire.Cancels_CANCELS_NO

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"intentledger/internal/server/call"
@@ -73,6 +74,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 		if l.sweep.counter, l.sweep.left = counter, max(l.sweep.left+counted-met, 0); cursor == nil {
 			l.sweep.counter, l.sweep.left = nil, 0
 		}
+		due = slices.DeleteFunc(due, l.waitsForMemory) // The next sweep finds them again.
 		l.replica.Pacer().Report(pace.Retention, l.replica.Group(), int64(len(due)), int64(l.sweep.left))
 		l.sweep.cursor, l.sweep.out, l.sweep.listsAny = cursor, len(due), len(listed) > 0
 		if len(due) == 0 {

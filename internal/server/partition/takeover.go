@@ -10,7 +10,7 @@ import (
 // The big tasks come first, in steps, and requests wait for them. The small ones follow while requests
 // are served: each when it is first asked for, and the rest in spare time.
 type replay struct {
-	big    *ledger.Task // nil between two. It is live, and so stays in memory.
+	big    *ledger.Task // nil between two. It does not change meanwhile.
 	cursor ledger.ReplayCursor
 }
 

@@ -23,8 +23,8 @@ type miss struct {
 type misses map[ledger.Key]map[miss]int
 
 func (all misses) set(c *stuckClaim, to miss) {
-	all.add(c.task.Key(), c.miss, -1)
-	all.add(c.task.Key(), to, +1)
+	all.add(c.task, c.miss, -1)
+	all.add(c.task, to, +1)
 	c.miss = to
 }
 
@@ -49,7 +49,7 @@ func (l *leadership) missOf(c *stuckClaim) miss {
 	if !absent && !unknown || c.state != v1.ClaimState_CLAIM_STATE_IN_DOUBT || l.stuck.ageMs(c) < uint64(unfoundAfter.Milliseconds()) {
 		return miss{}
 	}
-	claim := c.task.ActiveClaim(c.token)
+	claim := l.tasks.Get(c.task).Task.ActiveClaim(c.token)
 	if claim == nil || claim.Pending || unknown && !claim.SearchOnly && !l.tasks.Env.Restored(claim.Task, claim.Fence) {
 		return miss{}
 	}

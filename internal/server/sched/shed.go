@@ -76,13 +76,18 @@ func (q *Queue) shedsOnArrival(n *namespace, r *call.Request, l lane) bool {
 	case r.Class != call.NewTask:
 		return false
 	case q.MemoryShort:
-		s.refuse(r, "a node is short of memory, so no new tasks begin for now", memoryRetryAfter)
+		q.RefuseForMemory(r, "a node is short of memory, so no new tasks begin for now")
 	case l == newTask && s.hasWaited(n.first(newTask), shedAfter) && n.flows[r.Hash] == nil:
 		s.shedCall(r, l)
 	default:
 		return false
 	}
 	return true
+}
+
+// RefuseForMemory sheds a call that has not been queued.
+func (q *Queue) RefuseForMemory(r *call.Request, why string) {
+	q.scheduler.refuse(r, why, memoryRetryAfter)
 }
 
 // growthIsQueuedUp foresees the wait of a burst, whose calls would use up the very memory that they wait for.

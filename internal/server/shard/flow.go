@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
 )
 
@@ -14,6 +15,12 @@ func (s *Shard) limitGrowth() {
 		short, groupsGrowth := s.memoryFor(r)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
 		growthPerS = slower(growthPerS, groupsGrowth)
+		if short {
+			r.Pacer().NoteShortage()
+		}
+		if p, ok := r.Machine().(*partition.Partition); ok {
+			p.Evict()
+		}
 		if s.Node.Condition().MemoryShort {
 			r.HurryCheckpoint()
 			s.stayAlert()

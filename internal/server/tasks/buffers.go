@@ -12,7 +12,7 @@ type buffers struct {
 	lent    []buffer // freed, though a batch may point into them
 }
 
-var bufferSizes = [...]int{256, 512, 768, 1 << 10, 1536, 2 << 10, 2560, 3 << 10, 3584, 4 << 10, 4608, 5 << 10, 6 << 10, 7 << 10, 8 << 10, 10 << 10, 12 << 10, mostPackedBytes}
+var bufferSizes = [...]int{64, 256, 512, 768, 1 << 10, 1536, 2 << 10, 2560, 3 << 10, 3584, 4 << 10, 4608, 5 << 10, 6 << 10, 7 << 10, 8 << 10, 10 << 10, 12 << 10, mostPackedBytes}
 
 const (
 	// mostPackedBytes hold the longest names and a small history. Offsets within them fit 16 bits.

@@ -7,6 +7,7 @@
 //
 // A task is busy while it is live, or has changes that the store does not show yet (save.go). Others are
 // idle, and are dropped oldest first (evict.go). So a task that is not in memory is not live, and is whole in the store.
+// Of a live task that only waits, the cache may keep no more than the name (shelf.go).
 package tasks
 
 import (
@@ -49,7 +50,7 @@ type Owner interface {
 	ReadStore(read func(*storage.GroupState), done func())
 }
 
-// An Entry is a folded task. It stays so while the task is live on a leader, or has changes that are not
+// An Entry is a folded task. It stays so while the task has an attempt on a leader, or has changes that are not
 // committed. Any other may be dropped by the next Evict or Saved, and must then not be changed.
 type Entry struct {
 	Task ledger.Task
@@ -70,6 +71,12 @@ func New(env *ledger.Env, owner Owner) *Cache {
 
 // Has reports whether a task is in memory.
 func (c *Cache) Has(key ledger.Key) bool { return c.lookUp(key) != nil }
+
+// Live reports whether a task is, and reads nothing.
+func (c *Cache) Live(key ledger.Key) bool {
+	s := c.lookUp(key)
+	return s != nil && s.live
+}
 
 // Find returns nil for a task that is not in memory.
 func (c *Cache) Find(key ledger.Key) *Entry {
@@ -97,7 +104,9 @@ func (c *Cache) fetch(s *slot, key ledger.Key, unstored bool) *Entry {
 
 // folded is the only way by which an Entry leaves the cache.
 func (c *Cache) folded(s *slot) *Entry {
-	if s.entry == nil {
+	if s.shelved() {
+		c.unshelve(s)
+	} else if s.entry == nil {
 		c.unpack(s)
 	}
 	if s.takeover != c.takeover.count && s.small {
@@ -107,26 +116,28 @@ func (c *Cache) folded(s *slot) *Entry {
 }
 
 // Digest summarizes a task, and leaves it in the form that it has.
-func (c *Cache) Digest(key ledger.Key) uint64 {
-	s := c.lookUp(key)
+func (c *Cache) Digest(key ledger.Key) uint64 { return c.peek(c.lookUp(key), key).Digest() }
+
+// peek takes a task's slot, or nil. Unless the task is folded, it returns a copy.
+func (c *Cache) peek(s *slot, key ledger.Key) *ledger.Task {
 	if s != nil && s.entry != nil {
-		return s.entry.Task.Digest()
+		return &s.entry.Task
 	}
 	task := ledger.New(&ledger.Env{Cluster: c.Env.Cluster, Store: c.Env.Store, Tuning: c.Env.Tuning}, key)
-	if s == nil {
+	if s == nil || s.shelved() {
 		task.Load()
 	} else {
 		task.Unpack(c.history(s), s.savedBytes())
 	}
-	return task.Digest()
+	return task
 }
 
-// Busy yields the busy tasks. None may come or go meanwhile.
+// Busy yields the busy tasks that are not shelved. None may come or go meanwhile.
 func (c *Cache) Busy() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		for id := range c.last {
 			s := c.slot(id + 1)
-			if !s.free() && s.idleBytes == 0 && !yield(c.folded(s)) {
+			if !s.free() && (s.idleBytes == 0 || s.listed) && !s.shelved() && !yield(c.folded(s)) {
 				return
 			}
 		}

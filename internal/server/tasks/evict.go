@@ -11,6 +11,8 @@ import (
 // would drive out all the others, and then itself.
 type idling struct {
 	ordinary, huge idleList
+	waiting        idleList // Live tasks that may be shelved.
+	shelvedFence   uint64
 
 	mostBusy int // tasks at once, fading
 	fadesAt  time.Duration
@@ -36,7 +38,10 @@ const (
 func (c *Cache) IdleBytes() int { return c.ordinary.bytes + c.huge.bytes }
 
 func (c *Cache) idleListOf(s *slot) *idleList {
-	if s.idleBytes > hugeBytes {
+	switch {
+	case s.listed:
+		return &c.waiting
+	case s.idleBytes > hugeBytes:
 		return &c.huge
 	}
 	return &c.ordinary
@@ -99,11 +104,12 @@ func (c *Cache) keptHugeBytes() int {
 	return int(last.idleBytes)
 }
 
-// Evict brings the idle tasks down to a limit, the huge ones first. It spares those that requests wait
+// Evict brings the idle tasks down to a limit, the huge ones first, and shelves waiting ones. It spares those that requests wait
 // for, which would only be read again on the loop. Between saves it also gives back unused buffers.
 func (c *Cache) Evict(limit int, inDemand func(ledger.Key) bool) {
 	c.evictFrom(&c.huge, max(limit-c.ordinary.bytes, 0)+c.keptHugeBytes(), inDemand)
 	c.evictFrom(&c.ordinary, limit, inDemand)
+	c.Shelve(limit, inDemand)
 	if len(c.saving) == 0 {
 		c.shrinkBuffers()
 	}

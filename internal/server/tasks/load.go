@@ -144,9 +144,13 @@ func (c *Cache) openLastLive() {
 
 // keepLive takes a task that the store lists as live. It may be called twice for one.
 func (c *Cache) keepLive(s *slot) {
+	if s.shelved() {
+		return
+	}
 	if s.idleBytes > 0 {
 		c.removeIdle(s)
 	}
 	s.listed = true
 	c.packIfUnneeded(s)
+	c.noteWaiting(s)
 }

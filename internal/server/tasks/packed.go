@@ -35,7 +35,7 @@ func (c *Cache) Follow(change facts.Change) (saveIsDue bool, err error) {
 		s.small = true
 		c.startPacked(s, key, max(len(change.Facts), firstHistoryBytes))
 	}
-	if staysSmall && s != nil && s.entry == nil {
+	if staysSmall && s != nil && s.entry == nil && !s.shelved() {
 		return false, c.appendPacked(s, change)
 	}
 	e := c.fetch(s, key, isNew)

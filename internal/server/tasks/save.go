@@ -1,7 +1,6 @@
 package tasks
 
 import (
-	"strings"
 	"time"
 
 	"intentledger/internal/server/ledger"
@@ -135,7 +134,9 @@ func (c *Cache) Saved() {
 			continue
 		}
 		c.packIfUnneeded(s)
-		if !s.listed {
+		if s.listed {
+			c.noteWaiting(s)
+		} else {
 			c.pushIdle(s)
 		}
 	}
@@ -160,8 +161,7 @@ func (c *Cache) UnsavedOn(route ledger.Route) (tasks []ledger.Key) {
 	for _, list := range [][]unsavedTask{c.dirty, c.saving} {
 		for _, task := range list {
 			if task.route == route {
-				key := c.key(c.slot(task.id))
-				tasks = append(tasks, ledger.Key{Namespace: strings.Clone(key.Namespace), Name: strings.Clone(key.Name)})
+				tasks = append(tasks, c.key(c.slot(task.id)).Clone())
 			}
 		}
 	}

@@ -1,7 +1,7 @@
 package tasks
 
 // A new leader must hear of every live task once, before anyone else is given that task. Folding them all
-// first would keep clients waiting. So only the tasks that are not small come first. A small one is
+// first would keep clients waiting. So only the tasks that are not small come first. A small or shelved one is
 // introduced when it is first asked for, or else when a walk over the cache reaches it.
 type takeover struct {
 	count uint32 // of those that have begun
@@ -28,7 +28,7 @@ func (c *Cache) introduce(s *slot) {
 
 // NextBig looks a little further for a live task that is not small, and may find none yet.
 func (c *Cache) NextBig() (big *Entry, done bool) {
-	s, done := c.walk(&c.takeover.bigWalk, func(s *slot) bool { return !s.small })
+	s, done := c.walk(&c.takeover.bigWalk, func(s *slot) bool { return !s.small && !s.shelved() })
 	if s == nil {
 		return nil, done
 	}

@@ -1,0 +1,72 @@
+package tasks
+
+import "intentledger/internal/server/ledger"
+
+// A live task with no attempt only waits: for a check, a cancellation, a day of rechecks or a person. There may be
+// any number of those. So beyond a limit, the ones that were used longest ago are shelved: the cache keeps only their
+// names, and reads one back from the store when it is asked for. journal/shelved-tasks.md has the reasons.
+
+// waitingPerIdle is how many times the memory of the idle tasks the waiting ones may take, unless memory is short.
+const waitingPerIdle = 3
+
+// shelved holds for no packed task, since one with no history is not live.
+func (s *slot) shelved() bool { return s.entry == nil && s.live && s.end == s.nameEnd }
+
+// ShelvedFence is at least the last fence of every shelved task.
+func (c *Cache) ShelvedFence() uint64 { return c.shelvedFence }
+
+// noteWaiting takes a task that the store lists as live, and shows as it is. Nobody knows yet if a packed one has attempts.
+func (c *Cache) noteWaiting(s *slot) {
+	if s.live && (s.entry == nil || mayBeShelved(&s.entry.Task)) {
+		c.pushIdle(s)
+	}
+}
+
+// mayBeShelved leaves out the tasks that would hold the loop for long when they are read back.
+func mayBeShelved(task *ledger.Task) bool { return task.Attempts() == 0 && task.End() <= SmallTaskBytes }
+
+// mostShelvedAtOnce bounds one eviction to a millisecond or two.
+const mostShelvedAtOnce = 256
+
+// Shelve brings the waiting tasks towards their limit, which follows from that of the idle ones.
+func (c *Cache) Shelve(idleLimit int, inDemand func(ledger.Key) bool) {
+	times := waitingPerIdle
+	if c.owner.MemoryShort() {
+		times = 1
+	}
+	for range min(c.waiting.tasks, mostShelvedAtOnce) {
+		if c.waiting.bytes/times <= idleLimit {
+			return
+		}
+		s := c.slot(c.waiting.oldest)
+		c.removeIdle(s)
+		if inDemand(c.key(s)) {
+			c.pushIdle(s)
+		} else {
+			c.shelve(s)
+		}
+	}
+}
+
+// shelve leaves a task that has attempts as it is.
+func (c *Cache) shelve(s *slot) {
+	task := c.peek(s, c.key(s))
+	if !mayBeShelved(task) {
+		return
+	}
+	c.shelvedFence = max(c.shelvedFence, task.LastFence())
+	key := task.Key().Clone()
+	c.release(s)
+	c.startPacked(s, key, 0)
+}
+
+func (c *Cache) unshelve(s *slot) {
+	e := newEntry(c.Env, c.sharingNamespace(c.key(s)))
+	e.Task.Load()
+	c.release(s)
+	s.entry, e.slot = e, s
+	c.pushIdle(s)
+	if s.takeover != c.takeover.count { // Even if it is not small: NextBig passes over shelved tasks.
+		c.introduce(s)
+	}
+}
