@@ -14,6 +14,8 @@ type lease struct {
 	// holds for at least its length from then.
 	confirmed atomic.Int64
 	tries     int // Renewals sent since the last that was confirmed; the renewer's own.
+	// news is closed at the next confirmation. It is nil while nobody waits for one.
+	news atomic.Pointer[chan struct{}]
 }
 
 func (l *lease) since(now time.Duration) time.Duration {
@@ -23,6 +25,41 @@ func (l *lease) since(now time.Duration) time.Duration {
 func (l *lease) confirm(sent time.Duration) {
 	for old := l.confirmed.Load(); old < int64(sent) && !l.confirmed.CompareAndSwap(old, int64(sent)); {
 		old = l.confirmed.Load()
+	}
+	if news := l.news.Swap(nil); news != nil {
+		close(*news)
+	}
+}
+
+// nextConfirmation returns a channel that is closed then.
+func (l *lease) nextConfirmation() <-chan struct{} {
+	for {
+		if news := l.news.Load(); news != nil {
+			return *news
+		}
+		l.news.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+// awaitLease sleeps until the lease is younger than age, or ctx ends, or the time is up. It does not poll,
+// since a process that is short of CPU has thousands of these waits at once.
+func (a *Attempt) awaitLease(ctx context.Context, age, atMost time.Duration) error {
+	timer := time.NewTimer(atMost)
+	defer timer.Stop()
+	for {
+		confirmed := a.lease.nextConfirmation()
+		if a.lease.since(a.client.leases.now()) < age {
+			return nil
+		}
+		select {
+		case <-confirmed:
+		case <-timer.C:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-a.client.open.Done():
+			return ErrClosed
+		}
 	}
 }
 
@@ -49,32 +86,30 @@ func resendAfter(lease time.Duration) time.Duration {
 
 // startLease has the lease renewed from now on. If the grant came late, the first renewal goes by way of
 // another node, and is awaited for a while: an attempt that is lost already can still be begun again unseen.
-func (a *Attempt) startLease(sent time.Duration, late bool) (err error) {
-	leases := a.client.leases
+func (a *Attempt) startLease(sent time.Duration, late bool) error {
 	if late {
 		a.lease.tries = 1
 	}
-	leases.add(a, sent)
-	for waited := renewTick; late && err == nil && waited < renewTimeout; waited += renewTick {
-		err = a.client.sleep(a.ctx, renewTick)
-		late = a.lease.since(leases.now()) > a.step.Lease/2
+	a.client.leases.add(a, sent)
+	if !late {
+		return nil
 	}
-	return err
+	return a.awaitLease(a.ctx, a.step.Lease/2, renewTimeout)
 }
 
 // checkLease comes just before a provider call. It is no guarantee, since the process may
 // pause right after, but it stops a zombie that paused before. If the lease may have run
 // out, it waits for the renewer to find out.
 func (a *Attempt) checkLease(ctx context.Context) error {
-	for {
+	for safe := a.step.Lease - a.step.Lease/8; ; {
 		if err := a.client.obstacle(ctx, a); err != nil {
 			return err
 		}
-		if a.lease.since(a.client.leases.now()) < a.step.Lease-a.step.Lease/8 {
+		if a.lease.since(a.client.leases.now()) < safe {
 			return nil
 		}
 		nudge(a.client.leases.sooner) // Its timer has stood still if the machine was suspended.
-		_ = a.client.sleep(ctx, renewTick/4)
+		_ = a.awaitLease(ctx, safe, a.step.Lease)
 	}
 }
 
