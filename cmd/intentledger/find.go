@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -69,26 +70,24 @@ func runFind(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		var claims []*v1.Claim
-		err := survey(ctx, func(cursor string) (*v1.SearchClaimsResponse, error) {
-			return client.Review.SearchClaims(ctx, &v1.SearchClaimsRequest{Text: text, Cursor: cursor})
-		}, func(page *v1.SearchClaimsResponse) { claims = append(claims, page.Claims...) })
-		if len(claims) == 0 {
-			return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or key, or as a reference; a part of a word is not enough, and a reference needs four letters or digits in a row", text))
-		}
-		slices.SortFunc(claims, newestFirst)
-		claims = slices.CompactFunc(claims, func(a, b *v1.Claim) bool { return newestFirst(a, b) == 0 })
-		if *asJSON {
-			return errors.Join(printJSON(&v1.SearchClaimsResponse{Claims: claims}), err)
-		}
-		out := newListing(*asCSV, "claimed", "task", "token", "provider", "kind", "subject", "state", "purpose", "amount", "currency", "key")
-		for _, c := range claims {
-			out.row(time.UnixMilli(c.ClaimedAtMs), c.Task, c.Token, c.Provider, c.Intent.GetKind(), c.Intent.GetSubject(), stateWords(c),
-				callPurpose(c), callAmount(c), c.Part.GetCurrency(), c.Part.GetKey())
-		}
-		return errors.Join(out.flush(), err)
-	})
+	var claims []*v1.Claim
+	err = survey(ctx, node, func(ctx context.Context, client *apiclient.Client, cursor string) (*v1.SearchClaimsResponse, error) {
+		return client.Review.SearchClaims(ctx, &v1.SearchClaimsRequest{Text: text, Cursor: cursor})
+	}, func(page *v1.SearchClaimsResponse) { claims = append(claims, page.Claims...) })
+	if len(claims) == 0 {
+		return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or key, or as a reference; a part of a word is not enough, and a reference needs four letters or digits in a row", text))
+	}
+	slices.SortFunc(claims, newestFirst)
+	claims = slices.CompactFunc(claims, func(a, b *v1.Claim) bool { return newestFirst(a, b) == 0 })
+	if *asJSON {
+		return errors.Join(printJSON(&v1.SearchClaimsResponse{Claims: claims}), err)
+	}
+	out := newListing(*asCSV, "claimed", "task", "token", "provider", "kind", "subject", "state", "purpose", "amount", "currency", "key")
+	for _, c := range claims {
+		out.row(time.UnixMilli(c.ClaimedAtMs), c.Task, c.Token, c.Provider, c.Intent.GetKind(), c.Intent.GetSubject(), stateWords(c),
+			callPurpose(c), callAmount(c), c.Part.GetCurrency(), c.Part.GetKey())
+	}
+	return errors.Join(out.flush(), err)
 }
 
 // callPurpose says what callAmount is.
@@ -110,35 +109,56 @@ func callAmount(c *v1.Claim) any {
 	return c.Amount
 }
 
-// unreachedFor is far longer than an election.
-const unreachedFor = 15 * time.Second
+// unreachedFor is far longer than an election, and pageTimeout than a node that runs takes to answer.
+const unreachedFor, pageTimeout = 15 * time.Second, 10 * time.Second
 
 // survey gives take every page of a search or a sum.
 func survey[Page interface {
 	GetNextCursor() string
 	GetUnreached() []uint32
-}](ctx context.Context, ask func(cursor string) (Page, error), take func(Page)) error {
-	for cursor, wholeAt := "", time.Now(); ; {
-		var page Page
-		err := apiclient.Retry(ctx, func() (err error) {
-			if page, err = ask(cursor); saysMoved(err) {
-				return errors.New(err.Error()) // With its code, it would be tried again for an hour.
+}](ctx context.Context, node *clientFlags, ask func(context.Context, *apiclient.Client, string) (Page, error), take func(Page)) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, node.timeout)
+	defer cancel()
+	cursor, wholeAt := "", time.Now()
+	// readAt returns true if another node should be tried.
+	readAt := func(client *apiclient.Client) (again bool, err error) {
+		for {
+			asking, cancel := context.WithTimeout(ctx, pageTimeout)
+			page, err := ask(asking, client, cursor)
+			cancel()
+			if err != nil {
+				return mayPass(err) && !saysMoved(err), err
 			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		take(page)
-		switch cursor = page.GetNextCursor(); {
-		case cursor == "":
-			return nil
-		case len(page.GetUnreached()) == 0:
+			take(page)
+			if cursor = page.GetNextCursor(); cursor == "" {
+				return false, nil
+			}
+			if len(page.GetUnreached()) > 0 {
+				return true, incomplete(page.GetUnreached())
+			}
 			wholeAt = time.Now()
-		case time.Since(wholeAt) > unreachedFor:
-			return incomplete(page.GetUnreached())
 		}
 	}
+	for { // Each turn picks a node that is ready.
+		again := false
+		err = node.with(ctx, func(_ context.Context, client *apiclient.Client) (err error) {
+			again, err = readAt(client)
+			return err
+		})
+		if !again || time.Since(wholeAt) > unreachedFor {
+			return err
+		}
+		if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// mayPass reports a failure that a later try, or another node, may not have.
+func mayPass(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	passing := []connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeResourceExhausted, connect.CodeUnknown}
+	return slices.Contains(passing, connect.CodeOf(err)) && !untrusted
 }
 
 func saysMoved(err error) bool {

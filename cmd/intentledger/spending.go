@@ -40,23 +40,21 @@ func runSpending(ctx context.Context, args []string) error {
 	if !f.given("from") || f.given("to") && r.ToMs <= r.FromMs {
 		return f.mistake("--from is needed, and must be before --to")
 	}
-	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
-		pages := func(take func(*v1.ListSpendingResponse)) error {
-			var erased uint64
-			err := survey(ctx, func(cursor string) (*v1.ListSpendingResponse, error) {
-				r.Cursor = cursor
-				return client.Review.ListSpending(ctx, r)
-			}, func(page *v1.ListSpendingResponse) { erased += page.ErasedTasks; take(page) })
-			if erased > 0 {
-				fmt.Fprintf(os.Stderr, "Warning: no feed has kept the whole period, so this lacks the entries of erased tasks (at most %d).\n", erased)
-			}
-			return err
+	pages := func(take func(*v1.ListSpendingResponse)) error {
+		var erased uint64
+		err := survey(ctx, node, func(ctx context.Context, client *apiclient.Client, cursor string) (*v1.ListSpendingResponse, error) {
+			r.Cursor = cursor
+			return client.Review.ListSpending(ctx, r)
+		}, func(page *v1.ListSpendingResponse) { erased += page.ErasedTasks; take(page) })
+		if erased > 0 {
+			fmt.Fprintf(os.Stderr, "Warning: no feed has kept the whole period, so this lacks the entries of erased tasks (at most %d).\n", erased)
 		}
-		if r.WithEntries {
-			return printSpent(pages, *asCSV)
-		}
-		return printSpending(pages, *asCSV)
-	})
+		return err
+	}
+	if r.WithEntries {
+		return printSpent(pages, *asCSV)
+	}
+	return printSpending(pages, *asCSV)
 }
 
 func pastTime(unixMs *int64) func(string) error {

@@ -95,13 +95,20 @@ func savedCursor(path, otherwise string) (string, error) {
 
 // follow reads from one node. It returns true if another should be tried.
 func (w *watcher) follow(ctx context.Context, client *apiclient.Client, timeout time.Duration) (again bool, err error) {
+	var partialSince time.Time
 	for {
 		asking, cancel := context.WithTimeout(ctx, timeout)
 		page, err := client.Review.ReadFeed(asking, &v1.ReadFeedRequest{Cursor: w.cursor, WaitMs: 1000})
 		cancel()
-		mayPass := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeResourceExhausted, connect.CodeUnknown}, connect.CodeOf(err))
+		if len(page.GetUnreached()) == 0 {
+			partialSince = time.Time{}
+		} else if partialSince.IsZero() {
+			partialSince = time.Now()
+		} else if time.Since(partialSince) > timeout {
+			err = connect.Errorf(connect.CodeUnavailable, "the partitions %v have not answered for %v", page.Unreached, timeout)
+		}
 		hasGone := saysMoved(err) && time.Since(w.servedAt) > timeout // Until then, --addr may name the next cluster too.
-		if err != nil && mayPass && !hasGone && !w.once {
+		if err != nil && mayPass(err) && !hasGone && !w.once {
 			fmt.Fprintf(os.Stderr, "Trying again after: %s\n", plain(err.Error()))
 			time.Sleep(time.Second / 2)
 			return true, nil

@@ -52,10 +52,13 @@ func (r *Round) startReplay(why v1.ReplayReason) {
 	r.page.Batch = wire.AppendFeedEvent(nil, &v1.FeedEvent{Kind: v1.FeedKind_FEED_KIND_REPLAYING, Reason: why})
 }
 
+// BytesOfEach is one partition's share of a page.
+func BytesOfEach(partitions int) int { return pageBytes/max(partitions, 1) + 1 }
+
 // Query is for one partition. They are numbered from 1.
 func (r *Round) Query(partition uint32) *wire.FeedQuery {
 	places := r.page.Cursor.Places
-	query := &wire.FeedQuery{Place: places[partition-1], SkipReplay: r.skipReplay, Bytes: uint32(pageBytes/len(places) + 1)}
+	query := &wire.FeedQuery{Place: places[partition-1], SkipReplay: r.skipReplay, Bytes: uint32(BytesOfEach(len(places)))}
 	if r.next == nil && query.Place.GetReplay() != nil {
 		if r.replays++; r.replays > replaysAtOnce {
 			query.Bytes = 0

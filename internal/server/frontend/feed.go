@@ -62,6 +62,9 @@ func (v reviewService) ReadFeed(ctx context.Context, r *v1.ReadFeedRequest) (*v1
 		if err = cmp.Or(err, v.s.keys.check(requestOf(ctx).who)); err != nil { // Its key may have been revoked while it waited.
 			return nil, err
 		}
+		if page := reply.Review.Feed; len(page.Unreached) == len(page.Cursor.Places) { // Its readers must try another node.
+			return nil, connect.NewError(connect.CodeUnavailable, "this node reaches no partition of the feed")
+		}
 		if page := reply.Review.Feed; len(page.Batch) > 0 || !time.Now().Before(until) || page.Cursor.CaughtUp && !query.Cursor.GetCaughtUp() {
 			if err := requestOf(ctx).holdResult(2 * page.SizeVT()); err != nil {
 				return nil, err

@@ -12,13 +12,13 @@ import (
 // Read answers a request from a store that may have holes of its own. It reads about maxBytes, and
 // at least one record.
 func Read(state *storage.GroupState, request *wire.SalvageRequest, maxBytes int) (page *wire.Salvage, err error) {
-	view := state.Export()
+	view := state.ExportOnLane()
 	defer func() { err = errors.Join(err, view.Close()) }()
 
 	mark := view.Mark()
 	page = &wire.Salvage{Id: request.Id, Index: mark.Index, Term: mark.Term, Config: mark.Config}
 	size := 0
-	readable := storage.Subtract(fromWire(request.Keys), view.Holes())
+	readable := view.Readable(fromWire(request.Keys))
 	for _, keys := range readable {
 		err := view.Scan(keys.Lo, keys.Hi, func(key, value []byte) bool {
 			if size >= maxBytes {

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -91,12 +90,8 @@ func (l *leadership) readFeed(q *call.Request) {
 	switch page.Lost = f.Lost(page.Place, l.committedHold.Floor); {
 	case page.Lost != v1.ReplayReason_REPLAY_REASON_UNSPECIFIED:
 	case page.Place.Replay != nil:
-		l.replica.SaveThrough(page.Place.Replay.Index)
-		if size > 0 && l.mayWalk() {
-			namespace, tuning := strings.Clone(q.Command.Namespace), l.tasks.Env.Tuning
-			l.walkStore(page.Place.Replay.Index, func(store *storage.GroupState) { feed.Replay(store, tuning, namespace, page) }, func() { q.Answer(reply) })
-			return
-		}
+		l.readReplay(q, f, reply, size > 0)
+		return
 	default:
 		l.readBatches(q, f, reply, size)
 		return

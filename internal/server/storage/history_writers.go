@@ -17,13 +17,17 @@ const (
 	syncsAtOnce    = 4
 )
 
-// A historyWriter appends to a file, and keeps its parity: about 200 KiB of memory.
+// A historyWriter appends to a file, and keeps its parity: in about 200 KiB of memory, unless onDisk.
 type historyWriter struct {
 	id   historyID
 	file vfs.File
 
+	onDisk    bool
+	storedSum uint64 // If so: of the parity's file.
+
 	mu     sync.Mutex // Not held through a sync.
 	parity parity
+	size   int64
 	synced int64
 }
 
@@ -40,7 +44,9 @@ func createHistory(dir folder, id historyID) (*historyWriter, error) {
 func (w *historyWriter) Write(data []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.parity.add(data)
+	if w.size += int64(len(data)); !w.onDisk {
+		w.parity.add(data)
+	}
 	n, err := w.file.Write(data)
 	if err != nil {
 		w.synced = -1 // The parity is ahead of the file, and must never be stored.
@@ -57,15 +63,18 @@ func (w *historyWriter) sync(files *parityFS) error {
 		w.mu.Unlock()
 		return errWriterFailed
 	}
-	if w.synced == w.parity.size {
+	if w.synced == w.size {
 		w.mu.Unlock()
 		return nil
 	}
-	p := w.parity.clone()
-	w.synced = p.size
+	p, size := w.parity.clone(), w.size
+	w.synced = size
 	w.mu.Unlock()
 	if err := w.file.Sync(); err != nil {
 		return err
+	}
+	if w.onDisk {
+		return w.storeParityFromDisk(files, size)
 	}
 	return files.finishHistory(w.id.name(), p)
 }
@@ -77,6 +86,7 @@ type historyWriters struct {
 
 	mu     sync.Mutex                // Never held across I/O.
 	open   map[uint32]*historyWriter // By space.
+	held   int                       // How many of those have their parity in memory.
 	sealed []*historyWriter
 
 	syncing sync.Mutex
@@ -89,15 +99,19 @@ func (ws *historyWriters) of(space uint32) *historyWriter {
 	return ws.open[space]
 }
 
-// replace ends a space's open file, if it has one. next may be nil.
+// replace ends a space's open file, if it has one. next may be nil, and must be empty.
 func (ws *historyWriters) replace(space uint32, next *historyWriter) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if last := ws.open[space]; last != nil {
-		ws.sealed = append(ws.sealed, last)
+		if ws.sealed = append(ws.sealed, last); !last.onDisk {
+			ws.held--
+		}
 	}
 	if ws.open[space] = next; next == nil {
 		delete(ws.open, space)
+	} else if next.onDisk = ws.held == mostHeldParities; !next.onDisk {
+		ws.held++
 	}
 }
 

@@ -63,6 +63,18 @@ func (s *State) spacesWithHoles() (spaces []uint32) {
 	return spaces
 }
 
+// closeHoles returns the holes that are left. There may be millions, and mending works from the front. So it
+// looks only at those near the keys, and copies none if those were the first.
+func (g *GroupState) closeHoles(b KVBatch, keys rangeSet) rangeSet {
+	before, near, after := g.version.Load().holes.around(keys)
+	left := near.without(keys)
+	g.putHoles(b, near, left)
+	if len(before)+len(left) == 0 && len(after) > 0 {
+		return after
+	}
+	return slices.Concat(before, left, after)
+}
+
 // putHoles writes the difference between two sets of holes. A hole's value is its Hi, which is
 // empty only if there is no bound.
 func (g *GroupState) putHoles(b KVBatch, before, after rangeSet) {

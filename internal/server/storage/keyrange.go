@@ -75,6 +75,16 @@ func (s rangeSet) overlapping(r KeyRange) rangeSet {
 	return s[:sort.Search(len(s), func(i int) bool { return !r.endsAfter(s[i].Lo) })]
 }
 
+// around cuts s into the ranges that lie before all of other, those among it, and those after all of it.
+func (s rangeSet) around(other rangeSet) (before, near, after rangeSet) {
+	if len(other) == 0 {
+		return nil, nil, s
+	}
+	from := sort.Search(len(s), func(i int) bool { return s[i].endsAfter(other[0].Lo) })
+	to := sort.Search(len(s), func(i int) bool { return !other[len(other)-1].endsAfter(s[i].Lo) })
+	return s[:from], s[from:to], s[to:]
+}
+
 // without returns the keys of s that are not in other.
 func (s rangeSet) without(other rangeSet) rangeSet {
 	var left rangeSet

@@ -2,7 +2,7 @@ package storage
 
 import "slices"
 
-// A group whose replica applies nothing would pin the oldest segment, and with it every other group's entries from
+// A group whose replica applies nothing, or sends a snapshot, would pin the oldest segment, and with it every other group's entries from
 // there on. So its entries are carried to the end of the log, in records that a repair writes too:
 //
 //  1. Each is written again as a recordSupply, a part at each Compact. A crash here only leaves unused copies.
@@ -23,7 +23,7 @@ type carrying struct {
 	carriedTo uint32
 }
 
-// SetStuck says whether the group's replica may apply nothing for a long time.
+// SetStuck says whether the group's replica may need its entries for a long time.
 func (g *GroupLog) SetStuck(stuck bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -62,7 +62,14 @@ type Export struct {
 
 // Export freezes the group as of its last Write or Install. The view holds disk space until it,
 // or the Disk, is closed.
-func (g *GroupState) Export() *Export {
+func (g *GroupState) Export() *Export { return g.export(readHoles) }
+
+// ExportOnLane is Export without the reading of every hole. LANE.
+func (g *GroupState) ExportOnLane() *Export {
+	return g.export(func(Reader, uint32) (rangeSet, error) { return g.Holes(), nil })
+}
+
+func (g *GroupState) export(holes func(Reader, uint32) (rangeSet, error)) *Export {
 	snapshot, err := g.state.kv.Snapshot()
 	g.must(err)
 	// The lane may be in the middle of a Write, so the mark must come from the snapshot too.
@@ -72,7 +79,7 @@ func (g *GroupState) Export() *Export {
 		e.version, err = parseVersion(b)
 	}
 	if err == nil {
-		e.version.holes, err = readHoles(snapshot, g.id)
+		e.version.holes, err = holes(snapshot, g.id)
 	}
 	if err != nil {
 		g.must(errors.Join(err, e.Close()))
@@ -85,6 +92,11 @@ func (e *Export) Mark() Mark { return e.version.mark }
 
 // Holes returns the holes that the frozen state had, in order. They must not be changed.
 func (e *Export) Holes() []KeyRange { return e.version.holes }
+
+// Readable returns the keys in the ranges that were in no hole.
+func (e *Export) Readable(ranges []KeyRange) []KeyRange {
+	return union(ranges).without(e.version.holes)
+}
 
 // Get is GroupState.Get on the frozen state. LANE.
 func (e *Export) Get(key []byte) ([]byte, error) {

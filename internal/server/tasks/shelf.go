@@ -23,7 +23,9 @@ func (c *Cache) noteWaiting(s *slot) {
 }
 
 // mayBeShelved leaves out the tasks that would hold the loop for long when they are read back.
-func mayBeShelved(task *ledger.Task) bool { return task.Attempts() == 0 && task.End() <= SmallTaskBytes }
+func mayBeShelved(task *ledger.Task) bool {
+	return task.Attempts() == 0 && task.End() <= SmallTaskBytes
+}
 
 // mostShelvedAtOnce bounds one eviction to a millisecond or two.
 const mostShelvedAtOnce = 256

@@ -40,6 +40,8 @@ const (
 	// A task is put together in memory, which takes several times its size. So at one of more than this many pages
 	// the replica would rather have a snapshot. It goes on only once none has been on its way for snapshotWait.
 	largeTaskPages, snapshotWait = 32, 5 * time.Second
+	// So it would with more holes than this. A snapshot copies whole files, many times faster than their tasks can be mended.
+	manyHoles = 20_000
 )
 
 // Replica is the mending's owner.
@@ -95,6 +97,7 @@ type Mending struct {
 	renewal *storage.Mark
 
 	todo, unmended []storage.KeyRange // of this pass
+	rest           []storage.KeyRange // what the last assembly had no room for
 	silent         []uint64           // peers that have not answered in this pass
 	silentBefore   []uint64           // the same, of the last pass
 	progressed     bool               // this pass has mended something
@@ -109,6 +112,7 @@ type Mending struct {
 
 	paused      []storage.KeyRange // what to ask sources[0] for, if no snapshot comes
 	pausedUntil time.Duration      // 0 if it has never paused
+	unstarted   bool               // there are manyHoles, and a snapshot may yet come
 	tooLarge    bool               // a task has passed MostBytes, so only a snapshot will do
 
 	request *wire.SalvageRequest // the one that is out, to sources[0]
@@ -117,7 +121,11 @@ type Mending struct {
 
 // OfHoles fills holes in a state whose mark is at an index.
 func OfHoles(c Config, mark uint64, holes []storage.KeyRange) *Mending {
-	return &Mending{config: c, replica: c.Replica, recentIndex: mark, todo: mend.Widen(holes)}
+	m := &Mending{config: c, replica: c.Replica, recentIndex: mark, todo: mend.Widen(holes)}
+	if m.unstarted = len(m.todo) > manyHoles; m.unstarted {
+		m.pausedUntil = m.replica.Now() + snapshotWait
+	}
+	return m
 }
 
 // Renewal gets past an entry that cannot be folded, and that the peers' states show. It
@@ -155,8 +163,8 @@ func (m *Mending) awaitPage(now time.Duration, peer uint64) {
 	}
 }
 
-// WantsSnapshot reports whether the mending has paused at a large task. Any state that shows the replica's mark would do.
-func (m *Mending) WantsSnapshot() bool { return m.paused != nil || m.tooLarge }
+// WantsSnapshot reports whether the mending has paused at a large task, or before many. Any state that shows the replica's mark would do.
+func (m *Mending) WantsSnapshot() bool { return m.paused != nil || m.tooLarge || m.unstarted }
 
 // Offered says that a snapshot is to be had, though the node may have no room for it yet.
 func (m *Mending) Offered() { m.pausedUntil = m.replica.Now() + snapshotWait }
@@ -165,6 +173,8 @@ func (m *Mending) awaitSnapshot(now time.Duration) {
 	switch {
 	case m.replica.Pulling():
 		m.Offered()
+	case now >= m.pausedUntil && m.unstarted:
+		m.unstarted, m.pausedUntil = false, 0
 	case now >= m.pausedUntil:
 		keys := m.paused
 		m.paused = nil
@@ -189,8 +199,8 @@ func (m *Mending) goOn(keys []storage.KeyRange) {
 func (m *Mending) backOff(d time.Duration) time.Duration { return d << min(m.failedPasses, 4) }
 
 func (m *Mending) beginAssembly() {
-	count := min(len(m.todo), maxRangesAtOnce)
-	m.taken, m.todo = m.todo[:count], m.todo[count:]
+	count := min(len(m.todo), maxRangesAtOnce-len(m.rest))
+	m.taken, m.rest, m.todo = slices.Concat(m.rest, m.todo[:count]), nil, m.todo[count:]
 	m.assembly = mend.NewAssembly(m.taken, m.recentIndex, m.logged.ends)
 	m.assembly.Add(nil, &wire.Salvage{Index: m.recentIndex, Pieces: m.logged.pieces})
 	m.sources = slices.Concat([]uint64{m.config.Self}, members.Without(m.replica.Peers(), m.silent))
@@ -280,12 +290,12 @@ func (m *Mending) nextSource() {
 }
 
 func (m *Mending) endAssembly() {
-	m.todo = slices.Concat(storage.Subtract(m.taken, m.assembly.Keys()), m.todo)
+	m.rest = storage.Subtract(m.taken, m.assembly.Keys())
 	m.unmended = append(m.unmended, m.lacking...)
 	m.progressed = m.progressed || len(storage.Subtract(m.assembly.Keys(), m.lacking)) > 0
 	m.assembly, m.taken, m.gathered = nil, nil, 0
 	switch {
-	case len(m.todo) > 0:
+	case len(m.rest)+len(m.todo) > 0:
 		m.beginAssembly()
 	case len(m.unmended) > 0:
 		m.planNextPass()
@@ -318,6 +328,8 @@ func (m *Mending) WaitsFor(name func(member uint64) string) string {
 		return "its peers' states, in place of entries that its log has lost"
 	case m.tooLarge:
 		return "a snapshot, since one of its damaged tasks is too large for its memory; if no replica is whole, restart one with more --memory"
+	case m.unstarted:
+		return "a snapshot, since many of its records are damaged"
 	case m.WantsSnapshot():
 		return "a snapshot, since one of its damaged tasks is large"
 	case m.failedPasses < quietPasses || m.progressed:

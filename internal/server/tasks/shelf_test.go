@@ -1,0 +1,40 @@
+package tasks
+
+import (
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+)
+
+func TestAShelvedTaskIsFollowedAndMetOnceByANewLeader(t *testing.T) {
+	p, changed, untouched, working := newPair(t), numbered("waiting", 0), numbered("waiting", 1), numbered("working", 0)
+	for _, task := range []ledger.Key{changed, untouched} {
+		a := p.begin(task, 0)
+		p.do(task, &v1.ClaimRequest{Attempt: a, ClaimId: "0123456789abcdef", Seq: 1, Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}})
+		p.do(task, &v1.ReleaseRequest{Attempt: a})
+	}
+	p.begin(working, 0)
+	c := p.follower
+	shelve := func() {
+		c.checkpoint(func() {})
+		c.Evict(0, func(ledger.Key) bool { return false })
+	}
+	shelve()
+	if !c.lookUp(changed).shelved() || c.lookUp(working).shelved() || c.ShelvedFence() != p.leader.Get(changed).Task.LastFence() {
+		t.Fatal("just the tasks with no attempt must be shelved, and their fences kept")
+	}
+	p.step(changed, 1, 10)
+	shelve()
+
+	met := map[ledger.Key]int{}
+	c.leads = true
+	c.BeginTakeover(func(e *Entry) { met[e.Task.Key()]++ })
+	finish(c.IntroduceNext)
+	shelve()
+	for _, task := range []ledger.Key{changed, untouched, working} {
+		if want := p.leader.Digest(task); c.Digest(task) != want || c.Get(task).Task.Digest() != want || met[task] != 1 {
+			t.Errorf("%s was met %d times, or differs from the leader's", task.Name, met[task])
+		}
+	}
+}
