@@ -39,7 +39,9 @@ func TestTasksThatOnlyWaitLeaveMemoryAndAreStillListed(t *testing.T) {
 		g.leaveInDoubt(task)
 		entries = append(entries, weak.Make(g.leader().partition.tasks.Find(ledger.Key{Namespace: namespace, Name: task})))
 	}
+	g.run(10 * time.Second) // Until then, checkpoints leave live tasks out.
 	g.emptyCaches()
+	g.leader().offers = nil
 	runtime.GC()
 	held := 0
 	for _, e := range entries {

@@ -42,20 +42,17 @@ func (c *Cache) Shelve(idleLimit int, inDemand func(ledger.Key) bool) {
 		}
 		s := c.slot(c.waiting.oldest)
 		c.removeIdle(s)
-		if inDemand(c.key(s)) {
+		switch task := c.peek(s, c.key(s)); {
+		case !mayBeShelved(task): // It stays busy until its next save.
+		case inDemand(task.Key()):
 			c.pushIdle(s)
-		} else {
-			c.shelve(s)
+		default:
+			c.shelve(s, task)
 		}
 	}
 }
 
-// shelve leaves a task that has attempts as it is.
-func (c *Cache) shelve(s *slot) {
-	task := c.peek(s, c.key(s))
-	if !mayBeShelved(task) {
-		return
-	}
+func (c *Cache) shelve(s *slot, task *ledger.Task) {
 	c.shelvedFence = max(c.shelvedFence, task.LastFence())
 	key := task.Key().Clone()
 	c.release(s)
