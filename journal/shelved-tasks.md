@@ -1,0 +1,17 @@
+# Shelved tasks
+
+Every replica used to keep every live task in memory. But a task is also live while it only waits: for a check, a cancellation, a day of rechecks or a person.
+A provider's outage or a mass of missed deadlines makes any number of those ([L201](bugs/L201-rechecks-fill-memory.md), [L202](bugs/L202-missed-deadlines-outgrow-memory.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Only stop the background work in a shortage | It bounds memory, but the cluster then refuses new tasks until the waits end. It is kept as the last defence. |
+| Take a watched task for idle, and drive its rechecks from a list in the store | It would need no memory at all. But it changes what followers are told and what the store lists, and helps none of the other waits. |
+| Keep only the name of a task that waits | Chosen. It changes no format and no answer, and each replica decides alone. |
+
+A saved live task with no attempt and a history of up to 64 KiB may be shelved. Such tasks get three times the memory of the idle ones, or as much as those in a shortage.
+The leader's lists of chores and waiting claims copy their texts, since one string that points into a task keeps all of it in memory.
+A hold passes over shelved tasks, which have no attempt to fence. It takes their highest fence from the cache.
+
+**The cost.** A shelved task is read on the loop. A new leader reads all of its shelved tasks in spare time, before it hands out chores or lists waiting claims.
+A name, and the leader's record of each waiting claim, still take memory.
