@@ -43,12 +43,12 @@ var eventForm = protojson.MarshalOptions{UseProtoNames: true}
 type watcher struct {
 	cursor, cursorFile string
 	once               bool
-	servedAt           time.Time
+	servedAt, wholeAt  time.Time // Of the last page, and the last from every partition.
 	passOn             func([]*v1.FeedEvent) error
 }
 
 func runWatch(ctx context.Context, args []string) error {
-	f, w := newFlags("watch", watchHelp), &watcher{servedAt: time.Now()}
+	f, w := newFlags("watch", watchHelp), &watcher{servedAt: time.Now(), wholeAt: time.Now()}
 	node := addNamespacedFlags(f, 10*time.Second)
 	f.Lookup("timeout").Usage = "try another node after this `TIME` without an answer"
 	f.StringVar(&w.cursorFile, "cursor-file", "", "`FILE` that keeps its place")
@@ -108,14 +108,17 @@ func (w *watcher) follow(ctx context.Context, client *apiclient.Client, timeout 
 			err = connect.Errorf(connect.CodeUnavailable, "the partitions %v have not answered for %v", page.Unreached, timeout)
 		}
 		hasGone := saysMoved(err) && time.Since(w.servedAt) > timeout // Until then, --addr may name the next cluster too.
-		if err != nil && mayPass(err) && !hasGone && !w.once {
+		givesUp := w.once && (saysMoved(err) || time.Since(w.wholeAt) > timeout)
+		if err != nil && mayPass(err) && !hasGone && !givesUp {
 			fmt.Fprintf(os.Stderr, "Trying again after: %s\n", plain(err.Error()))
 			time.Sleep(time.Second / 2)
 			return true, nil
 		}
 		if err == nil {
 			err = w.take(page)
-			w.servedAt = time.Now()
+			if w.servedAt = time.Now(); len(page.Unreached) == 0 {
+				w.wholeAt = w.servedAt
+			}
 		}
 		if err != nil || w.once && page.CaughtUp {
 			return false, err

@@ -62,7 +62,7 @@ func (v reviewService) ReadFeed(ctx context.Context, r *v1.ReadFeedRequest) (*v1
 		if err = cmp.Or(err, v.s.keys.check(requestOf(ctx).who)); err != nil { // Its key may have been revoked while it waited.
 			return nil, err
 		}
-		if page := reply.Review.Feed; len(page.Unreached) == len(page.Cursor.Places) { // Its readers must try another node.
+		if isCutOff(reply.Review.Feed) {
 			return nil, connect.NewError(connect.CodeUnavailable, "this node reaches no partition of the feed")
 		}
 		if page := reply.Review.Feed; len(page.Batch) > 0 || !time.Now().Before(until) || page.Cursor.CaughtUp && !query.Cursor.GetCaughtUp() {
@@ -74,6 +74,12 @@ func (v reviewService) ReadFeed(ctx context.Context, r *v1.ReadFeedRequest) (*v1
 		}
 		pauses, query = reply.Review.Feed.Cursor.EqualVT(query.Cursor), &wire.FeedQuery{Cursor: reply.Review.Feed.Cursor}
 	}
+}
+
+// isCutOff reports that a reader should try another node. No partition answers for a feed that has only just been turned on, either.
+func isCutOff(page *wire.FeedPage) bool {
+	begun := func(p *wire.FeedPlace) bool { return p.GetRun() != 0 }
+	return len(page.Unreached) == len(page.Cursor.Places) && slices.ContainsFunc(page.Cursor.Places, begun)
 }
 
 // needFeed asks the directory before it says that a feed is off.
