@@ -343,7 +343,7 @@ func (m *record) checkSuccessions(p *plea) answer {
 		if !c.isOwnedByOther(s) || c.intent().Kind != p.Intent.Kind {
 			return false
 		}
-		made := m.where(func(o *claim) bool { return o.by.step == c.owner() && o.intent().Kind == p.Intent.Kind && !o.in(void) })
+		made := m.where(func(o *claim) bool { return o.by.step == c.owner() && o.intent().Kind == p.Intent.Kind })
 		return sameSubject(c.intent(), p.Intent) || c.owner().finishedAt == 0 || made != nil
 	}
 	if slices.ContainsFunc(s.rivalries, maySucceed) {

@@ -78,7 +78,7 @@ func (c slot) succeededByOtherThan(step string) bool {
 // maySucceed is false for another kind, and for another subject if the step that cancelled c has finished with no claim of that kind.
 func (t *task) maySucceed(c slot, want intent) bool {
 	made := t.any(func(o slot) bool {
-		return o.owner.Step == c.cancelledBy && o.intent.Kind == want.Kind && o.state != void
+		return o.owner.Step == c.cancelledBy && o.intent.Kind == want.Kind
 	})
 	return c.intent.Kind == want.Kind && (overlap(c.intent, atAnyTime(want)) || !t.steps[stepIndex(c.cancelledBy)].done || made)
 }

@@ -192,10 +192,9 @@ func (t rulebook) lostSuccessions(s *step, claimed *slot, dry *dryRun) (lost []*
 	return lost
 }
 
-// finishedWithout reports whether a step has finished, and made no effect of a kind.
+// finishedWithout reports whether a step has finished, and was granted no claim of a kind.
 func (t rulebook) finishedWithout(s *step, kind string) bool {
 	return s.done() && !slices.ContainsFunc(t.claimsOfFinished(s), func(at offset) bool {
-		c := t.claimAt(at)
-		return c.heldSlot().kind == kind && c.state != void
+		return t.claimAt(at).heldSlot().kind == kind
 	})
 }

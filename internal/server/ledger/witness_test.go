@@ -124,7 +124,7 @@ func (w *witness) succeededByOther(c *v1.Claim, step string) bool {
 // maySucceed is false for another kind, and for another subject if the step that cancelled c has finished with no claim of that kind.
 func (w *witness) maySucceed(c *v1.Claim, want *v1.Intent) bool {
 	owner := w.canceller[c.Token]
-	made := w.any(func(o *v1.Claim) bool { return o.Step == owner && o.Intent.Kind == want.Kind && !in(o, "VOID") })
+	made := w.any(func(o *v1.Claim) bool { return o.Step == owner && o.Intent.Kind == want.Kind })
 	return c.Intent.Kind == want.Kind && (overlap(c.Intent, &v1.Intent{Kind: want.Kind, Subject: want.Subject}) || !w.done[owner] || made)
 }
 
