@@ -28,3 +28,5 @@ A refund of only a part of a booking's price, in an earlier step than its cancel
 - A hold with a failed capture and an addition was ended whole when it lapsed, and lost the addition.
 
 It also found [M228](bugs/M228-refund-by-hand-is-taken-back.md).
+
+Seeds 1005688 and 1019342 still fail, by a mistake of the test's agency. Between the halves of a split it takes a refund by hand of the first half off the second too, with `net`.
