@@ -25,6 +25,9 @@ The adapters foresee more, so that few calls are blind. They inject the run's co
 - A blind call that was stale over its room taught the step nothing, so it needed a third question.
 - In a subgraph, a yes that was delivered twice was left over, and LangGraph gave it to the model's next question. The adapter now uses it up when it refuses the approved call.
 
+Generated trips found a fourth. A plain tool that only waited for its turn's charge was refused as unforeseen, though nobody had to approve it.
+Its terms are now stored if it has come as far as its claim. Otherwise it is held only to the question's view.
+
 ## Failed follow-ups
 
 Each SDK had its own guess at what makes a failed refund good, and each was wrong in its own way. They now send the call's terms, and `made_good.go` decides.

@@ -156,3 +156,16 @@ def test_a_quote_that_keeps_moving_is_no_edit(ledger, task, hotel, bank, desk):
     assert trip.desk.start()
     trip.price = lambda _: next(quotes)
     assert trip.desk.answer(True) and not bank.charges
+
+
+@pytest.mark.parametrize("framework", [scripted_agents.OpenAI, scripted_agents.Pydantic])
+def test_a_plain_tool_beside_an_approved_charge_needs_no_second_yes(task, hotel, bank, framework):
+    def book() -> str:
+        return il.Attempt.current().perform(ROOM, hotel.book, provider=hotel.provider, amount=300).receipt
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], amount=il.total)
+    def pay(grant) -> str:
+        return bank.charge(grant.token, grant.amount)
+
+    run = framework(task, False, [book, pay], [[("book", {}), ("pay", {})], "Done."], approved=["pay"])
+    assert run(run(), [True, True]).result == "Done." and bank.total() == 300

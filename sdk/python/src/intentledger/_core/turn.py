@@ -22,6 +22,7 @@ from .briefed import keep_briefed
 from .call import Unsent
 from .claim import patiently
 from .cluster import error_of
+from .effect import Effect
 from .ids import new_id
 from .resolve import adopt_inherited
 from .scope import Scope, spawn
@@ -165,6 +166,9 @@ class Turn:
         stop = await self._stop_of(a, scope, member) if member.phase is Phase.READY else None
         if member.phase is Phase.ENDED:  # Its framework has stopped waiting for it, and has told the model so.
             stop = Withheld("not sent, because its framework has stopped waiting for it")
+        if not member.protected and isinstance(stop, Exception) and stop is self._pause():
+            for effect in (ask for ask in asks if isinstance(ask, Effect)):
+                a.guards.waits(effect, (member.tool, member.id), stop)
         if stop is not None:
             raise _raisable(stop)
         member.move(Phase.SENDING)

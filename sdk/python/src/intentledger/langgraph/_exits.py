@@ -47,6 +47,14 @@ class Exit:
                 yield from ((name, call) for name, call in named if call.id not in answered)
                 return
 
+    def asks_only_about_others(self, tool: str) -> bool:
+        """Whether its questions name their tools, as a HumanInTheLoopMiddleware's do, but not this."""
+        try:
+            named = {request["name"] for asked in self.interrupts or () for request in asked.value["action_requests"]}
+        except (TypeError, LookupError):
+            return False
+        return bool(named) and tool not in named
+
     def answers_before(self, interrupt: Interrupt) -> int:
         """How many answers the task that asks has had. All of one task's interrupts have the same id."""
         writes = self.loop.checkpoint_pending_writes

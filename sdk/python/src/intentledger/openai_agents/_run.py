@@ -58,7 +58,7 @@ async def run_agent(
                 for item in ran.interruptions
                 if isinstance(item.raw_item, ResponseFunctionToolCall)
             ]
-            await conversation.pause(_waiting(calls, ran.interruptions), waiting)
+            await conversation.pause(_waiting(calls, ran.interruptions), waiting, current.bystanders)
             return Run(paused=True, native=ran)
         if current.cut_off:
             cut_off(conversation.attempt, current.cut_off, result(ran))
