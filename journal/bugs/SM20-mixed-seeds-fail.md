@@ -21,5 +21,5 @@ The mixed seeds begin at 21,000,000,000. Those from 22,000,000,000 also have key
 | --- | --- | --- | --- |
 | A flood | 21,000,020,965 and 21,000,034,132 | A node sent a call that came back again every 10 ms, whatever its size. | A call of over 16 KiB waits as if sent at 2 MiB/s, for at most 600 ms. |
 | A replica differs | 21,000,149,331 | The model fenced all attempts at a hold's first entry. The server fences 256 in each. | The model is told what each entry fenced, and checks that no attempt is live at the release. |
-| No answer | None of 8,343 | Perhaps the check, which counted its 180 s from the healing, even for a call that began later. | It counts from the later of the two. |
+| No answer | None of 8,343 | Perhaps the check, which counted its 180 s from the healing, even for a call that began later. | None. The check stays as it is until a seed shows it wrong. |
 | The feed differs from an entry | A third of those with a feed | The check left out an event's accounts. | It compares them. |
