@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -186,6 +187,8 @@ func allAccounts(ctx context.Context, client *apiclient.Client, request *v1.List
 			return nil, err
 		} else if len(page.Unreached) > 0 {
 			return nil, fmt.Errorf("the list would not be whole: partitions %v did not answer", page.Unreached)
+		} else if page.Recounting {
+			return nil, errors.New("the list would not be whole: accounts are counted again once a hold is released; ask again then")
 		}
 		all.Accounts, all.Overlaps = append(all.Accounts, page.Accounts...), append(all.Overlaps, page.Overlaps...)
 		if request.After = page.NextAfter; request.After == "" {

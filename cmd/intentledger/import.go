@@ -47,7 +47,7 @@ var importUsage = map[string]string{
 	"budget":    "the `BUDGET` that it counts against",
 	"accounts":  "the shared limits that it counts against: a `LIST` such as 'card/ann + sales'",
 	"exclusive": "`yes` if it holds its slot against other tasks",
-	"made-at":   "the `TIME` that picks its accounts' periods, such as 2027-03-31T14:00:00Z (default: now)",
+	"made-at":   "the `TIME` of the call, which picks its accounts' periods and its statement, such as 2027-03-31T14:00:00Z (default: now)",
 	"amount":    "in minor units, `N`: the call's own, or for an amendment the new total. Without it, the effect is listed for a person",
 	"needs":     "the effects that it was made for: a `LIST` such as 'flight + lodging/ann', of tokens and KIND[/SUBJECT[/FROM/TO]]",
 	"on-loss":   "`WHAT` to do once one of those has gone: list (the default) or cancel",
@@ -60,6 +60,8 @@ var importUsage = map[string]string{
 	"id":        "for the same: the provider's `ID` for it",
 	"step-key":  "for the same: the `KEY` that its step gave it, or none. For a call by hand it is the id, which is the default unless the ledger is held",
 	"note":      "`TEXT` for the history: how you know",
+
+	"releases-rest": "`yes` if a capture gave up the rest of its hold, or an add what its span leaves out",
 }
 
 func runImport(ctx context.Context, args []string) error {
@@ -81,9 +83,6 @@ func runImport(ctx context.Context, args []string) error {
 		if row.Err == nil {
 			rows[i].Err = backup.CheckDoubts(row.Effect, *asTyped)
 		}
-	}
-	if !*asTyped {
-		backup.RefuseRounded(rows)
 	}
 	err = node.withOptions(ctx, func(o backup.Options) error {
 		return withProgress(func() error { return backup.Import(ctx, o, rows) }, func() string {

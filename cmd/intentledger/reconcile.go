@@ -47,6 +47,7 @@ func runReconcile(ctx context.Context, args []string) error {
 	file, format := f.String("file", "", "the statement, a CSV `FILE`"), addStatementFormat(f)
 	out := f.String("out", "", "write what does not match to this CSV `FILE`, and print only the counts")
 	apply := f.Bool("apply", false, "record what the statement proves")
+	f.BoolVar(&o.AsTyped, "as-typed", false, asTypedUsage+"; and take a long id that ends in zeros")
 	receipts := f.String("receipts", "", "the `FORM` in which tools store an id: bare, string (JSON) or object (default: as in the provider's other receipts)")
 	if err := f.parse(args, "provider", "file"); err != nil {
 		return err

@@ -573,6 +573,7 @@ type ListAccountsResponse struct {
 	NextAfter     string                 `protobuf:"bytes,2,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"` // Empty on the last page.
 	Overlaps      []*Overlap             `protobuf:"bytes,3,rep,name=overlaps,proto3" json:"overlaps,omitempty"`                    // With troubled, on the first page: up to limit of them.
 	Unreached     []uint32               `protobuf:"varint,4,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`          // Partitions that did not answer.
+	Recounting    bool                   `protobuf:"varint,5,opt,name=recounting,proto3" json:"recounting,omitempty"`               // With troubled, on the first page: some accounts have yet to be counted again, so more may be troubled.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +634,13 @@ func (x *ListAccountsResponse) GetUnreached() []uint32 {
 		return x.Unreached
 	}
 	return nil
+}
+
+func (x *ListAccountsResponse) GetRecounting() bool {
+	if x != nil {
+		return x.Recounting
+	}
+	return false
 }
 
 // Two tasks that hold one exclusive slot, since an effect turned up late or was imported.
@@ -967,13 +975,16 @@ const file_intentledger_v1_accounts_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
-	"\btroubled\x18\x04 \x01(\bR\btroubled\"\xbf\x01\n" +
+	"\btroubled\x18\x04 \x01(\bR\btroubled\"\xdf\x01\n" +
 	"\x14ListAccountsResponse\x124\n" +
 	"\baccounts\x18\x01 \x03(\v2\x18.intentledger.v1.AccountR\baccounts\x12\x1d\n" +
 	"\n" +
 	"next_after\x18\x02 \x01(\tR\tnextAfter\x124\n" +
 	"\boverlaps\x18\x03 \x03(\v2\x18.intentledger.v1.OverlapR\boverlaps\x12\x1c\n" +
-	"\tunreached\x18\x04 \x03(\rR\tunreached\"@\n" +
+	"\tunreached\x18\x04 \x03(\rR\tunreached\x12\x1e\n" +
+	"\n" +
+	"recounting\x18\x05 \x01(\bR\n" +
+	"recounting\"@\n" +
 	"\aOverlap\x125\n" +
 	"\aholders\x18\x01 \x03(\v2\x1b.intentledger.v1.SlotHolderR\aholders\"^\n" +
 	"\n" +

@@ -173,6 +173,7 @@ func (m *ListAccountsResponse) CloneVT() *ListAccountsResponse {
 	}
 	r := new(ListAccountsResponse)
 	r.NextAfter = m.NextAfter
+	r.Recounting = m.Recounting
 	if rhs := m.Accounts; rhs != nil {
 		tmpContainer := make([]*Account, len(rhs))
 		for k, v := range rhs {
@@ -584,6 +585,9 @@ func (this *ListAccountsResponse) EqualVT(that *ListAccountsResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Recounting != that.Recounting {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1195,6 +1199,16 @@ func (m *ListAccountsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recounting {
+		i--
+		if m.Recounting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Unreached) > 0 {
 		var pksize2 int
 		for _, num := range m.Unreached {
@@ -1710,6 +1724,9 @@ func (m *ListAccountsResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Recounting {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3110,6 +3127,26 @@ func (m *ListAccountsResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recounting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recounting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5085,6 +5122,26 @@ func (m *ListAccountsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreached", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recounting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recounting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

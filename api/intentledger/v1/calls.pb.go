@@ -148,6 +148,7 @@ func (x *ListCallsRequest) GetIdField() string {
 // The pages together have each call that was granted before the first, unless its task has been erased. A page may be empty.
 type ListCallsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          bool                   `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`                             // The partition is, as after a restore.
 	Calls         []*ProviderCall        `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`                             // A task's come in the order of their grants.
 	NextCursor    string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"` // Empty on the last page.
 	RestUs        uint64                 `protobuf:"varint,3,opt,name=rest_us,json=restUs,proto3" json:"rest_us,omitempty"`            // Wait this long before asking for the next, so that new work is not delayed.
@@ -185,6 +186,13 @@ func (*ListCallsResponse) Descriptor() ([]byte, []int) {
 	return file_intentledger_v1_calls_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *ListCallsResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 func (x *ListCallsResponse) GetCalls() []*ProviderCall {
 	if x != nil {
 		return x.Calls
@@ -213,7 +221,7 @@ type ProviderCall struct {
 	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"` // From its receipt. Empty if that has none.
 	ReceiptForm   ReceiptForm            `protobuf:"varint,4,opt,name=receipt_form,json=receiptForm,proto3,enum=intentledger.v1.ReceiptForm" json:"receipt_form,omitempty"`
-	ClaimedAtMs   int64                  `protobuf:"varint,5,opt,name=claimed_at_ms,json=claimedAtMs,proto3" json:"claimed_at_ms,omitempty"`
+	ClaimedAtMs   int64                  `protobuf:"varint,5,opt,name=claimed_at_ms,json=claimedAtMs,proto3" json:"claimed_at_ms,omitempty"` // For an import, its made_at_ms if it had one.
 	State         ClaimState             `protobuf:"varint,6,opt,name=state,proto3,enum=intentledger.v1.ClaimState" json:"state,omitempty"`
 	Pending       bool                   `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
 	Ended         bool                   `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`                                  // Its provider has said that it failed or lapsed.
@@ -227,6 +235,8 @@ type ProviderCall struct {
 	Returned      *int64                 `protobuf:"varint,16,opt,name=returned,proto3,oneof" json:"returned,omitempty"`           // If the sale has been cancelled: what that gave back.
 	CancelledAtMs int64                  `protobuf:"varint,17,opt,name=cancelled_at_ms,json=cancelledAtMs,proto3" json:"cancelled_at_ms,omitempty"`
 	Key           string                 `protobuf:"bytes,18,opt,name=key,proto3" json:"key,omitempty"` // Of a follow-up.
+	Intent        *Intent                `protobuf:"bytes,19,opt,name=intent,proto3" json:"intent,omitempty"`
+	Step          string                 `protobuf:"bytes,20,opt,name=step,proto3" json:"step,omitempty"` // Empty if no step is known to have made it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +397,20 @@ func (x *ProviderCall) GetKey() string {
 	return ""
 }
 
+func (x *ProviderCall) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
+func (x *ProviderCall) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
 var File_intentledger_v1_calls_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_calls_proto_rawDesc = "" +
@@ -396,12 +420,14 @@ const file_intentledger_v1_calls_proto_rawDesc = "" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x19\n" +
-	"\bid_field\x18\x04 \x01(\tR\aidField\"\x82\x01\n" +
-	"\x11ListCallsResponse\x123\n" +
+	"\bid_field\x18\x04 \x01(\tR\aidField\"\x96\x01\n" +
+	"\x11ListCallsResponse\x12\x12\n" +
+	"\x04held\x18\n" +
+	" \x01(\bR\x04held\x123\n" +
 	"\x05calls\x18\x01 \x03(\v2\x1d.intentledger.v1.ProviderCallR\x05calls\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x17\n" +
-	"\arest_us\x18\x03 \x01(\x04R\x06restUs\"\xe3\x04\n" +
+	"\arest_us\x18\x03 \x01(\x04R\x06restUs\"\xa8\x05\n" +
 	"\fProviderCall\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x0e\n" +
@@ -421,7 +447,9 @@ const file_intentledger_v1_calls_proto_rawDesc = "" +
 	"\tsale_paid\x18\x0f \x01(\x03R\bsalePaid\x12\x1f\n" +
 	"\breturned\x18\x10 \x01(\x03H\x02R\breturned\x88\x01\x01\x12&\n" +
 	"\x0fcancelled_at_ms\x18\x11 \x01(\x03R\rcancelledAtMs\x12\x10\n" +
-	"\x03key\x18\x12 \x01(\tR\x03keyB\t\n" +
+	"\x03key\x18\x12 \x01(\tR\x03key\x12/\n" +
+	"\x06intent\x18\x13 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x12\n" +
+	"\x04step\x18\x14 \x01(\tR\x04stepB\t\n" +
 	"\a_amountB\b\n" +
 	"\x06_totalB\v\n" +
 	"\t_returned*t\n" +
@@ -452,17 +480,19 @@ var file_intentledger_v1_calls_proto_goTypes = []any{
 	(*ProviderCall)(nil),      // 3: intentledger.v1.ProviderCall
 	(ClaimState)(0),           // 4: intentledger.v1.ClaimState
 	(Purpose)(0),              // 5: intentledger.v1.Purpose
+	(*Intent)(nil),            // 6: intentledger.v1.Intent
 }
 var file_intentledger_v1_calls_proto_depIdxs = []int32{
 	3, // 0: intentledger.v1.ListCallsResponse.calls:type_name -> intentledger.v1.ProviderCall
 	0, // 1: intentledger.v1.ProviderCall.receipt_form:type_name -> intentledger.v1.ReceiptForm
 	4, // 2: intentledger.v1.ProviderCall.state:type_name -> intentledger.v1.ClaimState
 	5, // 3: intentledger.v1.ProviderCall.purpose:type_name -> intentledger.v1.Purpose
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: intentledger.v1.ProviderCall.intent:type_name -> intentledger.v1.Intent
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_calls_proto_init() }

@@ -1898,11 +1898,13 @@ type ImportRequest struct {
 	ToolVariant   uint32   `protobuf:"varint,20,opt,name=tool_variant,json=toolVariant,proto3" json:"tool_variant,omitempty"`
 	OtherVariants []uint32 `protobuf:"varint,21,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	Decimals      []byte   `protobuf:"bytes,22,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	Terms         *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // Of a sale. Record a follow-up with Report.
+	// A follow-up needs level 6. It has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
+	// and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held. An observer uses Report instead.
+	Terms *Terms `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"`
 	// As in a ClaimRequest. The effect exists, so it counts even past a limit, or in another task's slot.
 	Accounts      []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Exclusive     bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
-	MadeAtMs      int64    `protobuf:"varint,112,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Unix time, which picks the accounts' periods. 0: now.
+	MadeAtMs      int64    `protobuf:"varint,112,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Unix time, which picks the accounts' periods and the statement that should show it. 0: now.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

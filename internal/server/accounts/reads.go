@@ -39,7 +39,7 @@ func (d *Desk) Accounts(namespace string, r *v1.ListAccountsRequest) *v1.ListAcc
 		}
 	}
 	if r.Troubled && r.After == "" {
-		page.Overlaps = d.overlaps(namespace, int(r.Limit))
+		page.Overlaps, page.Recounting = d.overlaps(namespace, int(r.Limit)), d.book.recounting()
 	}
 	return page
 }

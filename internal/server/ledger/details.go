@@ -24,6 +24,7 @@ type strictDetails struct {
 	returned  int64   // What a cancellation gave back before the rest of it failed.
 	sent      int64   // The amount with which its call left, if its tool has given another since.
 	stakes    *stakes // In place of its grant's. See restake.
+	madeAtMs  int64   // When an imported call was made, if its import said so.
 }
 
 // storesStrictDetails is a bit of the stored number of failed cancels.
@@ -42,6 +43,7 @@ func (d *details) code(c *codec, holder offset) {
 		c.Text(&d.events)
 		c.Int(&d.returned)
 		c.Int(&d.sent)
+		c.Int(&d.madeAtMs)
 		list := *cmp.Or(d.stakes, new(stakes))
 		if list.code(c); c.Reading && len(list) > 0 {
 			d.stakes = &list

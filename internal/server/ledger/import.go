@@ -15,13 +15,16 @@ import (
 // importEffect records an effect that was made outside the ledger, as the one claim of an attempt
 // that begins and ends in this write. So the step's next attempt inherits it like any other.
 func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
+	if isFollowUp(r.Terms.GetPurpose()) {
+		return x.importPart(r)
+	}
 	if x.closure != nil {
 		return x.refuseClosed()
 	}
 	wanted := slotOf(r.Intent)
 	k, ok := x.importToken(r, wanted)
 	if !ok {
-		return x.errorf(connect.CodeInvalidArgument, "token must be %d of A-Z and 2-7; leave it out if the call carried none", tokenLength)
+		return x.refuseBadToken()
 	}
 	if x.answer && r.Observed && r.Token != "" && r.ClaimedAmount != nil {
 		x.verdict = x.verdictOnObserved(r, wanted, x.findClaim(k))
@@ -31,7 +34,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	}
 	twin, same, searched := x.findTwin(r, wanted)
 	if same {
-		return x.imported(twin)
+		return x.onRecordAlready(twin, r)
 	}
 	base, refusal := x.baseOfImport(r)
 	if base == nil && r.Follows != nil {
@@ -43,7 +46,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	holders := slices.DeleteFunc(x.holders(&wanted), func(c *claim) bool { return base != nil && c.at == base.at })
 	if len(holders) > 0 {
 		if c := holders[0]; x.verdict != "" || c.state == committed && r.Token == "" && x.isImportOf(c, r, wanted) {
-			return x.imported(c) // With no wait for the search of a big task.
+			return x.onRecordAlready(c, r) // With no wait for the search of a big task.
 		}
 		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; if the effect changed that one, say what it amends or replaces", holders[0])
 	}
@@ -53,7 +56,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if twin != nil {
 		return x.refuseTwin(r, twin)
 	}
-	bases, unmet := x.findNeeds(r.Needs, base)
+	needs, unmet := x.needsOfImport(r, base)
 	if unmet != nil && !r.Observed { // An observer's call has been made, and nobody is there to correct its import.
 		return x.refuseUnmet(unmet)
 	}
@@ -74,7 +77,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	case s.done():
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s/%s is finished; import the effect under another step", x.key.Name, s.name)
 	}
-	return x.imported(x.recordImport(r, s, terms{token: k, slot: wanted, provider: r.Provider, budget: r.Budget}, stakes, base, bases))
+	return x.imported(x.recordImport(r, s, terms{token: k, slot: wanted, provider: r.Provider, budget: r.Budget}, stakes, base, needs))
 }
 
 // importKnownToken changes nothing. The claim may have been corrected since it had the import's receipt and amount.
@@ -82,13 +85,21 @@ func (x *call) importKnownToken(c *claim, r *v1.ImportRequest, wanted slot) *v1.
 	switch {
 	case !c.isOnRecord():
 	case x.isImportOf(c, r, wanted):
-		return x.imported(c)
+		return x.onRecordAlready(c, r)
 	case !x.readSightings():
 		return x.refuseUntilSearched()
 	case x.wasSighted(c, r, wanted):
-		return x.imported(c)
+		return x.onRecordAlready(c, r)
 	}
+	return x.refuseKnownToken(c)
+}
+
+func (x *call) refuseKnownToken(c *claim) *v1.Result {
 	return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "the ledger knows this token: %v; settle that claim instead", c)
+}
+
+func (x *call) refuseBadToken() *v1.Result {
+	return x.errorf(connect.CodeInvalidArgument, "token must be %d of A-Z and 2-7; leave it out if the call carried none", tokenLength)
 }
 
 func (x *call) refuseUntilSearched() *v1.Result {
@@ -134,7 +145,7 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 func (f *fact) beginsImport() bool { return f.leaseMs == 0 }
 
 // recordImport takes nil for base if the effect follows none.
-func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes stakes, base *claim, bases []*claim) *claim {
+func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes stakes, base *claim, needs importedNeeds) *claim {
 	terms.fence, terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
 	handed := s.linked(linkRelies)
 	note := slices.Concat(x.inputNote(s, nil), x.importsSightNote(s))
@@ -156,7 +167,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes st
 	if base != nil {
 		x.relate(c.at, relationOf[r.Follows.How], base.at)
 	}
-	inherited := x.recordNeeds(c, r.Needs, bases)
+	inherited := x.recordNeeds(c, r.Needs, needs.bases)
 	if s.name == DefaultImportStep {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
@@ -166,10 +177,11 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes st
 		x.makeWayFor(c, r.Amount)
 	}
 	f := x.moveBy(s, c, to, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
-	f.attempt, f.manual, f.actor, f.note = 0, true, x.actor, r.Note
+	f.attempt = 0
 	inherited.giveTo(&f.status)
 	x.learn(&f, c, r.Receipt, &r.Amount)
-	f.status.flags, f.status.origin = f.status.flags|x.flagsOfImport(r), importedWhole
+	f.status.flags, f.status.origin = f.status.flags|flagsOfImport(r), importedWhole
+	x.giveImportedTerms(&f, c, r, needs)
 	if r.RequestUnknown {
 		f.status.origin = importedWithoutRequest
 	}
@@ -179,18 +191,12 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes st
 	return c
 }
 
-func (x *call) flagsOfImport(r *v1.ImportRequest) (said flags) {
-	if r.CancelOnLoss {
-		said |= flagCancelOnLoss
-	}
+func flagsOfImport(r *v1.ImportRequest) (said flags) {
 	if r.AmountUnknown {
 		said |= flagAmountUnknown
 	}
 	if r.Pending {
 		said |= flagPending
-	}
-	if x.tokenIsShared {
-		said |= flagContradicted
 	}
 	return said
 }

@@ -77,9 +77,23 @@ func (c *checker) reportTerms(r *v1.ReportRequest) {
 }
 
 func (c *checker) importTerms(r *v1.ImportRequest) {
-	c.terms(r.Terms, r.Amount)
-	if purpose := r.Terms.GetPurpose(); isFollowUp(purpose) || purpose != unstated && r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND {
-		c.fail("terms.purpose", "must be that of a sale, which amends nothing; record a follow-up with Report")
+	purpose := r.Terms.GetPurpose()
+	if !isFollowUp(purpose) || r.Observed {
+		c.terms(r.Terms, r.Amount)
+		if isFollowUp(purpose) || purpose != unstated && r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND {
+			c.fail("terms.purpose", "must be that of a sale, which amends nothing; record a follow-up with Report")
+		}
+		return
+	}
+	asReport := &v1.ReportRequest{Terms: r.Terms, Amount: &r.Amount}
+	if purpose == purposeRelease {
+		c.amount("amount", r.Amount)
+		asReport.Amount = nil
+	}
+	c.reportTerms(asReport)
+	c.name("terms.of", r.Terms.Of)
+	if r.Follows != nil || r.Pending {
+		c.fail("terms.purpose", "is that of a follow-up, which goes with neither follows nor pending")
 	}
 }
 

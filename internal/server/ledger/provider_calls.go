@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -46,6 +47,15 @@ func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
 	shown := &v1.ProviderCall{
 		Task: t.key.Name, Token: c.tokenText(), ClaimedAtMs: t.bornMs + c.claimedMs, State: v1.ClaimState(c.state),
 		Pending: c.flags.has(flagPending), Ended: c.flags.has(flagEnded), Purpose: c.purpose(), Currency: strings.Clone(c.currency()),
+	}
+	shown.ClaimedAtMs = cmp.Or(c.details().madeAtMs, shown.ClaimedAtMs)
+	held := c.heldSlot()
+	shown.Intent = &v1.Intent{Kind: strings.Clone(held.kind), Subject: strings.Clone(held.subject)}
+	if c.spanned {
+		shown.Intent.Span = &v1.Span{From: c.from, To: c.to}
+	}
+	if c.stepName != DefaultImportStep && !c.madeOutside() {
+		shown.Step = strings.Clone(c.stepName)
 	}
 	shown.Id, shown.ReceiptForm = providersID(t.payload(c.receipt), idField)
 	if c.stated != nil {

@@ -37,7 +37,7 @@ func (x *call) restoreSlot(c *claim) {
 		like = withinBoth(like, sale)
 	}
 	terms := &v1.Terms{Purpose: purposeAdd, Key: restoringKey + failure.tokenText(), ReleasesRest: true}
-	x.recordPart(x.claimAt(sale.at), like, terms, 0, bytes.Clone(x.payload(like.receipt)))
+	x.recordPart(x.claimAt(sale.at), x.termsLike(sale, like, terms), terms, 0, bytes.Clone(x.payload(like.receipt)))
 }
 
 // slotLeftBy returns the part whose slot a sale has at its provider. failure is the latest part that has failed to change that, unless it has been undone.

@@ -22,14 +22,14 @@ func (p *Partition) listCalls(q *call.Request) {
 	}
 	p.replica.SaveThrough(query.From.Index)
 	page, next, began := &v1.ListCallsResponse{RestUs: storeLagUs}, query.From, p.host.Now()
-	tuning := p.tasks.Env.Tuning
+	tuning, held := p.tasks.Env.Tuning, p.tasks.Env.Held
 	p.replica.ReadStore(func(store *storage.GroupState) {
 		if len(store.Holes()) == 0 && store.Mark().Index >= query.From.Index {
 			page, next = readCalls(store, tuning, namespace, query)
 		}
 	}, func() {
 		page.RestUs += uint64(p.replica.Pacer().Book(pace.Backup, p.host.Now()-began).Microseconds()) // It reads the store as a backup does.
-		page.NextCursor = next.Text()
+		page.NextCursor, page.Held = next.Text(), held
 		q.Answer(&wire.Reply{Result: &v1.Result{}, Backup: &wire.BackupReply{Calls: page}})
 	})
 }

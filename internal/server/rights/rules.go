@@ -166,6 +166,7 @@ func (j *judge) importEffect(r *v1.ImportRequest) {
 	j.at(operator, settle, r.GetProvider())
 	j.onClaim(operator, settle, r.GetToken())
 	j.onClaim(operator, settle, r.GetFollows().GetToken())
+	j.onClaim(operator, settle, r.GetTerms().GetOf())
 }
 
 func (j *judge) closeTask(r *v1.CloseTaskRequest) {

@@ -38,6 +38,7 @@ func (s *Shard) listAccounts(c *Call, query *v1.ListAccountsRequest) {
 		for _, partition := range slices.Sorted(maps.Keys(replies)) {
 			part := replies[partition].Accounts
 			page.Accounts, page.Overlaps = append(page.Accounts, part.GetAccounts()...), append(page.Overlaps, part.GetOverlaps()...)
+			page.Recounting = page.Recounting || part.GetRecounting()
 			if end := part.GetNextAfter(); end != "" {
 				page.NextAfter = min(end, cmp.Or(page.NextAfter, end))
 			}

@@ -3,6 +3,7 @@ package wire
 import (
 	"math"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
 )
 
@@ -21,6 +22,8 @@ func (x *Command) Level() uint32 {
 	switch {
 	case x.Kind == nil, x.GetOp() != nil && x.GetOp().Request == nil, x.GetReview() != nil && x.GetReview().Kind == nil:
 		return UnknownLevel
+	case x.GetReview().GetImport().GetTerms().GetPurpose() >= v1.Purpose_PURPOSE_CAPTURE:
+		return StrictLevel
 	case x.GetSetRetention() != nil, x.GetBackup().GetPreview() != nil, x.GetBackup().GetCalls() != nil:
 		return MoneyLevel
 	case newInRecovery(x), limitsRights(x), changesFeed(x):

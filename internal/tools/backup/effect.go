@@ -19,7 +19,7 @@ import (
 // Fields describe an effect to import. They are a file's columns, and the command's flags.
 var Fields = []string{
 	"task", "step", "kind", "subject", "from", "to", "provider", "token", "request", "receipt", "budget", "amount",
-	"needs", "on-loss", "amends", "replaces", "pending", "note", "purpose", "currency", "of", "id", "step-key", "accounts", "exclusive", "made-at",
+	"needs", "on-loss", "amends", "replaces", "pending", "note", "purpose", "currency", "of", "id", "step-key", "releases-rest", "accounts", "exclusive", "made-at",
 }
 
 // NeededFields are those that every effect has.
@@ -31,8 +31,8 @@ var (
 	floated = regexp.MustCompile(`^[+-]?(\d+([.,]\d+[eE][+-]?|[eE]\+)\d+|\d{5,}\.0)$`)
 	// errorCell matches what a spreadsheet writes for a formula that has failed, or a value that does not fit.
 	errorCell = regexp.MustCompile(`^#(N/A|NAME\?|(REF|VALUE|NUM|NULL|DIV/0)!|##+)$`)
-	// zeroFilled matches a long id of which a spreadsheet has kept 15 digits.
-	zeroFilled = regexp.MustCompile(`^[1-9]\d{14}00+$`)
+	// zeroFilled matches a long id of which a spreadsheet has kept 15 digits. Each cell is judged alone, since a column may be pasted together.
+	zeroFilled = regexp.MustCompile(`^[1-9]\d{14}0+$`)
 	// serialDate matches a spreadsheet's number for a day from 2009 to 2064. As a span, it would take
 	// a slot 70 years from the one that an agent claims.
 	serialDate = regexp.MustCompile(`^[45]\d{4}$`)
@@ -49,7 +49,7 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("amount: %q is not a whole number of minor units; write 12.50 as 1250, with no separators", values["amount"])
 	}
-	span, err := parseSpan(values["from"], values["to"])
+	span, err := ParseSpan(values["from"], values["to"])
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func CheckID(field, text string) error {
 // CheckUnrounded refuses a name that a spreadsheet may have spoilt.
 func CheckUnrounded(field, text string) error {
 	if zeroFilled.MatchString(text) {
-		return fmt.Errorf("%s: %s %s", field, text, mayBeRounded)
+		return fmt.Errorf("%s: %s may have been rounded to 15 digits by a spreadsheet; format the column as text and fill it in again, or else add --as-typed", field, text)
 	}
 	return nil
 }
@@ -201,6 +201,10 @@ func ParseKey(text string, purpose v1.Purpose) *string {
 func parseTerms(values map[string]string) (*v1.Terms, error) {
 	terms := &v1.Terms{Purpose: ParsePurpose(values["purpose"]), Currency: values["currency"], Of: values["of"], Key: values["id"]}
 	terms.StepKey = ParseKey(values["step-key"], terms.Purpose)
+	var err error
+	if terms.ReleasesRest, err = parseYes(values, "releases-rest"); err != nil {
+		return nil, err
+	}
 	switch known := terms.Purpose != v1.Purpose_PURPOSE_UNSPECIFIED && terms.Purpose != v1.Purpose_PURPOSE_CANCEL; {
 	case values["purpose"] != "" && !known:
 		return nil, fmt.Errorf("purpose: %q is none of book, charge, hold, capture, release, add and refund", values["purpose"])
@@ -217,7 +221,7 @@ func parseTerms(values map[string]string) (*v1.Terms, error) {
 	case values["amount"] == "" && terms.Purpose != v1.Purpose_PURPOSE_RELEASE:
 		return nil, fmt.Errorf("amount: a %s needs its own amount", values["purpose"])
 	}
-	for _, name := range []string{"token", "needs", "on-loss", "amends", "replaces"} {
+	for _, name := range []string{"amends", "replaces"} {
 		if values[name] != "" {
 			return nil, fmt.Errorf("%s: it does not go with a %s", name, values["purpose"])
 		}
@@ -257,7 +261,7 @@ func parseNeeds(text string) (needs []*v1.Need, err error) {
 			return nil, fmt.Errorf("needs: %q is not a token, KIND, KIND/SUBJECT or KIND/SUBJECT/FROM/TO", need)
 		}
 		parts = append(parts, "", "", "")
-		span, err := parseSpan(parts[2], parts[3])
+		span, err := ParseSpan(parts[2], parts[3])
 		if err != nil {
 			return nil, fmt.Errorf("needs: %w", err)
 		}
@@ -266,7 +270,8 @@ func parseNeeds(text string) (needs []*v1.Need, err error) {
 	return needs, nil
 }
 
-func parseSpan(from, to string) (*v1.Span, error) {
+// ParseSpan is nil if both bounds are empty.
+func ParseSpan(from, to string) (*v1.Span, error) {
 	if from == "" && to == "" {
 		return nil, nil
 	}

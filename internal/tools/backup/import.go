@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -45,11 +44,7 @@ func importRow(ctx context.Context, o Options, row *Row) error {
 	defer cancel()
 	var result *v1.ImportResponse
 	err := apiclient.Retry(ctx, func() (err error) {
-		if IsFollowUp(row.Effect.Terms) {
-			result, err = recordFollowUp(ctx, o.Client, row.Effect)
-		} else {
-			result, err = o.Client.Review.Import(ctx, row.Effect)
-		}
+		result, err = o.Client.Review.Import(ctx, row.Effect)
 		return err
 	})
 	switch {
@@ -66,23 +61,4 @@ func importRow(ctx context.Context, o Options, row *Row) error {
 // IsRowsFault reports whether the ledger has refused one row, and may take the others.
 func IsRowsFault(err error) bool {
 	return refused(err) && connect.CodeOf(err) != connect.CodeUnauthenticated && connect.CodeOf(err) != connect.CodePermissionDenied
-}
-
-// recordFollowUp reports a capture, a refund or the like, which the ledger records once for its key.
-func recordFollowUp(ctx context.Context, client *apiclient.Client, row *v1.ImportRequest) (*v1.ImportResponse, error) {
-	before, err := client.Entries(ctx, row.Task, 0)
-	if err != nil {
-		return nil, err
-	}
-	terms := &v1.Terms{Purpose: row.Terms.Purpose, Key: row.Terms.Key, StepKey: row.Terms.StepKey, Currency: row.Terms.Currency}
-	report := &v1.ReportRequest{Task: row.Task, Token: row.Terms.Of, Outcome: v1.Report_REPORT_CONFIRMED, Receipt: row.Receipt, Terms: terms}
-	if !row.AmountUnknown {
-		report.Amount = &row.Amount
-	}
-	reported, err := client.Ledger.Report(ctx, report)
-	if err != nil {
-		return nil, err
-	}
-	known := slices.ContainsFunc(before, func(e *v1.Entry) bool { return e.Token == reported.Claim.Token })
-	return &v1.ImportResponse{Claim: reported.Claim, Imported: !known}, nil
 }

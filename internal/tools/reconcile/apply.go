@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -32,8 +31,8 @@ const (
 	Cancel  Fix = "cancel" // Its sale has been cancelled.
 )
 
-// fixOrder is that within a task. A cancellation is of the last part, and frees a slot for an import.
-var fixOrder = []Fix{Bar, Confirm, Keep, End, Record, Cancel, Import}
+// fixOrder is that within a sale. A cancellation is of the last part.
+var fixOrder = []Fix{Import, Bar, Confirm, Keep, End, Record, Cancel}
 
 // tasksAtOnce are fixed side by side.
 const tasksAtOnce = 32
@@ -44,8 +43,7 @@ type fixer struct {
 	source string
 	form   v1.ReceiptForm
 
-	imported map[*Line]*v1.Claim
-	sales    map[string]*saleNow // By first token: those that a fix has changed, or should have.
+	sales map[saleName]*saleNow // Those that a fix has changed, or should have.
 }
 
 // Apply makes each finding's fix, and notes the outcome in it. source names the statement in the tasks' histories. A line's id becomes a
@@ -69,7 +67,7 @@ func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptFo
 	group.SetLimit(tasksAtOnce)
 	for _, findings := range byTask {
 		group.Go(func() error {
-			return fixer{c, source, form, map[*Line]*v1.Claim{}, map[string]*saleNow{}}.fixTask(ctx, findings)
+			return fixer{c, source, form, map[saleName]*saleNow{}}.fixTask(ctx, findings)
 		})
 	}
 	return group.Wait()
@@ -77,10 +75,16 @@ func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptFo
 
 // saleLine returns the line that a follow-up gives as its sale, if the ledger lacks that too.
 func (c *Comparison) saleLine(f *Finding) *Line {
-	if f.Fix != Record || f.Call != nil {
+	if f.Fix != Record && f.Fix != Cancel || f.Call != nil {
 		return nil
 	}
+	if !f.Line.followsUp() {
+		return f.Line
+	}
 	lines := c.by(c.statement.cell(f.Line, "of")).lines
+	if i := slices.IndexFunc(lines, func(l *Line) bool { return l.status == cancelled && !l.followsUp() }); i >= 0 {
+		return lines[i] // It speaks for the sale's earlier stages.
+	}
 	return cmp.Or(otherThan(f.Line, lines), lines[0])
 }
 
@@ -91,14 +95,47 @@ func (c *Comparison) taskOf(f *Finding) string {
 	return f.Call.Task
 }
 
-// fixTask goes round while any fix succeeds, since a statement may list a charge before the room that it needs.
-func (x fixer) fixTask(ctx context.Context, left []*Finding) error {
-	slices.SortStableFunc(left, func(a, b *Finding) int {
-		if a.Fix == Record && b.Fix == Record { // A capture comes before its hold's release, and its refund.
-			return cmp.Compare(a.Line.purpose, b.Line.purpose)
-		}
-		return slices.Index(fixOrder, a.Fix) - slices.Index(fixOrder, b.Fix)
-	})
+// rank orders a task's fixes. Those of sales that the ledger has come first. Each other sale then gets all of its own: bookings
+// before what needs them, and a sale that was undone before the one that took its slot.
+func (x fixer) rank(f *Finding) []int {
+	within := []int{slices.Index(fixOrder, f.Fix), 0}
+	if f.Fix == Record { // A capture comes before its hold's release, and its refund.
+		within[1] = int(f.Line.purpose)
+	} else if f.Fix == Cancel && f.Line.purpose != purposeCancel { // Only the cancellation's own line shows a fee.
+		within[1] = 1
+	}
+	sale, place := x.saleLine(f), 1
+	if f.Fix == Import {
+		sale = f.Line
+	} else if sale == nil {
+		return append([]int{0, 0}, within...)
+	}
+	if x.statement.cell(sale, "needs") != "" {
+		place += 2
+	}
+	if x.fateOf(sale) == stands {
+		place++
+	}
+	return append([]int{place, sale.Number}, within...)
+}
+
+// fixTask gives a line that also cancels its sale a second fix. It is put right only if both are made.
+func (x fixer) fixTask(ctx context.Context, findings []*Finding) error {
+	all, second := slices.Clone(findings), map[*Finding]*Finding{}
+	for _, f := range where(findings, func(f *Finding) bool { return f.thenCancel }) {
+		second[f] = &Finding{Line: f.Line, Call: f.Call, Fix: Cancel}
+		all = append(all, second[f])
+	}
+	err := x.fixInRounds(ctx, all)
+	for f, cancel := range second {
+		f.Fixed, f.Refusal = f.Fixed && cancel.Fixed, cmp.Or(f.Refusal, cancel.Refusal)
+	}
+	return err
+}
+
+// fixInRounds goes round while any fix succeeds, since a statement may list a charge before the room that it needs.
+func (x fixer) fixInRounds(ctx context.Context, left []*Finding) error {
+	slices.SortStableFunc(left, func(a, b *Finding) int { return slices.Compare(x.rank(a), x.rank(b)) })
 	for _, f := range left {
 		if f.changesSale() {
 			x.sale(f).fixesLeft++
@@ -120,25 +157,21 @@ func (x fixer) fixTask(ctx context.Context, left []*Finding) error {
 type unfit struct{ error }
 
 func (x fixer) fix(ctx context.Context, f *Finding) (err error) {
-	if storesID := f.Fix == Import || f.Fix == Record || f.Fix == Confirm && f.Line.ID != f.Call.Id; storesID {
-		if doubt := backup.CheckUnrounded("id", f.Line.ID); doubt != nil {
-			return unfit{fmt.Errorf("%w to an import of this line", doubt)}
+	if f.Fix == Confirm && f.Line.ID != f.Call.Id {
+		if doubt := x.checkReceipt(f.Line); doubt != nil {
+			return unfit{doubt}
 		}
 	}
 	var part *v1.Claim
 	switch f.Fix {
 	case Import:
-		x.imported[f.Line], err = x.importKeepingNeeds(ctx, f)
+		part, err = x.importKeepingNeeds(ctx, f, x.valuesOf(f.Line))
 	case Keep:
 		part, err = x.keep(ctx, f, f.Call.Token)
 	case Bar:
 		part, err = x.bar(ctx, f)
 	case Record:
-		if err := x.adoptFound(ctx, f); err != nil {
-			return err
-		}
-		sale := x.imported[x.saleLine(f)]
-		part, err = x.record(ctx, f.Line, cmp.Or(f.Call.GetTask(), sale.GetTask()), cmp.Or(f.Call.GetToken(), sale.GetToken()))
+		part, err = x.record(ctx, f)
 	case Cancel:
 		err = x.cancel(ctx, f)
 	default:
@@ -205,42 +238,3 @@ func (x fixer) confirmOrEnd(ctx context.Context, f *Finding) (*v1.Claim, error) 
 }
 
 func stateOf(c *v1.Claim) string { return strings.TrimPrefix(c.State.String(), "CLAIM_STATE_") }
-
-// record reports a follow-up as its webhook would, so that the two count once.
-func (x fixer) record(ctx context.Context, l *Line, task, sale string) (*v1.Claim, error) {
-	if sale == "" {
-		return nil, unfit{errors.New("the ledger does not have its sale")}
-	}
-	key := x.statement.cell(l, "key")
-	terms := &v1.Terms{Purpose: l.purpose, Key: cmp.Or(l.ID, l.Token), StepKey: backup.ParseKey(key, l.purpose), Currency: l.currency}
-	reported, err := ask(ctx, x.options, x.options.Client.Ledger.Report, &v1.ReportRequest{
-		Task: task, Token: sale, Outcome: v1.Report_REPORT_CONFIRMED, Receipt: x.receipt(l), Amount: ownAmount(l), Terms: terms,
-	})
-	if err == nil && (reported.Claim.Part.GetKey() != *cmp.Or(terms.StepKey, &terms.Key) || reported.Claim.Part.GetPurpose() != l.purpose) {
-		err = unfit{fmt.Errorf("the ledger has taken it for the claim %s, which is %s", reported.Claim.Token, stateOf(reported.Claim))}
-	}
-	return reported.GetClaim(), err
-}
-
-// ownAmount is a line's as the API takes it. Only an addition has a sign.
-func ownAmount(l *Line) *int64 {
-	if l.purpose == purposeRefund {
-		return new(-*l.Amount)
-	}
-	return l.Amount
-}
-
-func (x fixer) importLine(ctx context.Context, l *Line) (*v1.Claim, error) {
-	values := map[string]string{}
-	for _, field := range Fields {
-		values[field] = x.statement.cell(l, field)
-	}
-	values["provider"], values["token"], values["amount"] = x.options.Provider, l.Token, strconv.FormatInt(*l.Amount, 10)
-	values["receipt"], values["note"], values["id"], values["of"] = string(x.receipt(l)), x.note(l), "", ""
-	effect, err := backup.ParseEffect(values)
-	if err != nil {
-		return nil, unfit{err}
-	}
-	answer, err := ask(ctx, x.options, x.options.Client.Review.Import, effect)
-	return answer.GetClaim(), err
-}

@@ -24,6 +24,7 @@ type Options struct {
 	Since, Until time.Time
 	// A call that was claimed from Since until this time, is in doubt and has no line, was never made.
 	BarBefore time.Time
+	AsTyped   bool // See backup.CheckDoubts.
 }
 
 func (o Options) covers(unixMs int64) bool {
@@ -45,8 +46,8 @@ func ask[Request, Response any](ctx context.Context, o Options, method func(cont
 // partitionsAtOnce are read side by side.
 const partitionsAtOnce = 16
 
-// listCalls gives take each of the provider's calls, one at a time.
-func listCalls(ctx context.Context, o Options, take func(*v1.ProviderCall)) error {
+// listCalls gives take each page of the provider's calls, one at a time.
+func listCalls(ctx context.Context, o Options, take func(*v1.ListCallsResponse)) error {
 	set, err := ask(ctx, o, o.Client.Review.ListProviders, &v1.ListProvidersRequest{})
 	if err != nil {
 		return err
@@ -70,9 +71,7 @@ func listCalls(ctx context.Context, o Options, take func(*v1.ProviderCall)) erro
 					return err
 				}
 				turn.Lock()
-				for _, c := range page.Calls {
-					take(c)
-				}
+				take(page)
 				turn.Unlock()
 				o.Progress.Rows.Add(int64(len(page.Calls)))
 				r.Cursor = page.NextCursor

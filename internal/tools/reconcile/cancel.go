@@ -14,22 +14,34 @@ import (
 
 // A saleNow is a sale as the fixes so far have left it.
 type saleNow struct {
-	lastPart  string
+	lastPart  string // Empty until the ledger has the sale.
+	kind      string
 	paid      int64
 	unjoined  map[string]v1.ClaimState // By token: its follow-ups that are in doubt or FOUND.
 	isFound   bool                     // Its first part is.
 	fixesLeft int
 }
 
-func (f *Finding) changesSale() bool { return f.Call != nil && f.Fix != Cancel && f.Fix != Import }
+// A saleName is a sale's first token, or its line if the ledger lacked it.
+type saleName struct {
+	token string
+	line  *Line
+}
 
-// sale returns that of a finding's call.
+func (f *Finding) changesSale() bool { return f.Fix != Cancel }
+
+// sale returns that of a finding's call, or else of its line.
 func (x fixer) sale(f *Finding) *saleNow {
-	first := (&call{ProviderCall: f.Call}).sale()
+	if f.Call == nil || f.Fix == Import {
+		name := saleName{line: cmp.Or(x.saleLine(f), f.Line)}
+		x.sales[name] = cmp.Or(x.sales[name], &saleNow{})
+		return x.sales[name]
+	}
+	first := saleName{token: (&call{ProviderCall: f.Call}).sale()}
 	if x.sales[first] == nil {
-		s := &saleNow{lastPart: cmp.Or(f.Call.LastPart, f.Call.Token), paid: f.Call.SalePaid, unjoined: map[string]v1.ClaimState{}}
+		s := &saleNow{lastPart: cmp.Or(f.Call.LastPart, f.Call.Token), kind: f.Call.Intent.GetKind(), paid: f.Call.SalePaid, unjoined: map[string]v1.ClaimState{}}
 		s.isFound = f.Call.State == found && f.Call.Sale == ""
-		for _, part := range x.followUps[first] {
+		for _, part := range x.followUps[first.token] {
 			if part.isOpen() || part.State == found {
 				s.unjoined[part.Token] = part.State
 			}
@@ -45,7 +57,9 @@ func (s *saleNow) follow(f *Finding, part *v1.Claim) {
 	_, wasUnjoined := s.unjoined[part.Token]
 	delete(s.unjoined, part.Token)
 	switch {
-	case f.Fix == Bar, f.Call.State == void && f.Fix != Record, f.Fix == End && wasUnjoined: // It is no part of the sale.
+	case f.Fix == Import, f.Fix == Record:
+		s.endsWith(part)
+	case f.Fix == Bar, f.Call.State == void, f.Fix == End && wasUnjoined: // It is no part of the sale.
 	case f.Fix == End:
 		s.paid -= f.Call.GetAmount()
 	case wasUnjoined && part.State == found:
@@ -56,15 +70,16 @@ func (s *saleNow) follow(f *Finding, part *v1.Claim) {
 }
 
 func (s *saleNow) endsWith(part *v1.Claim) {
+	s.kind = part.Intent.GetKind()
 	s.lastPart, s.paid, s.isFound = part.Token, part.Amount-part.Part.GetHeld(), part.State == found
 }
 
 // adoptFound commits the part of a sale that a finding's line has followed up or cancelled, if that is only FOUND.
 func (x fixer) adoptFound(ctx context.Context, f *Finding) error {
-	if f.Call == nil {
-		return nil
-	}
 	s := x.sale(f)
+	if s.lastPart == "" {
+		return unfit{errors.New("the ledger does not have its sale")}
+	}
 	if s.isFound && f.Fix == Record {
 		s.unjoined[s.lastPart] = found
 	}

@@ -33,6 +33,8 @@ type Finding struct {
 	// After Apply, for one with a Fix:
 	Fixed   bool
 	Refusal error
+
+	thenCancel bool // Its line alone shows both that a sale was made, and that it was cancelled.
 }
 
 // A Comparison is of one statement with the ledger.
@@ -45,8 +47,11 @@ type Comparison struct {
 	named     map[string]*named // By each token and id that the statement has.
 	calls     []*call           // Those, and the others that may matter.
 	forms     map[v1.ReceiptForm]bool
+	held      bool // Every partition is.
+	units     units
 
 	followUps     map[string][]*call // By sale. One of any time may be what a line shows under another id.
+	refunds       map[string]bool    // By sale: whether a line gives money back.
 	cancellations map[string][]*Line // By sale: the lines that show that it was cancelled.
 }
 
@@ -61,7 +66,8 @@ type named struct {
 // Compare reads the ledger. It keeps only the calls that the statement names, or should have.
 func Compare(ctx context.Context, s *Statement, o Options) (*Comparison, error) {
 	c := newComparison(s, o)
-	if err := listCalls(ctx, o, c.take); err != nil {
+	c.held = true
+	if err := listCalls(ctx, o, c.takePage); err != nil {
 		return nil, err
 	}
 	c.judge()
@@ -71,7 +77,7 @@ func Compare(ctx context.Context, s *Statement, o Options) (*Comparison, error) 
 func newComparison(s *Statement, o Options) *Comparison {
 	c := &Comparison{
 		statement: s, options: o, named: make(map[string]*named, len(s.Lines)), forms: map[v1.ReceiptForm]bool{},
-		followUps: map[string][]*call{}, cancellations: map[string][]*Line{},
+		followUps: map[string][]*call{}, cancellations: map[string][]*Line{}, refunds: map[string]bool{},
 	}
 	c.noteNames(s.Lines)
 	c.noteNames(s.Skipped)
@@ -104,7 +110,7 @@ func (c *Comparison) noteBad(bad Finding) {
 func (c *Comparison) readInCallsCurrencies() []Line {
 	lines := c.statement.Lines[:0]
 	for _, l := range c.statement.Lines {
-		if sale := c.saleOf(&l); sale != nil && sale.Currency != "" && l.currency == "" && l.Amount != nil && l.mayBeIn(sale.Currency) {
+		if sale := c.saleOf(&l); sale != nil && sale.Currency != "" && l.currency == "" && (l.Amount != nil || l.released != 0) && l.mayBeIn(sale.Currency) {
 			if err := c.statement.readAmount(&l, sale.Currency); err != nil {
 				c.noteBad(badRow(&l, err))
 				continue
@@ -121,6 +127,13 @@ func (c *Comparison) badLineWith(token, id string) int {
 
 // by returns nothing for an empty name.
 func (c *Comparison) by(name string) *named { return cmp.Or(c.named[name], &named{}) }
+
+func (c *Comparison) takePage(page *v1.ListCallsResponse) {
+	c.held = c.held && page.Held
+	for _, listed := range page.Calls {
+		c.take(listed)
+	}
+}
 
 func (c *Comparison) take(listed *v1.ProviderCall) {
 	one, isNamed := &call{ProviderCall: listed}, false
@@ -146,7 +159,9 @@ func (c *Comparison) judge() {
 	lines := c.readInCallsCurrencies()
 	candidates := make([][]*call, len(lines))
 	for i := range lines {
-		candidates[i] = c.place(&lines[i])
+		if candidates[i] = c.place(&lines[i]); len(candidates[i]) == 1 {
+			c.units.compare(&lines[i], candidates[i][0])
+		}
 	}
 	for i := range lines {
 		var f Finding
@@ -162,10 +177,9 @@ func (c *Comparison) judge() {
 		if doubt := c.doubtAboutFix(&f); doubt != "" {
 			f.Verdict, f.Fix, f.Why = Ambiguous, NoFix, doubt
 		}
-		if f.Verdict == Matches {
+		left := where([]Finding{f, c.judgeRefunded(f.Line, candidates[i])}, func(f Finding) bool { return f.Verdict != Matches })
+		if c.Findings = append(c.Findings, left...); len(left) == 0 {
 			c.Matched++
-		} else {
-			c.Findings = append(c.Findings, f)
 		}
 	}
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int { return a.Line.Number - b.Line.Number })
@@ -185,7 +199,11 @@ func (c *Comparison) lendIDs() {
 // place notes what a line is about, and returns the calls that it may be.
 func (c *Comparison) place(l *Line) []*call {
 	candidates := c.callsOf(l)
-	switch sale := c.saleOf(l); {
+	sale := c.saleOf(l)
+	if sale != nil && l.givesBack() && l.status != failed {
+		c.refunds[sale.sale()] = true
+	}
+	switch {
 	case len(candidates) == 0 && sale != nil && l.status == made && l.cancels(sale):
 		c.cancellations[sale.sale()] = append(c.cancellations[sale.sale()], l)
 	case len(candidates) == 0:

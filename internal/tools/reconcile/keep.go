@@ -33,9 +33,9 @@ func (x fixer) keep(ctx context.Context, f *Finding, token string) (*v1.Claim, e
 }
 
 // importKeepingNeeds imports a finding's line. That call shows that a step had committed what it needs.
-func (x fixer) importKeepingNeeds(ctx context.Context, f *Finding) (*v1.Claim, error) {
+func (x fixer) importKeepingNeeds(ctx context.Context, f *Finding, values map[string]string) (*v1.Claim, error) {
 	for {
-		imported, err := x.importLine(ctx, f.Line)
+		imported, err := x.importLine(ctx, f.Line, values)
 		need := unmetNeed(err)
 		if need.GetState() != found {
 			return imported, err

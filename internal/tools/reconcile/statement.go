@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/tools/backup"
 	"intentledger/internal/tools/sheet"
 )
@@ -20,7 +21,7 @@ import (
 // Fields are what a statement's columns may hold. Those from task on serve only to import a line.
 var Fields = []string{
 	"token", "id", "amount", "currency", "purpose", "status", "of", "key", "receipt",
-	"task", "step", "kind", "subject", "from", "to", "request", "budget", "needs", "on-loss", "amends", "replaces", "accounts", "exclusive", "made-at",
+	"task", "step", "kind", "subject", "from", "to", "request", "budget", "needs", "on-loss", "amends", "replaces", "releases-rest", "accounts", "exclusive", "made-at",
 }
 
 // A Format says how to read a statement.
@@ -65,6 +66,7 @@ type Line struct {
 	Number    int // In the file.
 	Token, ID string
 	Amount    *int64 // In minor units, and below 0 if money is given back. Nil for a line that needs none.
+	released  int64  // What a release says that it gave up, or 0.
 	currency  string
 	symbol    string // Such as €, if the amount has one.
 	purpose   v1.Purpose
@@ -162,7 +164,7 @@ func (s *Statement) cell(l *Line, field string) string {
 
 func (s *Statement) parse(row sheet.Row) (Line, error) {
 	l := Line{Number: row.Line, cells: row.Cells}
-	l.Token, l.ID, l.currency = strings.ToUpper(s.cell(&l, "token")), s.cell(&l, "id"), strings.ToLower(s.cell(&l, "currency"))
+	l.Token, l.ID, l.currency = readToken(s.cell(&l, "token")), s.cell(&l, "id"), strings.ToLower(s.cell(&l, "currency"))
 	if err := cmp.Or(s.table.CheckWidth(row.Cells), backup.CheckID("id", l.ID), backup.CheckID("of", s.cell(&l, "of"))); err != nil {
 		return l, err
 	}
@@ -184,7 +186,7 @@ func (s *Statement) parse(row sheet.Row) (Line, error) {
 		l.status = failed // It says nothing of the refund's sale.
 	}
 	text := s.cell(&l, "amount")
-	if l.purpose == purposeRelease || text == "" && (l.status != made || l.purpose == purposeCancel) {
+	if text == "" && (l.status != made || l.purpose == purposeCancel || l.purpose == purposeRelease) {
 		return l, nil
 	}
 	code := strings.ToLower(writtenCode.FindString(text))
@@ -204,8 +206,28 @@ func (s *Statement) readAmount(l *Line, currency string) error {
 	if l.purpose == purposeRefund || l.purpose == purposeCancel {
 		amount = min(amount, -amount) // Some providers write a refund with its sign, and some without.
 	}
-	l.Amount = &amount
+	if l.purpose == purposeRelease {
+		l.released = max(amount, -amount)
+	} else {
+		l.Amount = &amount
+	}
 	return err
+}
+
+var ungrouped = strings.NewReplacer("-", "", " ", "")
+
+// readToken takes a token in any case, and in groups.
+func readToken(text string) string {
+	text = strings.ToUpper(text)
+	if whole := ungrouped.Replace(text); isToken(whole) {
+		return whole
+	}
+	return text
+}
+
+func isToken(text string) bool {
+	_, is := ledger.RouteOfToken(text)
+	return is
 }
 
 // mayBeIn is true if either side names no currency.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 )
 
 // A missing line shows that a call was never made only if an operator says that the statement is whole, and that the
@@ -46,6 +47,8 @@ func (c *Comparison) unplacedLines() map[reach]int {
 			unplaced[reach{task: c.taskNamedBy(f.Line)}] = f.Line.Number
 		case f.Call == nil && (f.Line.Token == "" || f.Fix == NoFix):
 			unplaced[reach{}] = f.Line.Number
+		case f.Call == nil && !c.isCallOfItsOwn(&f):
+			unplaced[reach{task: c.taskOf(&f)}] = f.Line.Number
 		}
 	}
 	for _, l := range c.statement.Skipped {
@@ -54,6 +57,16 @@ func (c *Comparison) unplacedLines() map[reach]int {
 		}
 	}
 	return unplaced
+}
+
+// isCallOfItsOwn reports whether a line that is to be recorded can be, under a token that its task was granted.
+func (c *Comparison) isCallOfItsOwn(f *Finding) bool {
+	route, is := ledger.RouteOfToken(f.Line.Token)
+	if !is || route != ledger.RouteOf(c.taskOf(f)) {
+		return false
+	}
+	_, err := c.effectOf(f.Line, c.valuesOf(f.Line))
+	return err == nil || f.Fix != Import
 }
 
 // taskNamedBy is empty unless a line, or that of its sale, has both a token and a task.

@@ -48,6 +48,8 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return one.inOtherCurrency(l)
 	case l.Token != "" && len(c.by(l.Token).calls) == 0 && one.ClaimedAtMs < c.options.Since.UnixMilli():
 		return one.finding(Ambiguous, NoFix, "the call with its id has another token, and is from before --since")
+	case l.Token != one.Token && c.otherTerm(l, one) != "":
+		return one.finding(Ambiguous, NoFix, "the call with its id has another %s; if the line is another call, import it", c.otherTerm(l, one))
 	case reversal != nil && !one.Ended:
 		return one.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
 	case l.status == failed && !otherID && (other == nil || reversal != nil) && givenBack != nil && (one.Sale == "" || one.wasMade()):
@@ -68,8 +70,14 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return judgeMade(l, one)
 	case l.status == pending && (one.State == void || one.Ended):
 		return one.finding(Differs, NoFix, "the statement has it as pending, and the ledger as never made or ended")
+	case l.status == pending && one.Amount != nil && !one.hasAmount(l):
+		return one.withOtherAmount(l)
 	case l.status == pending, one.State == void, one.Ended, one.saleIsCancelled() && (l.status == cancelled || !l.givesBack()):
 		return match
+	case l.status == cancelled && one.Sale == "" && (one.isOpen() || one.Pending) && len(c.finalFollowUps(l)) > 0:
+		f := one.finding(Differs, Confirm, "the ledger has yet to hear that it was made, and then cancelled")
+		f.thenCancel = true
+		return f
 	case l.status == cancelled && one.Sale == "":
 		return one.finding(Differs, Cancel, "the statement has it as cancelled, and the ledger has not")
 	case one.Amount != nil && !one.hasAmount(l):
@@ -130,8 +138,8 @@ func (c *Comparison) doubtAboutFix(f *Finding) string {
 		return fmt.Sprintf("line %d has its token or id too, and cannot be read", bad)
 	case l.purpose == purposeRefund && c.statement.refundSigns[-1] && c.statement.refundSigns[+1]:
 		return "the statement has refunds of both signs, so this may be the reversal of one"
-	case f.Fix == Record, f.Fix == Import:
-		return ""
+	case f.Fix == Record, f.Fix == Import, f.Fix == Cancel && (f.Call == nil || c.doubtAboutUnit(f) != ""):
+		return c.doubtAboutUnit(f)
 	}
 	onlyByID, until := l.Token != one.Token, c.options.Until
 	repriced := f.Fix == Confirm && one.GetAmount() != 0 && !one.hasAmount(l)
@@ -143,7 +151,7 @@ func (c *Comparison) doubtAboutFix(f *Finding) string {
 		return "it has failed, but may be an earlier try with the call's id; give --until to show that the statement is the newer"
 	case repriced && onlyByID && l.purpose == noPurpose:
 		return fmt.Sprintf("it has %d for a call of %d, and neither a token nor a purpose to show that it is that call", *l.Amount, *one.Amount)
-	case repriced && *l.Amount != 0 && max(*l.Amount / *one.Amount, *one.Amount / *l.Amount) >= 10:
+	case repriced && tenTimesOff(*l.Amount, *one.Amount):
 		return fmt.Sprintf("it has %d for a call of %d; check --decimals, or settle the call by hand", *l.Amount, *one.Amount)
 	case f.Fix == Cancel && (wouldNotGo(one) || slices.ContainsFunc(c.followUps[one.sale()], wouldNotGo)):
 		return "its provider has refused or failed a cancellation of this sale, which may be this one"
@@ -158,12 +166,17 @@ func (c *Comparison) twinOf(l *Line, sale *call) *call {
 	}
 	key := *cmp.Or(backup.ParseKey(c.statement.cell(l, "key"), l.purpose), &l.ID)
 	for _, one := range c.followUps[sale.sale()] {
-		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen())
+		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen()) && !c.isEarlierCall(one, l)
 		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key {
 			return one
 		}
 	}
 	return nil
+}
+
+// isEarlierCall reports whether a follow-up belongs on an earlier statement, and a line has both an id and a key of its own.
+func (c *Comparison) isEarlierCall(one *call, l *Line) bool {
+	return one.ClaimedAtMs < c.options.Since.UnixMilli() && one.Id != "" && l.ID != "" && c.statement.cell(l, "key") != ""
 }
 
 // judgeUnknown is for a line that fits no call.
@@ -183,7 +196,9 @@ func (c *Comparison) judgeUnknown(l *Line) Finding {
 	switch reversal := contrary(l, c.by(l.ID).lines); {
 	case reversal != nil:
 		return sale.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
-	case l.status == failed, l.status == cancelled, other != nil && (l.status == pending || other.status == cancelled && other.ID == l.ID):
+	case l.status == cancelled && sale == nil && !l.followsUp() && (other == nil || other.status == made && other.ID == l.ID):
+		return c.judgeSale(l, nil)
+	case l.status == failed, l.status == cancelled && (sale != nil || l.followsUp()), other != nil && (l.status == pending || l.status == made && other.status == cancelled && other.ID == l.ID):
 		return match // Nothing stands on either side, or the other line speaks for both.
 	case l.status == pending:
 		return sale.finding(ProviderOnly, NoFix, "it is not final yet")
@@ -234,25 +249,4 @@ func (c *Comparison) judgeFollowUp(l *Line, sale *call) Finding {
 		return sale.finding(ProviderOnly, NoFix, `a step has made it, and would make it again unless the column "key" has that step's key, or "none"`)
 	}
 	return sale.finding(ProviderOnly, Record, "it was made outside the ledger")
-}
-
-// judgeSale is for a line that opens a sale, or amends one. sale is the one that it names, if any.
-func (c *Comparison) judgeSale(l *Line, sale *call) Finding {
-	followUps := slices.Concat(c.by(l.Token).followUps, c.by(l.ID).followUps)
-	captured := slices.ContainsFunc(followUps, func(other *Line) bool { return other.purpose == purposeCapture && other.status == made })
-	undoesIt := func(other *Line) bool {
-		return other.purpose == purposeCancel || other.purpose == purposeRelease && !captured || other.Amount != nil && *other.Amount == -*l.Amount
-	}
-	amends := c.statement.cell(l, "amends") != ""
-	switch {
-	case l.purpose == purposeCancel && len(c.by(c.statement.cell(l, "of")).lines) == 0:
-		return sale.finding(ProviderOnly, NoFix, `the column "of" does not name one sale`)
-	case l.purpose == purposeCancel, slices.ContainsFunc(followUps, undoesIt):
-		return sale.finding(ProviderOnly, NoFix, "the ledger has no such sale, and the statement shows it undone")
-	case l.givesBack(), !amends && (sale != nil || c.statement.cell(l, "of") != ""):
-		return sale.finding(ProviderOnly, NoFix, `it follows up a sale, and the column "purpose" does not say how`)
-	case c.statement.cell(l, "task") == "" || c.statement.cell(l, "kind") == "":
-		return sale.finding(ProviderOnly, NoFix, "the ledger has no such call")
-	}
-	return sale.finding(ProviderOnly, Import, "the ledger has no such call")
 }

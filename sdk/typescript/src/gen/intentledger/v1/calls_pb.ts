@@ -6,7 +6,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { ClaimState } from "./ledger_pb.js";
+import type { ClaimState, Intent } from "./ledger_pb.js";
 import { file_intentledger_v1_ledger } from "./ledger_pb.js";
 import type { Purpose } from "./money_pb.js";
 import { file_intentledger_v1_money } from "./money_pb.js";
@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/calls.proto.
  */
 export const file_intentledger_v1_calls: GenFile = /*@__PURE__*/
-  fileDesc("ChtpbnRlbnRsZWRnZXIvdjEvY2FsbHMucHJvdG8SD2ludGVudGxlZGdlci52MSJZChBMaXN0Q2FsbHNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEhEKCXBhcnRpdGlvbhgCIAEoDRIOCgZjdXJzb3IYAyABKAkSEAoIaWRfZmllbGQYBCABKAkiZwoRTGlzdENhbGxzUmVzcG9uc2USLAoFY2FsbHMYASADKAsyHS5pbnRlbnRsZWRnZXIudjEuUHJvdmlkZXJDYWxsEhMKC25leHRfY3Vyc29yGAIgASgJEg8KB3Jlc3RfdXMYAyABKAQixwMKDFByb3ZpZGVyQ2FsbBIMCgR0YXNrGAEgASgJEg0KBXRva2VuGAIgASgJEgoKAmlkGAMgASgJEjIKDHJlY2VpcHRfZm9ybRgEIAEoDjIcLmludGVudGxlZGdlci52MS5SZWNlaXB0Rm9ybRIVCg1jbGFpbWVkX2F0X21zGAUgASgDEioKBXN0YXRlGAYgASgOMhsuaW50ZW50bGVkZ2VyLnYxLkNsYWltU3RhdGUSDwoHcGVuZGluZxgHIAEoCBINCgVlbmRlZBgIIAEoCBIpCgdwdXJwb3NlGAkgASgOMhguaW50ZW50bGVkZ2VyLnYxLlB1cnBvc2USEwoGYW1vdW50GAogASgDSACIAQESEgoFdG90YWwYCyABKANIAYgBARIQCghjdXJyZW5jeRgMIAEoCRIMCgRzYWxlGA0gASgJEhEKCWxhc3RfcGFydBgOIAEoCRIRCglzYWxlX3BhaWQYDyABKAMSFQoIcmV0dXJuZWQYECABKANIAogBARIXCg9jYW5jZWxsZWRfYXRfbXMYESABKAMSCwoDa2V5GBIgASgJQgkKB19hbW91bnRCCAoGX3RvdGFsQgsKCV9yZXR1cm5lZCp0CgtSZWNlaXB0Rm9ybRIcChhSRUNFSVBUX0ZPUk1fVU5TUEVDSUZJRUQQABIVChFSRUNFSVBUX0ZPUk1fQkFSRRABEhcKE1JFQ0VJUFRfRk9STV9TVFJJTkcQAhIXChNSRUNFSVBUX0ZPUk1fT0JKRUNUEANCK1opaW50ZW50bGVkZ2VyL2FwaS9pbnRlbnRsZWRnZXIvdjE7bGVkZ2VydjFiBnByb3RvMw", [file_intentledger_v1_ledger, file_intentledger_v1_money]);
+  fileDesc("ChtpbnRlbnRsZWRnZXIvdjEvY2FsbHMucHJvdG8SD2ludGVudGxlZGdlci52MSJZChBMaXN0Q2FsbHNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEhEKCXBhcnRpdGlvbhgCIAEoDRIOCgZjdXJzb3IYAyABKAkSEAoIaWRfZmllbGQYBCABKAkidQoRTGlzdENhbGxzUmVzcG9uc2USDAoEaGVsZBgKIAEoCBIsCgVjYWxscxgBIAMoCzIdLmludGVudGxlZGdlci52MS5Qcm92aWRlckNhbGwSEwoLbmV4dF9jdXJzb3IYAiABKAkSDwoHcmVzdF91cxgDIAEoBCL+AwoMUHJvdmlkZXJDYWxsEgwKBHRhc2sYASABKAkSDQoFdG9rZW4YAiABKAkSCgoCaWQYAyABKAkSMgoMcmVjZWlwdF9mb3JtGAQgASgOMhwuaW50ZW50bGVkZ2VyLnYxLlJlY2VpcHRGb3JtEhUKDWNsYWltZWRfYXRfbXMYBSABKAMSKgoFc3RhdGUYBiABKA4yGy5pbnRlbnRsZWRnZXIudjEuQ2xhaW1TdGF0ZRIPCgdwZW5kaW5nGAcgASgIEg0KBWVuZGVkGAggASgIEikKB3B1cnBvc2UYCSABKA4yGC5pbnRlbnRsZWRnZXIudjEuUHVycG9zZRITCgZhbW91bnQYCiABKANIAIgBARISCgV0b3RhbBgLIAEoA0gBiAEBEhAKCGN1cnJlbmN5GAwgASgJEgwKBHNhbGUYDSABKAkSEQoJbGFzdF9wYXJ0GA4gASgJEhEKCXNhbGVfcGFpZBgPIAEoAxIVCghyZXR1cm5lZBgQIAEoA0gCiAEBEhcKD2NhbmNlbGxlZF9hdF9tcxgRIAEoAxILCgNrZXkYEiABKAkSJwoGaW50ZW50GBMgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIMCgRzdGVwGBQgASgJQgkKB19hbW91bnRCCAoGX3RvdGFsQgsKCV9yZXR1cm5lZCp0CgtSZWNlaXB0Rm9ybRIcChhSRUNFSVBUX0ZPUk1fVU5TUEVDSUZJRUQQABIVChFSRUNFSVBUX0ZPUk1fQkFSRRABEhcKE1JFQ0VJUFRfRk9STV9TVFJJTkcQAhIXChNSRUNFSVBUX0ZPUk1fT0JKRUNUEANCK1opaW50ZW50bGVkZ2VyL2FwaS9pbnRlbnRsZWRnZXIvdjE7bGVkZ2VydjFiBnByb3RvMw", [file_intentledger_v1_ledger, file_intentledger_v1_money]);
 
 /**
  * Goes through a page of one partition's stored tasks.
@@ -64,6 +64,13 @@ export const ListCallsRequestSchema: GenMessage<ListCallsRequest> = /*@__PURE__*
  * @generated from message intentledger.v1.ListCallsResponse
  */
 export type ListCallsResponse = Message<"intentledger.v1.ListCallsResponse"> & {
+  /**
+   * The partition is, as after a restore.
+   *
+   * @generated from field: bool held = 10;
+   */
+  held: boolean;
+
   /**
    * A task's come in the order of their grants.
    *
@@ -122,6 +129,8 @@ export type ProviderCall = Message<"intentledger.v1.ProviderCall"> & {
   receiptForm: ReceiptForm;
 
   /**
+   * For an import, its made_at_ms if it had one.
+   *
    * @generated from field: int64 claimed_at_ms = 5;
    */
   claimedAtMs: bigint;
@@ -208,6 +217,18 @@ export type ProviderCall = Message<"intentledger.v1.ProviderCall"> & {
    * @generated from field: string key = 18;
    */
   key: string;
+
+  /**
+   * @generated from field: intentledger.v1.Intent intent = 19;
+   */
+  intent?: Intent | undefined;
+
+  /**
+   * Empty if no step is known to have made it.
+   *
+   * @generated from field: string step = 20;
+   */
+  step: string;
 };
 
 /**

@@ -1087,7 +1087,8 @@ export type ImportRequest = Message<"intentledger.v1.ImportRequest"> & {
   decimals: Uint8Array;
 
   /**
-   * Of a sale. Record a follow-up with Report.
+   * A follow-up needs level 6. It has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
+   * and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held. An observer uses Report instead.
    *
    * @generated from field: intentledger.v1.Terms terms = 40;
    */
@@ -1106,7 +1107,7 @@ export type ImportRequest = Message<"intentledger.v1.ImportRequest"> & {
   exclusive: boolean;
 
   /**
-   * Unix time, which picks the accounts' periods. 0: now.
+   * Unix time, which picks the accounts' periods and the statement that should show it. 0: now.
    *
    * @generated from field: int64 made_at_ms = 112;
    */

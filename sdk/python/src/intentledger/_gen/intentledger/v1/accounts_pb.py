@@ -380,7 +380,7 @@ class ListAccountsRequest(Message[_ListAccountsRequestFields]):
         limit: int
         troubled: bool
 
-_ListAccountsResponseFields: TypeAlias = Literal["accounts", "next_after", "overlaps", "unreached"]
+_ListAccountsResponseFields: TypeAlias = Literal["accounts", "next_after", "overlaps", "unreached", "recounting"]
 
 class ListAccountsResponse(Message[_ListAccountsResponseFields]):
     """
@@ -413,9 +413,15 @@ class ListAccountsResponse(Message[_ListAccountsResponseFields]):
             ```proto
             repeated uint32 unreached = 4 [packed = true];
             ```
+        recounting:
+            With troubled, on the first page: some accounts have yet to be counted again, so more may be troubled.
+
+            ```proto
+            bool recounting = 5;
+            ```
     """
 
-    __slots__ = ("accounts", "next_after", "overlaps", "unreached")
+    __slots__ = ("accounts", "next_after", "overlaps", "unreached", "recounting")
 
     if TYPE_CHECKING:
 
@@ -426,6 +432,7 @@ class ListAccountsResponse(Message[_ListAccountsResponseFields]):
             next_after: str = "",
             overlaps: list[Overlap] | None = None,
             unreached: list[int] | None = None,
+            recounting: bool = False,
         ) -> None:
             pass
 
@@ -433,6 +440,7 @@ class ListAccountsResponse(Message[_ListAccountsResponseFields]):
         next_after: str
         overlaps: list[Overlap]
         unreached: list[int]
+        recounting: bool
 
 _OverlapFields: TypeAlias = Literal["holders"]
 
@@ -679,7 +687,7 @@ class Period(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1eintentledger/v1/accounts.proto\x12\x0fintentledger.v1"\xc1\x01\n\x11SetAccountRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08currency\x18\x03 \x01(\tR\x08currency\x12/\n\x06period\x18\x04 \x01(\x0e2\x17.intentledger.v1.PeriodR\x06period\x12\x1b\n\ttime_zone\x18\x05 \x01(\tR\x08timeZone\x12\x18\n\x07version\x18\x06 \x01(\x04R\x07version"\xcd\x02\n\x07Account\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08currency\x18\x03 \x01(\tR\x08currency\x12/\n\x06period\x18\x04 \x01(\x0e2\x17.intentledger.v1.PeriodR\x06period\x12\x1b\n\ttime_zone\x18\x05 \x01(\tR\x08timeZone\x12\x18\n\x07version\x18\x06 \x01(\x04R\x07version\x12\x12\n\x04used\x18\x07 \x01(\x03R\x04used\x12\x14\n\x05asked\x18\x08 \x01(\x03R\x05asked\x12&\n\x0fperiod_start_ms\x18\t \x01(\x03R\rperiodStartMs\x12"\n\rperiod_end_ms\x18\n \x01(\x03R\x0bperiodEndMs\x12\x1e\n\nrecounting\x18\x0b \x01(\x08R\nrecounting"H\n\x12SetAccountResponse\x122\n\x07account\x18\x01 \x01(\x0b2\x18.intentledger.v1.AccountR\x07account"<\n\x11GetAccountRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs"\x80\x01\n\x12GetAccountResponse\x122\n\x07account\x18\x01 \x01(\x0b2\x18.intentledger.v1.AccountR\x07account\x126\n\x07changes\x18\x02 \x03(\x0b2\x1c.intentledger.v1.LimitChangeR\x07changes"N\n\x0bLimitChange\x12\x13\n\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n\x05actor\x18\x02 \x01(\tR\x05actor\x12\x14\n\x05limit\x18\x03 \x01(\x03R\x05limit"u\n\x13ListAccountsRequest\x12\x16\n\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n\x08troubled\x18\x04 \x01(\x08R\x08troubled"\xbf\x01\n\x14ListAccountsResponse\x124\n\x08accounts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AccountR\x08accounts\x12\x1d\n\nnext_after\x18\x02 \x01(\tR\tnextAfter\x124\n\x08overlaps\x18\x03 \x03(\x0b2\x18.intentledger.v1.OverlapR\x08overlaps\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached"@\n\x07Overlap\x125\n\x07holders\x18\x01 \x03(\x0b2\x1b.intentledger.v1.SlotHolderR\x07holders"^\n\nSlotHolder\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x17\n\x04from\x18\x02 \x01(\x03H\x00R\x04from\x88\x01\x01\x12\x13\n\x02to\x18\x03 \x01(\x03H\x01R\x02to\x88\x01\x01B\x07\n\x05_fromB\x05\n\x03_to"}\n\x0fGetSlotsRequest\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12\x17\n\x04from\x18\x03 \x01(\x03H\x00R\x04from\x88\x01\x01\x12\x13\n\x02to\x18\x04 \x01(\x03H\x01R\x02to\x88\x01\x01B\x07\n\x05_fromB\x05\n\x03_to"I\n\x10GetSlotsResponse\x125\n\x07holders\x18\x01 \x03(\x0b2\x1b.intentledger.v1.SlotHolderR\x07holders"u\n\x0bAccountRule\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n\x07account\x18\x03 \x01(\tR\x07account\x12\x1c\n\texclusive\x18\x04 \x01(\x08R\texclusive*S\n\x06Period\x12\x16\n\x12PERIOD_UNSPECIFIED\x10\x00\x12\x0e\n\nPERIOD_DAY\x10\x01\x12\x0f\n\x0bPERIOD_WEEK\x10\x02\x12\x10\n\x0cPERIOD_MONTH\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1eintentledger/v1/accounts.proto\x12\x0fintentledger.v1"\xc1\x01\n\x11SetAccountRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08currency\x18\x03 \x01(\tR\x08currency\x12/\n\x06period\x18\x04 \x01(\x0e2\x17.intentledger.v1.PeriodR\x06period\x12\x1b\n\ttime_zone\x18\x05 \x01(\tR\x08timeZone\x12\x18\n\x07version\x18\x06 \x01(\x04R\x07version"\xcd\x02\n\x07Account\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08currency\x18\x03 \x01(\tR\x08currency\x12/\n\x06period\x18\x04 \x01(\x0e2\x17.intentledger.v1.PeriodR\x06period\x12\x1b\n\ttime_zone\x18\x05 \x01(\tR\x08timeZone\x12\x18\n\x07version\x18\x06 \x01(\x04R\x07version\x12\x12\n\x04used\x18\x07 \x01(\x03R\x04used\x12\x14\n\x05asked\x18\x08 \x01(\x03R\x05asked\x12&\n\x0fperiod_start_ms\x18\t \x01(\x03R\rperiodStartMs\x12"\n\rperiod_end_ms\x18\n \x01(\x03R\x0bperiodEndMs\x12\x1e\n\nrecounting\x18\x0b \x01(\x08R\nrecounting"H\n\x12SetAccountResponse\x122\n\x07account\x18\x01 \x01(\x0b2\x18.intentledger.v1.AccountR\x07account"<\n\x11GetAccountRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs"\x80\x01\n\x12GetAccountResponse\x122\n\x07account\x18\x01 \x01(\x0b2\x18.intentledger.v1.AccountR\x07account\x126\n\x07changes\x18\x02 \x03(\x0b2\x1c.intentledger.v1.LimitChangeR\x07changes"N\n\x0bLimitChange\x12\x13\n\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n\x05actor\x18\x02 \x01(\tR\x05actor\x12\x14\n\x05limit\x18\x03 \x01(\x03R\x05limit"u\n\x13ListAccountsRequest\x12\x16\n\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n\x08troubled\x18\x04 \x01(\x08R\x08troubled"\xdf\x01\n\x14ListAccountsResponse\x124\n\x08accounts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AccountR\x08accounts\x12\x1d\n\nnext_after\x18\x02 \x01(\tR\tnextAfter\x124\n\x08overlaps\x18\x03 \x03(\x0b2\x18.intentledger.v1.OverlapR\x08overlaps\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12\x1e\n\nrecounting\x18\x05 \x01(\x08R\nrecounting"@\n\x07Overlap\x125\n\x07holders\x18\x01 \x03(\x0b2\x1b.intentledger.v1.SlotHolderR\x07holders"^\n\nSlotHolder\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x17\n\x04from\x18\x02 \x01(\x03H\x00R\x04from\x88\x01\x01\x12\x13\n\x02to\x18\x03 \x01(\x03H\x01R\x02to\x88\x01\x01B\x07\n\x05_fromB\x05\n\x03_to"}\n\x0fGetSlotsRequest\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12\x17\n\x04from\x18\x03 \x01(\x03H\x00R\x04from\x88\x01\x01\x12\x13\n\x02to\x18\x04 \x01(\x03H\x01R\x02to\x88\x01\x01B\x07\n\x05_fromB\x05\n\x03_to"I\n\x10GetSlotsResponse\x125\n\x07holders\x18\x01 \x03(\x0b2\x1b.intentledger.v1.SlotHolderR\x07holders"u\n\x0bAccountRule\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n\x07account\x18\x03 \x01(\tR\x07account\x12\x1c\n\texclusive\x18\x04 \x01(\x08R\texclusive*S\n\x06Period\x12\x16\n\x12PERIOD_UNSPECIFIED\x10\x00\x12\x0e\n\nPERIOD_DAY\x10\x01\x12\x0f\n\x0bPERIOD_WEEK\x10\x02\x12\x10\n\x0cPERIOD_MONTH\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [],
     {
         "SetAccountRequest": SetAccountRequest,

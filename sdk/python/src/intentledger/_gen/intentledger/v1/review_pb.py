@@ -1368,7 +1368,8 @@ class ImportRequest(Message[_ImportRequestFields]):
             bytes decimals = 22;
             ```
         terms:
-            Of a sale. Record a follow-up with Report.
+            A follow-up needs level 6. It has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
+            and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held. An observer uses Report instead.
 
             ```proto
             optional intentledger.v1.Terms terms = 40;
@@ -1384,7 +1385,7 @@ class ImportRequest(Message[_ImportRequestFields]):
             bool exclusive = 111;
             ```
         made_at_ms:
-            Unix time, which picks the accounts' periods. 0: now.
+            Unix time, which picks the accounts' periods and the statement that should show it. 0: now.
 
             ```proto
             int64 made_at_ms = 112;
