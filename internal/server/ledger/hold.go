@@ -65,10 +65,10 @@ func (x *call) cancelledInLostHistory(c *claim, finding *v1.Finding) bool {
 	return x.env.Held && stands && finding.Manual && finding.Outcome == v1.Outcome_OUTCOME_CANCELLED
 }
 
-// keepRefunds leaves a charge with refunds wanted, in the fact of such a finding. A step may have cancelled it in order to pay anew,
+// keepRefunds leaves a charge wanted, with its refunds, in the fact of such a finding. A step may have cancelled it in order to pay anew,
 // so the operator's word is no choice to do without it.
 func (x *call) keepRefunds(f *fact, c *claim, finding *v1.Finding) {
-	if f.status.state == compensated && x.cancelledInLostHistory(c, finding) && x.hasNeeds(c) && x.refundedOf(c) > 0 {
+	if f.status.state == compensated && x.cancelledInLostHistory(c, finding) && x.hasNeeds(c) && (x.refundedOf(c) > 0 || x.atStrictLevel()) {
 		f.status.want = wantedForNeeds
 	}
 }

@@ -212,6 +212,10 @@ func (x *call) cancelIfUnfounded(c *claim) {
 	if !asked || closeWill || c.state != committed && c.state != found || x.openSuccessor(c) != nil {
 		return
 	}
+	if x.mayRestOnLaterNeeds(c) {
+		x.setFlags(c, c.flags&^flagCancelOnLoss)
+		return
+	}
 	if x.kept(c) {
 		x.unblame(c)
 		return
