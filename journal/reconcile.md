@@ -51,7 +51,19 @@ With only tokens, tasks and intents the books were right too, but the retries of
 **Two statements, each saved in about 70 other ways,** gave no silent misreading. Three refusals named the wrong cause: an exponent, `#DIV/0!`, and `250000.0`, whose advice would have made it a hundred times as much.
 A total's row with `Total` in the token's column is listed as only on the statement.
 
+## A recorded call keeps its terms
+
+Follow-ups once went as reports, which have no token, span or needs. All lines now go through `Import`, which needs level 6 for a follow-up. It shares the report's matching, so a line and a webhook count once.
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Which room was a charge for? | The one that stands, if the money fits. Otherwise it is listed, and never cancelled unasked. | Sorting lines by time: providers' clocks cannot be compared. Listing after every change: each swap that was paid would need a person. |
+| A refund of a charge that `on_loss` is cancelling | The part goes first, and inherits the cancellation. | Beginning such cancellations at the release, which would have to find them all. |
+| A second import with more terms | Refused. | Changing a grant's terms, which accounts and views rely on. |
+
+`TestAReconciledTripEqualsItsTwin` showed two mistakes in the first form of this. An operator's cancellation was not seen as a change of a need, and a cancelled charge with no refunds left its room unpaid and unlisted.
+
 ## What is left to a person
 
-A sale that was both made and cancelled after the backup is only listed. Its fee is not in the books, and its refunds' keys are not known. Importing it would mean replaying a task's calls in their order, across providers.
-Each provider takes a command of its own.
+Outside a hold, a sale that was both made and cancelled is only listed. So is one that a refund with no key gave wholly back, since that may be a cancellation.
+A charge with a markup is listed if its booking changed since the backup, and so may be one whose statement came before its booking's. Each provider takes a command of its own.

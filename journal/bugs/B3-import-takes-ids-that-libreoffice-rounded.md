@@ -15,5 +15,4 @@ refused for its receipt, and the other was imported wrongly. Both are now refuse
 
 **Cost.** One real id of 17 digits in a hundred needs `--as-typed`, and that flag then lets a rounded one pass too.
 
-**Ids of 16 digits.** A rounded one ends in 0, and so does one real id in ten. So it is refused unless another id in its column has a digit after the 15th, which shows that the column was kept as text.
-A column with both kinds of cell still passes. The test is `TestAnIDOf16DigitsThatEndsInZeroNeedsAColumnThatWasKeptWhole`.
+**Ids of 16 digits.** A rounded one ends in 0, and so does one real id in ten. Since VB3, each needs `--as-typed`.

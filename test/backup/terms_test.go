@@ -66,3 +66,14 @@ func TestAHeldLedgerDoesNotSayThatNoAccountIsTroubled(t *testing.T) {
 	})
 	s.start("account list", "--troubled").want(1, "One exclusive slot is held by")
 }
+
+func TestASaleInDoubtIsConfirmedRefundedAndCancelled(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	statement := "token,id,purpose,of,key,amount,status\n" + old.claimRoom("trip") + ",H-1,book,,,300,cancelled\n,R-1,refund,H-1,bag,80,paid\n,C-1,cancel,H-1,,200,paid\n"
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(statement, "--apply", "--receipts", "bare").want(0, "Put right: 3.")
+	s.reconcile(statement).want(0, "3 match")
+	s.wantPaid("trip", 20)
+}

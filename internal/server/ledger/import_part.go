@@ -76,7 +76,7 @@ func (x *call) termsOfPart(sale *claim, asked *v1.Terms, r *v1.ImportRequest) (*
 	limits := slices.Concat(sale.stakes().limits(), r.Accounts)
 	slices.Sort(limits)
 	exclusive := sale.stakes().exclusive() || r.Exclusive && p.slot.subject != ""
-	s := staking{limits: slices.Compact(limits), exclusive: exclusive, slot: p.slot, unixMs: cmp.Or(r.MadeAtMs, x.unixMs), continued: sale, amends: true}
+	s := staking{limits: slices.Compact(limits), exclusive: exclusive, slot: p.slot, unixMs: cmp.Or(r.MadeAtMs, x.unixMs), amended: sale}
 	p.stakes, p.told = s.stakes(), r
 	return &p, nil
 }
