@@ -1,6 +1,6 @@
 # Checking 0.7.0 from outside
 
-The checkers are models that wrote none of the product. The last check was of 3e248eb0, after the fixes of RU32 to RU34.
+The checkers are models that wrote none of the product. The last check was of 3e248eb0, which had partial fixes of RU32 to RU34. Those were taken back before the release.
 It found no lost write, no duplicate and no stale read. But [neither `wayfarer` nor `test/promises` passed](#what-failed-in-the-last-check).
 
 ## Method

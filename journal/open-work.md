@@ -1,15 +1,25 @@
-# What is left to do for 0.7.0
+# What is left to do
 
 The README lists the open bugs. This is the work that is known to be unfinished or unchecked. All testers and checkers were models.
 
-## Least tested
+## First
 
-[The last independent check](independent-check-0.7.md) lists what it did not cover. Nobody independent has tried RU27, RU30, RU31, SB10, SB11, KY10 or KY11.
+1. The wrong money that has a script: observe-only mode, and what testers found in the fixes themselves (the ids from 401).
+2. The unsafe defaults, and a failing test for each known issue that has none.
+3. The console, and the weakened checks at the end of this page.
 
-Five sweeps of [the model](model.md), of 100,000 fresh trips each, had 1, 1, 1, 1 and 0 disagreements. All four were the model's, so the clean one is partly luck.
-One author changed both the model and the rules, and the model knows nothing of stated purposes.
+## Least tested in 0.8.0
 
-No clean run of 100,000 fresh seeds of the simulator is on record. [Ten of 147,000 mixed seeds failed](bugs/SM20-mixed-seeds-fail.md).
+- No tester has tried the last fixes: those of R405, R408, R410, M229, C308's second form, and the ids from A401 and U401. Nor has one run the Go and TypeScript halves of the approvals, or TypeScript's Stripe provider.
+- The new tests of the stalls' fixes, most of those for requests and keys, and those of VD5, J27, Z204 and Z205 were not seen to fail without their fixes. Most of those bugs have a script that was.
+- The scripts of L201, L203, L205, S203 and S207 have not run on their fixes. Nor have 20 million tasks, the saturated fleet, `--single` of S201, `--deleted` of Z203 or `--confirm` of F201.
+- Of the generated tests, that of retries has passed 100,000 fresh seeds, and that of shares 10,000. That of sales failed 3 of 20,000: one was M229, and 1005688 and 1019342 look like mistakes of its own agency.
+- No clean run of 100,000 fresh seeds of the simulator is on record.
+- [The model](model.md) runs at level 5, and knows neither stated purposes nor the call book. Seven transcripts of `replay.txt` are pinned to that level.
+- `test/promises` with seed 5 failed 7 of 25 runs with no fault. Its model does not expect a repeat of a claim whose effect has gone, or a replacement on other nights.
+- The record check of `test/finds/core` covers about 80 of 152 core promises, and has three false alarms.
+- The store's and the sockets' buffer pools have not been reviewed for ownership. A claim that needs 1,000 receipts of 1 MiB reads them all.
+- Each README in `test/finds` ends with its tester's leads.
 
 ## Outside checks that do not hold as written
 
@@ -35,7 +45,6 @@ No clean run of 100,000 fresh seeds of the simulator is on record. [Ten of 147,0
 
 None of these has an expected failure.
 
-- [A saturated fleet with short leases stalled](bugs/QC7-a-saturated-fleet-stalls.md). Trace this first.
 - `test/promises` reported one violation in the last check: a Begin that was answered as cancelled.
 - All upkeep jobs at once [nearly stopped new work](pacing.md#the-present-pacer-at-full-size).
 - `TestDev` failed once: just after `dev` was ready, the first node heard from neither peer for at least 1.5 s. A stalled disk or unread sockets would both fit. It did not recur in 1,381 starts, some beside heavy use of the cores or the disk. A console test once saw four troubled groups just after a founding.
@@ -49,7 +58,6 @@ None of these has an expected failure.
 None of these has an expected failure either.
 
 - A task that is shed keeps no place in the line, so in a lasting overload [a few wait 20 s or more](large-store.md#waits-of-22-s-while-filling).
-- `reconcile` only lists a sale that was both made and cancelled after a backup, so its fee and its refunds' keys are [left to a person](reconcile.md#what-is-left-to-a-person).
 - `review.proto` says that an event shows its claim as it was afterwards. An ACCOUNTED event shows it as at its commit.
 
 ## Goals that are missed or not measured

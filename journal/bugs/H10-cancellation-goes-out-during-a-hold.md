@@ -1,6 +1,6 @@
 # H10: a cancellation goes out during a hold
 
-Status: fixed.
+Status: open in part, as the last paragraph says. Before that: fixed.
 
 An independent tester (a model) found it. For some seconds after a task's `Begin` was HELD, workers were still handed its cancellation.
 
@@ -15,3 +15,5 @@ So the offers stayed until their session timed out.
 history lacks the cancellation altogether, it stands until the session times out, as before. Such a cancellation was committed before the hold.
 
 [unwanted-chores.md](../unwanted-chores.md) says why the rest cannot be prevented.
+
+**Still open.** A cancellation goes out while the ledger is held. The trigger: The provider's queue keeps an old offer until it times out. It has no failing test yet.

@@ -1,6 +1,6 @@
 # J14: A reboot while another node is down stops their partitions
 
-Status: a limit, with a way out that needs no hold.
+Status: open in part, as the last paragraph says. Before that: a limit, with a way out that needs no hold.
 
 The project's own journal or manual admitted this, and a model that read them listed it. The witness is gone after a reboot or in a new pod, so the node cannot tell its
 disk from an old copy. Two sound nodes of three then serve nothing until the third returns, or an operator vouches.
@@ -17,3 +17,5 @@ and one was held. That is as safe as trusting the two disks, and a copied folder
 `vouch` fences every attempt, and the next reboot stops the cluster again. Five replicas do not help either.
 
 `status`, `vouch --help` and the manual now name it. Test: `TestAnEmptyNodeInALostOnesPlaceLetsARebootedNodeServeWithNoHold`.
+
+**Still open.** Two sound nodes of three serve nothing until an operator acts. After a power cut of all, one dead node does the same. The trigger: A node reboots, or its pod is replaced, while another is down. It has no failing test yet.

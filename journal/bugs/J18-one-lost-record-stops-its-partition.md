@@ -1,6 +1,6 @@
 # J18: One record with no good copy stops all of its partition
 
-Status: a limit, with a way out.
+Status: open in part, as the last paragraph says. Before that: a limit, with a way out.
 
 The manual admits this, and a model that read it listed it. All of the partition's tasks are unavailable until a copy of the record turns up, or the cluster is restored. No answer is wrong.
 `TestWhatHasNoGoodCopyStaysUnavailable` stages it.
@@ -17,3 +17,5 @@ The first is the better one. It would also narrow [J16](J16-bad-keys-in-an-upgra
 It was weighed again and left, with no attempt. Neither cure is small, and one scan that passed over a hole in silence would turn this outage into a wrong answer.
 
 **The way out** is now [salvage](../salvage.md), which needs no backup. It closes the one task, and saves the others. Test: `TestASalvageClosesOnlyTheTasksThatHaveNoGoodCopy`.
+
+**Still open.** One bad record stops every task of its partition. The way out stops the whole cluster, and ends in a hold. The trigger: No replica has a good copy. It has no failing test yet.

@@ -1,6 +1,6 @@
 # J19: Mending holds a task's whole history in memory
 
-Status: fixed. A task that is too large now waits, which is a limit.
+Status: open in part, as the last paragraph says. Before that: fixed. A task that is too large now waits, which is a limit.
 
 The project's own journal or manual admitted this, and a model that read them listed it. With one bad record in a task of 150 MB, a node of 256 MiB took 827 MiB. It held its own pieces, a peer's,
 their join, the folded task and the store's batch.
@@ -20,3 +20,5 @@ To fold and write the task a piece at a time would need no more memory. But the 
 A replica that has also lost entries of its log is not bounded, since no snapshot can take its place.
 
 Test: `TestATaskThatIsTooLargeToMendWaitsForOneNodeWithMoreMemory`.
+
+**Still open.** Mending waits for ever for more memory. A replica that has also lost log entries is not bounded by `--memory`. The trigger: A damaged task of over a 24th of `--memory`, and no whole replica. It has no failing test yet.

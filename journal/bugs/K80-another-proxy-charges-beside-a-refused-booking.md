@@ -1,6 +1,6 @@
 # K80: another proxy process charges beside a refused booking
 
-Status: fixed.
+Status: open in part, as the last paragraph says. Before that: fixed.
 
 A tester (a model) suspected it in 5cb80ac, and a developer (a model) staged it. With a proxy for each call, or for each server, a dearer hotel was refused as "you already have this instead".
 Its price was then charged for the room that stood, though the charge had `needs`.
@@ -17,3 +17,5 @@ Cost: one write for each failed call, or three with bad arguments, and a read of
 Test: `TestAChargeKnowsOfAnotherProxysFailedBooking` in `test/mcp/unread_test.go`.
 
 The same note closes [K81](K81-turn-pays-the-price-of-an-amended-repeat.md)'s leftover in the proxy: the replay of a booking that has since been amended counts as a failed call.
+
+**Still open.** A proxy charges beside a booking that failed. The trigger: The booking's call could not reach the ledger and so left no note, and another proxy pays. It has no failing test yet.

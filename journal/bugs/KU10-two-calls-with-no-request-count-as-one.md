@@ -1,6 +1,6 @@
 # KU10: two different calls with no request count as one
 
-Status: fixed, with a limit.
+Status: open in part, as the last paragraph says. Before that: fixed, with a limit.
 
 A reviewer (a model) found it in 0.6.0. A `perform` with no `request` was handed any effect in its slot with the same provider and amount.
 
@@ -9,3 +9,5 @@ A reviewer (a model) found it in 0.6.0. A `perform` with no `request` was handed
 **Limit.** A retry that differs only in data that nobody stated, and that the SDK cannot see, is handed the first effect.
 
 Tests: those with `no_request` in their names, in `sdk/python/tests/test_sameness.py`.
+
+**Still open.** A different call is handed the first one's receipt, and is told "done". The trigger: No `request`, and the choice is in a dict, list, object, global or closure. All three SDKs. It has no failing test yet.

@@ -1,6 +1,6 @@
 # OR8: a bare claim has no `strict`, `start_unread` or `if_differs`
 
-Status: fixed, with a limit.
+Status: open in part, as the last paragraph says. Before that: fixed, with a limit.
 
 A reviewer (a model) read it in the manual of 0.6.0. The SDKs send all three. A client of the JSON API may send none.
 
@@ -13,3 +13,5 @@ A reviewer (a model) read it in the manual of 0.6.0. The SDKs send all three. A 
 The last default cannot be turned round. A client that knows nothing of `Mark` would send its call while its claim was unread. Its death would then void a real charge, and the retry would charge again.
 
 Test: `owed.txt` among the ledger's scenarios.
+
+**Still open.** A check sends a call that its client never meant to send. A call that differs is handed the old effect, with only a flag. The trigger: A JSON client sends no `start_unread` or `if_differs`, as in the curl example of docs/api.md. It has no failing test yet.

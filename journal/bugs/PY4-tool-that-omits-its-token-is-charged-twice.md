@@ -1,6 +1,6 @@
 # PY4: a tool that omits its token is charged twice
 
-Status: fixed, with a limit.
+Status: open in part, as the last paragraph says. Before that: fixed, with a limit.
 
 A reviewer (a model) read it in observe-only.md. A tool that never sent its token timed out after its charge. The check searched for the token, found nothing, and voided the claim. The retry charged again.
 
@@ -12,3 +12,5 @@ Observe-only mode logs calls that return with their token unread as `no_token`, 
 **Limit.** A worker that is killed during such a call reports nothing. Knowing that the token was unread would cost a write before every call.
 
 Tests: `token_unread.txt`, and `test_a_search_by_token_frees_no_call_that_timed_out_without_one` in `sdk/python/tests/test_unsent.py`.
+
+**Still open.** A double charge, unlisted. The trigger: A tool leaves out its token, and its worker is killed during the call. It has no failing test yet.

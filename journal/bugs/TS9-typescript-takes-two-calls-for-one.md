@@ -1,6 +1,6 @@
 # TS9: TypeScript takes two different calls for one
 
-Status: fixed.
+Status: open in part, as the last paragraph says. Before that: fixed.
 
 This is TypeScript's form of [P36](P36-tools-that-differ-only-in-data.md). `seat("window")` and `seat("aisle")` made tools with one source and equal arguments, and the second was
 handed the first one's receipt. So was any `perform` without a `request`.
@@ -20,3 +20,5 @@ handed what another function got.
 A retry is still taken for a repeat if it differs only in data that is in neither its `request`, its arguments nor its `name`.
 
 **Tests.** "two calls with no request" and "two tools that differ only in a closure" in `sdk/typescript/test/doubts.test.ts`.
+
+**Still open.** A different call is handed the first one's receipt, and is told "done". The trigger: No `request`, and the choice is in a dict, list, object, global or closure. All three SDKs. It has no failing test yet.

@@ -1,6 +1,6 @@
 # TU1: a model that never calls finishes its step
 
-Status: fixed.
+Status: open in part, as the last paragraph says. Before that: fixed.
 
 A reviewer (a model) found it in the manual. Without `requires`, a model that said "Your room is booked" and made no call finished its step, and every retry was handed those words.
 
@@ -14,3 +14,5 @@ A model that makes one call and skips another is caught only by `requires`.
 No narrower rule was found, since that run looks just like one whose model forgot to pay.
 
 Test: `test_a_model_that_only_talks_finishes_a_step_only_if_it_may`.
+
+**Still open.** A step finishes for good with its room unpaid and unlisted. The trigger: A model books and skips the payment, and the step has no `requires`. It has no failing test yet.

@@ -1,0 +1,9 @@
+# H203: a close rewrites earlier history
+
+Status: open. No fix has been tried.
+
+A model tester found it. Read a task's history, close it with `cancel`, and read again. Old IN_DOUBT events now say `search_only`, though a check could repeat the call then. No money is wrong.
+
+**Cause.** `show.go:52` uses the task's present closure for a past state
+
+Test: `test/known/run.py H203`.

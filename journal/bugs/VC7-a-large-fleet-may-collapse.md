@@ -1,0 +1,11 @@
+# VC7: a large fleet may collapse
+
+Status: open. No fix has been tried.
+
+A model reviewer found it by reading the manual and the journal of 0.7.0. A large fleet collapses: to 90 effects a second a node in a trial with 60,000 dials, and to 325 in one run of 0.6.0, which fenced 207,371. Nothing shows that 0.7.0 cannot.
+
+**Trigger.** Many dials or 200,000 live attempts on saturated nodes. A restart of 300 nodes dials every pair, and is untried.
+
+**The reviewer's view.** Bug if it recurs: a lead, not seen in the released code.
+
+It has no failing test yet.
