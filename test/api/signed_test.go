@@ -68,7 +68,10 @@ func TestARevokedNodeIsCutOffAndComesBackWithANewCertificate(t *testing.T) {
 	s.want(0, "Revoked", "certs --dir certs --revoke c.invalid")
 	sees(0, "nodes.2.up", "false")
 	sees(1, "nodes.2.up", "false")
+	s.want(1, "revoked", "status --addr %s", local(port+4))
+	s.env[0] = "INTENTLEDGER_CA=stolen/ca.crt" // A client that has no list still talks to the thief.
 	sees(2, "serving", "false")
+	s.env[0] = "INTENTLEDGER_CA=certs/ca.crt"
 	sees(0, "serving", "true")
 	s.want(1, "has been revoked, and it signed an earlier run", "restore --from b --check")
 	s.want(1, "Back up to a new folder", "backup --to b --addr %s", local(port))
