@@ -155,3 +155,92 @@ func TestNothingGetsPastALimit(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryClaimInAVacatedSlotDrawsOnItsShare(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []string{"accounts=card", "budget=trip"} {
+		trip := newCardTrip(t)
+		trip.do("set trip:1000 gate=step; begin s a; claim s/1 B room amount=900 %s; commit s/1 B; claim s/1 N room amount=900 request=x replaces=B %[1]s;"+
+			"finding B CANCELLED; release s/1", limit)
+		granted := 0
+		for i := range 60 {
+			kind := when(i == 45, "car") + when(i != 45, "room") // By then the share is used up, and keeps nothing from a car.
+			granted += count(trip.do("begin s%d a; claim s%[1]d/1 R%[1]d %s subject=g%[1]d amount=20 %[3]s", i, kind, limit).GetClaim().GetGranted())
+			if granted != min(i+1, cardLimit/20) {
+				t.Errorf("%s: %d of %d claims are granted: %s", limit, granted, i+1, trip.log[len(trip.log)-1])
+				break
+			}
+		}
+	}
+}
+
+func TestAStayThatReplacesTwoRoomsKeepsEachShareOnce(t *testing.T) {
+	t.Parallel()
+	const stay = "claim s/1 N room subject=ann span=1:5 accounts=card replaces=B amount=%d"
+	for _, price := range []int64{800, 900} {
+		trip := newCardTrip(t)
+		trip.do("begin s a; claim s/1 A room subject=ann span=1:3 amount=400 accounts=card; commit s/1 A;"+
+			"claim s/1 B room subject=ann span=3:5 amount=400 accounts=card; commit s/1 B;"+
+			"claim s/1 M room subject=ann span=1:3 amount=400 accounts=card request=x replaces=A; finding A CANCELLED;"+stay+"; finding B CANCELLED", price)
+		kept := trip.used[0]
+		if kept != price || verdict(trip.do(stay, 1100)) != "OVER_BUDGET" || !trip.do(stay, price).GetClaim().GetGranted() || trip.used[0] != price {
+			t.Errorf("for a stay of %d, %d was kept and %d is used:\n%s", price, kept, trip.used[0], strings.Join(trip.log, "\n"))
+		}
+	}
+}
+
+func TestATurnPricesEachSaleOnce(t *testing.T) {
+	t.Parallel()
+	for _, lines := range []string{
+		"turn s/1 H room for=hold amount=%d + C room for=capture amount=%[1]d",
+		"turn s/1 R room for=book amount=1%04d + F room for=refund key=k amount=10000",
+		"turn s/1 R room for=book amount=50 + A room for=add key=a amount=%d + F room for=refund key=k amount=50",
+		"claim s/1 H room for=hold amount=%d; commit s/1 H; turn s/1 C room for=capture key=a amount=100 + D room for=capture key=b amount=100",
+		"claim s/1 R room subject=ann amount=%d; commit s/1 R; finish s/1; begin t a; turn t/1 Q room subject=ann amount=%[1]d" +
+			" + B room subject=bob for=book amount=50 + F room subject=bob for=refund key=k amount=50",
+	} {
+		for _, total := range []int{cardLimit, cardLimit + 1} {
+			trip := newCardTrip(t)
+			answer := trip.describe(trip.do("require; begin s a;"+lines+" + P payment for=charge needs=@room unpriced", total))
+			if fits := total <= cardLimit; strings.HasPrefix(answer, "passes") != fits || strings.Contains(answer, "OVER_BUDGET") == fits {
+				t.Errorf("with a total of %d:\n%s", total, strings.Join(trip.log, "\n"))
+			}
+		}
+	}
+}
+
+func TestAnImportedAmendmentStaysAtItsSalesLimit(t *testing.T) {
+	t.Parallel()
+	trip := newCardTrip(t)
+	if trip.do("begin s a; claim s/1 R room amount=300 accounts=card; commit s/1 R; finish s/1; import A room amends=R cur=eur amount=380"); trip.used[0] != 380 {
+		t.Errorf("the card counts %d:\n%s", trip.used[0], strings.Join(trip.log, "\n"))
+	}
+}
+
+func TestAnImportDuringAHoldAsksNoLimit(t *testing.T) {
+	t.Parallel()
+	trip := newCardTrip(t)
+	trip.env.Held = true
+	if trip.do("require; import P payment for=charge cur=usd amount=300"); trip.asked > 0 || trip.used[0] != 300 {
+		t.Errorf("after %d asks the card counts %d", trip.asked, trip.used[0])
+	}
+}
+
+func TestAFinishReadsABoundedNumberOfHolds(t *testing.T) {
+	t.Parallel()
+	trip := newCardTrip(t)
+	trip.do("begin s a")
+	for i := range 600 {
+		trip.do("claim s/1 H%d payment subject=g%[1]d for=hold amount=1; commit s/1 H%[1]d", i)
+	}
+	trip.do("claim s/1 P payment subject=last for=charge amount=1; commit s/1 P")
+	finish := &v1.FinishRequest{Attempt: &v1.Attempt{Task: key.Name, Step: "s", Epoch: 1}}
+	for night := range int64(1000) {
+		finish.Requires = append(finish.Requires, &v1.Intent{Kind: "payment", Span: &v1.Span{From: night, To: night + 1}})
+	}
+	if result := trip.run(finish); !strings.Contains(result.GetError().GetMessage(), "require less") {
+		t.Errorf("a Finish that must pass over every hold a thousand times is %s", verdict(result))
+	}
+	finish.Requires = finish.Requires[:100]
+	trip.must(finish)
+}

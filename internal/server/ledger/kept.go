@@ -32,11 +32,12 @@ func (t rulebook) placesOf(s slot, base *claim) (vacated []*claim) {
 	return oldestOf(slices.DeleteFunc(vacated, func(c *claim) bool { return !t.graph.at(c.at).vacated }), noLimit)
 }
 
-// takersOf is the reverse of placesOf: the later claims that are to take a vacated effect's place.
+// takersOf is the reverse of placesOf: the later claims that are to take a vacated effect's place. One that it left out
+// would draw on the share without lowering it.
 func (t rulebook) takersOf(vacated *claim) []*claim {
 	held := vacated.heldSlot()
-	takers := append(t.holders(&held), t.placesOf(held, nil)...)
-	for at, n := t.graph.at(vacated.at).successor, 0; at != 0 && n < salesSearched; at, n = t.graph.at(at).successor, n+1 {
+	takers := append(t.firstHolders(&held, noLimit), t.placesOf(held, nil)...)
+	for at, n := t.graph.at(vacated.at).successor, 0; at != 0 && n <= salesSearched; at, n = t.graph.at(at).successor, n+1 {
 		takers = append(takers, t.claimAt(at))
 	}
 	return oldestOf(slices.DeleteFunc(takers, func(c *claim) bool { return c.at <= vacated.at || c.state.late() }), noLimit)

@@ -132,6 +132,19 @@ func (u *turn) followsUpNew(c, other *turnCall) bool {
 	return len(u.holders(&wanted)) == 0
 }
 
+// totalLeftBy is what a planned call's effect comes to after the whole turn. A sale counts once, at its first call.
+func (u *turn) totalLeftBy(c *turnCall) int64 {
+	for _, p := range u.sales {
+		if p.calls[0] == c.verdict.stated {
+			return plus(max(p.paid, 0), p.held)
+		}
+	}
+	if followsUp(c.request) {
+		return 0
+	}
+	return c.verdict.asJudged(c.request).Amount
+}
+
 // atLikelyPrice returns a call's request as limits judge it. A new claim that will be priced from its needs is taken to cost their total, with
 // those that the turn books. It refuses the call if that does not fit its budget.
 func (u *turn) atLikelyPrice(c *turnCall) *v1.ClaimRequest {
@@ -154,8 +167,9 @@ func (u *turn) atLikelyPrice(c *turnCall) *v1.ClaimRequest {
 	}
 	booksNeed := false
 	for _, other := range u.planned {
-		if other != c && slices.ContainsFunc(c.Claim.Needs, other.meets) && sameCurrency(other.request.Terms.GetCurrency(), currency) {
-			booksNeed, price = true, plus(price, other.verdict.asJudged(other.request).Amount)
+		isNew := other != c && other.verdict.ruling != claimExists
+		if isNew && slices.ContainsFunc(c.Claim.Needs, other.meets) && sameCurrency(other.request.Terms.GetCurrency(), currency) {
+			booksNeed, price = true, plus(price, u.totalLeftBy(other))
 		}
 	}
 	if !booksNeed { // Its own refusal, at its real price, leaves nothing unpaid that was not so before.
