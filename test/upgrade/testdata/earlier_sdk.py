@@ -1,4 +1,4 @@
-"""Runs on the Python SDK of a release before the last, which must work rightly with today's nodes or be refused clearly.
+"""Runs on an earlier Python SDK than the last, which must work rightly with today's nodes or be refused clearly.
 
 usage: earlier_sdk.py ADDR works|refused
 
