@@ -64,6 +64,13 @@ func (u stepTurns) hasFollowedUp(intent *v1.Intent, terms *v1.Terms, failedBefor
 
 // leavesUnpaid reports whether a booking stands that a hold was for. One with no needs may be for any of the step's.
 func (u stepTurns) leavesUnpaid(hold *claim) bool {
+	for i := len(u.step.claims) - 1; i >= 0 && u.step.claims[i].at > hold.at; i-- {
+		c := u.claimOf(&u.step.claims[i])
+		isNewPayment := c.state == committed && u.isPayment(c) && !u.onlyHeld(c) && u.firstPart(c).at > hold.at
+		if isNewPayment && slices.Equal(u.graph.at(c.at).wants, u.graph.at(hold.at).wants) { // Someone else has paid for them.
+			return false
+		}
+	}
 	if wants := u.graph.at(hold.at).wants; len(wants) > 0 {
 		return slices.ContainsFunc(wants, func(wanted slot) bool { return u.oldestSale(&wanted) != nil })
 	}

@@ -129,7 +129,7 @@ func (s *step) foldTurn(f *fact) {
 		if p := b.paused(offset(b.Resumed.Turn)); p != nil && b.Resumed.TakesUp {
 			p.TakenUp = true
 		}
-		if p := b.paused(offset(b.Resumed.Turn)); p != nil && b.Resumed.ApprovedView != "" {
+		if p := b.paused(offset(b.Resumed.Turn)); p != nil && (b.Resumed.ApprovedView != "" || b.Resumed.TakesUp) {
 			p.Attempts = append(p.Attempts[max(0, len(p.Attempts)+1-maxApprovedAttempts):], uint64(f.attempt))
 		}
 	}

@@ -276,7 +276,7 @@ func (t rulebook) needsOutdated(s *step, seen string, needs []*v1.Need, bases []
 // waited for a need to be met at all has been told nothing that is untrue. But a person who was asked before it was met has not seen its price.
 func (o *objection) addAdditions(t rulebook, s *step, bases []*claim, need *slot) {
 	var added []*claim
-	wasMet, handed := len(o.claims) == 0 && s.turns.state().GetResumed() != nil && t.env.Level >= wire.StrictLevel, 0
+	wasMet, handed := false, 0
 	for _, c := range bases {
 		switch {
 		case !c.overlaps(need):
@@ -289,6 +289,9 @@ func (o *objection) addAdditions(t rulebook, s *step, bases []*claim, need *slot
 	}
 	// A saved view does not say what its attempt was handed, so one of those may be all that the caller knows of.
 	wasMet = wasMet || handed > 0 && handed < len(added)
+	if len(o.claims) == 0 && s.turns.state().GetResumed() != nil && t.env.Level >= wire.StrictLevel {
+		wasMet = wasMet || slices.ContainsFunc(added, func(c *claim) bool { return c.stepName != s.name })
+	}
 	for i := 0; wasMet && i < len(added) && len(o.claims) < MaxRefusalClaims; i++ {
 		o.claims, o.shown = append(o.claims, added[i]), append(o.shown, added[i].at)
 	}
