@@ -8,7 +8,8 @@ import (
 	"intentledger/internal/server/storage"
 )
 
-// A loop that asks for this many passes in a row would burn a core.
+// A loop that asks for this many passes in a row would burn a core. One that applies an entry is work,
+// so it neither counts nor ends the row.
 const maxEagerPasses = 5000
 
 // simLoop is one of a process's loops, and implements loop.Env for it. Loops take turns pass by
@@ -87,6 +88,7 @@ func (l *simLoop) pass() {
 	l.passedAt, l.spent = w.now, 0
 
 	var more bool
+	appliedBefore := l.entriesApplied()
 	damage := storage.CatchDamage(func() error {
 		more = l.step()
 		return nil
@@ -111,12 +113,21 @@ func (l *simLoop) pass() {
 		l.eager = 0
 		l.wakeForRound()
 	default:
-		l.eager++
+		if l.entriesApplied() == appliedBefore {
+			l.eager++
+		}
 		if l.eager > maxEagerPasses {
 			w.fail(checkProgress, "loop %d of %v spins", l.index, p)
 		}
 		l.wake()
 	}
+}
+
+func (l *simLoop) entriesApplied() (sum uint64) {
+	for _, r := range l.Replicas() {
+		sum += r.Applied().Index
+	}
+	return sum
 }
 
 // wakeForRound brings a pass when the next round may begin, as a real host does.
