@@ -14,7 +14,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 - A second reader found three checks looser than before. `sim/office.go` accepts a suspension of keys after a lossless switch. `audit/erasure.go` exempts tasks with an endless exclusive slot by the ledger's own word,
   and `wayfarer`'s lodging changed its unit to keep clear of that exemption. `backup/recheck_test.go` went with the partial check that it tested, and nobody has compared its successor.
 - Two failures were seen once on overloaded cores, and are not traced: a fenced attempt in Python's `test_reads_that_race_the_mark`, and a refused connection in TypeScript's conformance run.
-- `wayfarer`'s twenty generated workloads of 5 s had clean audits, but their generator is not in the tree. Nobody has read the changes to `approvals.txt` and two fixtures of `test/mcp` but their author.
+- `wayfarer`'s twenty generated workloads of 5 s had clean audits, but their generator is not in the tree.
 - No tester has tried the last fixes: those of R405, R408, R410, M229, C308's second form, and the ids from A401 and U401. Nor has one run the Go and TypeScript halves of the approvals, or TypeScript's Stripe provider.
 - The new tests of the stalls' fixes, most of those for requests and keys, and those of VD5, J27, Z204 and Z205 were not seen to fail without their fixes. Most of those bugs have a script that was.
 - The scripts of L201, L203, L205, S203 and S207 have not run on their fixes. Nor have 20 million tasks, the saturated fleet, `--single` of S201, `--deleted` of Z203 or `--confirm` of F201.
