@@ -29,6 +29,10 @@ def card(purpose, amount=None, **more):
     return {"intent": PAYMENT, "provider": "bank", "purpose": purpose, "amount": amount, **more}
 
 
+FAIL = book("none", 1, {"kind": "none"}, provider="unknown")
+"""A call that ends its attempt unfinished."""
+
+
 def mcp_config():
     """In the style of docs/mcp.md."""
     done, declined = [{"path": "status", "equals": "succeeded"}], [{"error": True, "text": "^declined"}]

@@ -1,10 +1,13 @@
 """Runs each line of its input as one attempt, and prints how that ended. The other SDKs' workers do the same.
 
 A job has a task, a step and calls, and may have a lease, a patience, takeover and an approval. A call has the SDK's
-options. Its amount may be "total", and with "caught" the step goes on if it fails. {"pause": KEY} asks a person."""
+options. Its amount may be "total", and with "caught" the step goes on if it fails. {"pause": KEY} asks a person,
+and so does a call with "guard": KEY, in its guard, if the job has no approval. {"cancel": N} cancels the effect of the
+job's call N. {"dies": true} kills the process."""
 
 import json
 import os
+import signal
 import sys
 import threading
 import urllib.request
@@ -51,24 +54,37 @@ def intent(given):
 
 
 def perform(attempt, task, call):
+    return make(attempt, task, call).receipt
+
+
+def make(attempt, task, call, approval=None):
     options = {name: call[name] for name in OPTIONS if name in call}
     options |= {"provider": call["provider"], "currency": "usd", "needs": list(map(intent, call.get("needs", ())))}
     request, amount = {"trip": task, "what": call.get("what", "")}, call["amount"]
     amount = il.total if amount == "total" else amount
-    return attempt.perform(intent(call["intent"]), send, request=request, amount=amount, **options).receipt
+    if "guard" in call and not approval:
+        options |= {"request": lambda: request, "before": lambda: attempt.pause(call["guard"])}
+        il.protect(intent=intent(call["intent"]), amount=amount, **options)(lambda grant: send(grant))()
+    return attempt.perform(intent(call["intent"]), send, request=request, amount=amount, **options)
 
 
 def run(ledger, job):
     def work(attempt):
-        receipts = []
-        for call in job["calls"]:
+        made = [None] * len(job["calls"])
+        for i, call in enumerate(job["calls"]):
             try:
-                receipts.append(attempt.pause(call["pause"]) if "pause" in call else perform(attempt, task, call))
+                if "dies" in call:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                elif "pause" in call:
+                    attempt.pause(call["pause"])
+                elif "cancel" not in call:
+                    made[i] = make(attempt, task, call, job.get("approval"))
+                elif effect := made[call["cancel"]]:
+                    attempt.cancel(effect.claim.token)
             except il.LedgerError:
                 if not call.get("caught"):
                     raise
-                receipts.append(None)
-        return receipts
+        return [effect and effect.receipt for effect in made]
 
     task, options = job["task"], {n: job[n] for n in ("lease", "patience", "takeover", "approval") if n in job}
     try:

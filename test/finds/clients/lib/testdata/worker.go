@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"intentledger/client"
@@ -33,7 +34,9 @@ type call struct {
 	Amount                                          any
 	IfDiffers                                       string `json:"if_differs"`
 	ReleasesRest                                    bool   `json:"releases_rest"`
-	Caught                                          bool
+	Caught, Dies                                    bool
+	Guard                                           string
+	Cancel                                          *int
 }
 
 type job struct {
@@ -150,18 +153,35 @@ func (c call) effect(trip string) client.Effect {
 func (j job) run(ctx context.Context, ledger *client.Client) {
 	answer := fields{"id": j.ID}
 	step := client.Step{Task: j.Task, Name: j.Step, Lease: j.Lease * time.Second, Patience: j.Patience * time.Second, Takeover: j.Takeover, Approval: j.Approval}
-	result, err := ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) (_ []byte, err error) {
+	result, err := ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		pause := func(ctx context.Context, key string) (err error) {
+			answer["approval"], err = a.Pause(ctx, key)
+			return errors.Join(errors.New("paused"), err)
+		}
 		var receipts []json.RawMessage
-		for _, c := range j.Calls {
-			if c.Pause != "" {
-				answer["approval"], err = a.Pause(ctx, c.Pause)
-				return nil, errors.Join(errors.New("paused"), err)
+		made := make([]client.Performed, len(j.Calls))
+		for i, c := range j.Calls {
+			var err error
+			switch {
+			case c.Dies:
+				must(syscall.Kill(os.Getpid(), syscall.SIGKILL))
+			case c.Pause != "":
+				return nil, pause(ctx, c.Pause)
+			case c.Cancel == nil:
+				e := c.effect(j.Task)
+				if c.Guard != "" && j.Approval == "" {
+					e.Before = func(ctx context.Context) error { return pause(ctx, c.Guard) }
+				}
+				if made[i], err = a.Perform(ctx, e); err != nil {
+					made[i] = client.Performed{}
+				}
+			case made[*c.Cancel].Claim != nil:
+				_, err = a.Cancel(ctx, made[*c.Cancel].Token)
 			}
-			done, err := a.Perform(ctx, c.effect(j.Task))
 			if err != nil && !c.Caught {
 				return nil, err
 			}
-			receipts = append(receipts, done.GetReceipt())
+			receipts = append(receipts, made[i].GetReceipt())
 		}
 		return encode(receipts), nil
 	})

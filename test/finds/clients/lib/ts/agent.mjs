@@ -41,11 +41,12 @@ const card = { ...common, provider: "bank", intent: PAYMENT };
 const book = ledger.protect({ ...common, provider: "hotel", intent: ROOM, purpose: "book", amount: 300 });
 const pay = ledger.protect({ ...card, purpose: "charge", needs: [ROOM], amount: 300 });
 const refund = ledger.protect({ ...card, purpose: "refund", key: "return-1", amount: 80 });
+const mail = ledger.protect({ ...common, provider: "hotel", intent: { kind: "mail" }, purpose: "book", amount: 0 });
 const inputSchema = z.object({ what: z.string().optional() });
 const JOB = [{ role: "user", content: "Please see to it." }];
 
 const optionsOf = (messages, script, asks) => {
-  const tools = Object.entries({ book, pay, refund }).map(([name, execute]) => [name, tool({ inputSchema, execute, needsApproval: name === asks })]);
+  const tools = Object.entries({ book, pay, refund, mail }).map(([name, execute]) => [name, tool({ inputSchema, execute, needsApproval: name === asks })]);
   return { model: scripted(...script), messages, tools: Object.fromEntries(tools), stopWhen: isStepCount(10) };
 };
 
@@ -70,6 +71,14 @@ const scenes = {
     const run = agent({ requires: [PAYMENT] }, "refund");
     const asked = await run("first", JOB, [["refund", {}]]);
     if (!control) await run("second", JOB, "Which booking do you mean?");
+    await run("yes", answered(asked, true), "I have refunded it.");
+  },
+
+  async delivered_again_and_mails() {
+    await ledger.run({ task: "trip", step: "book" }, async () => [await book({}), await pay({})]);
+    const run = agent({ requires: [PAYMENT] }, "refund");
+    const asked = await run("first", JOB, [["refund", {}]]);
+    await run("second", JOB, ...(control ? [] : [[["mail", {}]]]), "I have asked which booking you mean.");
     await run("yes", answered(asked, true), "I have refunded it.");
   },
 

@@ -6,8 +6,41 @@ const ledger = await connect();
 const control = process.argv.includes("control");
 const step = { task: "trip", step: "book" };
 const room = { provider: "hotel", intent: { kind: "lodging" }, purpose: "book", amount: 300, currency: "usd", call: (_, grant) => send({ trip: "trip" }, grant) };
+const card = { ...room, provider: "bank", intent: { kind: "payment" } };
+
+function unlessDown(cents) {
+  if (control) return cents;
+  throw new Error("the price list is down");
+}
 
 const scenes = {
+  async unquoted_refund() {
+    const charge = ledger.protect({ ...card, purpose: "charge" });
+    const refund = ledger.protect({ ...card, purpose: "refund", key: (id) => id, amount: (id) => (id === "return-1" ? unlessDown(80) : 20) });
+    return ledger.run(step, async () => [await charge({}), await refund("return-1").catch(() => null), await refund("return-2")]);
+  },
+
+  async unquoted_charge() {
+    const book = ledger.protect(room);
+    const charge = ledger.protect({ ...card, purpose: "charge", amount: () => unlessDown(300) });
+    const hold = ledger.protect({ ...card, purpose: "hold", amount: 1 });
+    return ledger.run(step, async () => [await book({}), await charge({}).catch(() => hold({}))]);
+  },
+
+  async two_guards() {
+    const quotes = { lodging: 200, flight: 200 };
+    let approval;
+    async function work(attempt) {
+      const before = () => approval !== undefined || attempt.pause("trip");
+      const ends = await Promise.allSettled(Object.entries(quotes).map(([kind, amount]) => ledger.protect({ ...room, name: kind, intent: { kind }, amount, before })({})));
+      console.error(" ", ends.map(({ status, reason }) => reason?.approval ?? reason?.code ?? status));
+      for (const { reason } of ends) if (reason) throw reason;
+    }
+    ({ approval } = await outcome(ledger.run(step, work)));
+    quotes[control ? "lodging" : "flight"] = 900;
+    return ledger.run({ ...step, approval }, work);
+  },
+
   async bad_date() {
     const book = ledger.protect({ ...room, intent: ({ from, to }) => ({ kind: "lodging", span: nights(from, to) }) });
     const stay = { from: "2030-02-27", to: control ? "2030-02-27" : "2030-02-30" };
