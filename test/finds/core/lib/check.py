@@ -11,10 +11,11 @@ import random
 import sys
 from pathlib import Path
 
-from load import LIMIT
+from load import LIMIT, outline
 from plain import gist, state
 
 UNRESOLVED = {"IN_DOUBT", "FOUND", "CANCELLING", "STRAY"}
+NOTICED_WITHIN = 4  # Seconds until a leader knows that it does not serve.
 FOLLOW_UPS = {"PURPOSE_CAPTURE", "PURPOSE_RELEASE", "PURPOSE_ADD", "PURPOSE_REFUND"}
 
 
@@ -86,7 +87,7 @@ class Judge:
             collections.Counter(),
             {},
         )
-        self.closed, self.step_gate = None, trip["ops"][0]["request"]["gate"] == "GATE_STEP"
+        self.closed, self.step_gate = None, trip["ops"][0]["request"].get("gate") == "GATE_STEP"
         self.known, self.asked, self.counted, self.changed_at, self.began_at = (
             {},
             {},
@@ -95,13 +96,61 @@ class Judge:
             {},
         )
         self.moved_at, self.gone, self.bases, self.reserves = 0, {}, {}, {}
+        self.misled = []  # The attempts that were handed an effect which had gone.
 
     def need(self, promises, holds, text):
         self.counts.update(promises.split())
         if not holds:
-            self.complaints.append((promises, text, self.trip["task"], self.at))
+            self.complaints.append((promises, text, self.trip["id"], self.at))
+
+    def judge_script(self):
+        for at, op in enumerate(self.trip["ops"]):
+            self.at = at
+            self.counts.update(answers=1, resent=op["copies"] > 1, refusals=gist(op["answer"]).isupper())
+            for due in op["due"]:
+                text = f"{self.trip['script']}: {op['method']} gave {due['got']}, and not one of {due['right']}"
+                self.need(due["promises"], due["got"] in due["right"], text[:300])
+            if period := op.get("served"):
+                since, until = period["since"], period["until"]
+                down = [min(until, last) - max(since, first) for first, last in self.trip["outages"]]
+                served = until - since - sum(max(seconds - NOTICED_WITHIN, 0) for seconds in down)
+                self.need("C116 C120 O130", served >= period["least"], "an outage counted as time served")
+
+    def judge_looks(self):
+        trip, looks, self.at = self.trip, [look for look in self.trip["looks"] if not look["code"]], 0
+        commits = [
+            op for op in trip["ops"] if op["method"] == "Commit" and "answered" in op and "claim" in op["answer"]
+        ]
+        for look in trip["looks"]:
+            if look["revoked"] is not None and look["node"] not in look["revoked"].get("unreached", ()):
+                self.need("O62 O63", look["code"] == "unauthenticated", "a revoked key was served")
+        for look in looks:
+            effects = look["effects"]
+            self.need("O57 O60", not look["payloads"], "a limited key saw a payload")
+            for task, provider in look["homes"]:
+                own = provider == trip["provider"] or provider.startswith(task)
+                self.need("O56", task == trip["task"] and own, "a read had another's effect")
+            for earlier in (other["effects"] for other in looks[-50:] if other["answered"] < look["sent"]):
+                self.need("C6", effects[: len(earlier)] == earlier, "a read went back")
+            for op in commits:
+                if op["answered"] < look["sent"]:
+                    self.need("C6", op["request"]["token"][:8] in effects, "a read missed an acknowledged commit")
+
+    def judge_twin(self):
+        self.at, last = len(self.trip["twin"]) - 1, self.trip["twin"][-1]
+        op = self.trip["ops"][self.at]
+        # A second copy may rightly have another answer, and an account hears of a refund a moment late.
+        if last["copies"] == op["copies"] == 1 and "in account" not in last["message"] + op["answer"].get(
+            "message", ""
+        ):
+            told = outline(op["answer"])
+            self.need("C15 C16", told == last["told"], f"{op['method']} was {told}, and its twin {last['told']}")
 
     def run(self, until=None):
+        self.judge_looks()
+        if "script" in self.trip:
+            self.judge_script()
+            return self.complaints
         self.after = Reading(self.trip["ops"][0]["after"])
         for at, op in enumerate(self.trip["ops"][:until]):
             self.at = at
@@ -131,7 +180,7 @@ class Judge:
                 rule = getattr(self, "on_" + op["method"].split("/")[-1].lower(), None)
                 if rule:
                     rule(op["request"], op["answer"], told)
-            if op.get("in_turn"):
+            if op.get("in_turn") and not (told == "KEPT" and self.was_just_kept()):
                 self.need(
                     "C122 C123",
                     told in ("granted", "ok", "UNRESOLVED") and not op["answer"].get("differs"),
@@ -143,7 +192,13 @@ class Judge:
                 )
         if not until:
             self.at_the_end()
+            self.judge_twin()
         return self.complaints
+
+    def was_just_kept(self):
+        """Whether the provider has refused a cancellation since the turn was judged."""
+        since = itertools.takewhile(lambda op: op["in_turn"], reversed(self.trip["ops"][: self.at]))
+        return any(f["outcome"] == "OUTCOME_KEPT" for op in since for f in op["request"].get("findings", ()))
 
     def follow(self):
         """Notes what has changed, and judges what must hold of every reading."""
@@ -259,6 +314,8 @@ class Judge:
         purpose, there = request["terms"]["purpose"], before.within(wanted)
         exact = [c for c in there if state(c) == "COMMITTED" and slot(c["intent"]) == slot(wanted)]
         unresolved, follows_up = before.having(*UNRESOLVED), purpose in FOLLOW_UPS
+        if follows_up and [state(c) for c in there] == ["COMMITTED"]:  # Its turn may have put another sale there.
+            exact = there
         named = [[c for c in before.named(need) if c not in exact] for need in request.get("needs", ())]
         unmet = any(not some or any(state(c) != "COMMITTED" or c.get("disputed") for c in some) for some in named)
         vacated = [c for c in before.listed.values() if ends(c) & {"LOST", "UNPAID"}]
@@ -294,6 +351,7 @@ class Judge:
             ),
             UNMET=(
                 unmet
+                or (follows_up and not there)
                 or (named and self.gone)
                 or (purpose == "PURPOSE_CAPTURE" and "needs" in self.asked[part["sale"]]),
                 unmet,
@@ -306,7 +364,11 @@ class Judge:
                 exact and {c["step"] for c in self.known.values() if sale(c) == sale(exact[0])} - {step, *self.done},
                 False,
             ),
-            STALE=(self.moved_at > self.began_at[step] and (named or self.counts_on_a_change(step) or exact), False),
+            STALE=(
+                request["attempt"] in self.misled
+                or (self.moved_at > self.began_at[step] and (named or self.counts_on_a_change(step) or exact)),
+                False,
+            ),
         )
 
     def is_same(self, request, claim):
@@ -349,6 +411,8 @@ class Judge:
             )
             return
         claim = answer["claim"]
+        if sale(claim) not in map(sale, self.after.having("CLAIMED", "COMMITTED")):
+            self.misled.append(request["attempt"])
         self.counted[request["attempt"]["step"]] |= {sale(claim), sale(answer.get("amendedTo", claim))}
         if told == "granted":
             for reason, (_, rules_out) in causes.items():
@@ -421,7 +485,12 @@ class Judge:
             DRIFT=("C48", own and self.epochs[step] > 1),
             UNFOUNDED=("C104", [c for c in before.holders if c.get("unfounded")]),
             UNDONE=("C51", self.counts_on_a_change(step)),
-            STALE=("C55", self.counts_on_a_change(step) or [c for c in own if c.get("unfounded")]),
+            STALE=(
+                "C55",
+                request["attempt"] in self.misled
+                or self.counts_on_a_change(step)
+                or [c for c in own if c.get("unfounded")],
+            ),
         )
         self.need(*causes.get(told, ("C29", False)), f"Finish was {told}, which was not due")
         if told == "ok":
@@ -531,9 +600,17 @@ class Judge:
             )
         if "restarted" in trip:
             self.need(
-                "C1 C15", Reading(trip["restarted"]).gist == last.gist, "a task differs after all nodes were killed"
+                "C1 C14 C15", Reading(trip["restarted"]).gist == last.gist, "a task differs after all nodes were killed"
             )
             self.need("C133 C139", trip["account"] == last.used, "an account differs from its task's budget")
+            self.need(
+                "O145", trip["feed"] == {e["id"]: e["paid"] for e in last.entries if "paid" in e}, "the feed differs"
+            )
+            self.need(
+                "C106 O116",
+                {t for t, c in last.listed.items() if ends(c)} <= set(trip["waiting"]) <= set(last.listed),
+                "the waiting claims differ",
+            )
 
 
 def trips(folder, worker="*"):
@@ -541,10 +618,13 @@ def trips(folder, worker="*"):
     for path in sorted(folder.glob(worker + ".jsonl.gz")):
         with gzip.open(path, "rt") as lines:
             for trip in map(json.loads, lines):
-                yield trip | later.get(trip["task"], {})
+                yield trip | later.get(trip["id"], {}) | dict(outages=later["outages"])
 
 
 def tell(trip):
+    if "script" in trip:
+        return print(*map(json.dumps, enumerate(trip["ops"])), sep="\n")
+
     def brief(c):
         words = c["token"][:4], c["step"], *slot(c["intent"])[:3], c["part"]["purpose"], c.get("amount", 0), state(c)
         return ":".join(map(str, (*words, *sorted(ends(c)))))
@@ -598,7 +678,9 @@ def doctor(folder):
     ]
     forgeries += [("Begin", "done", "BUSY"), ("Finish", "ok", "UNMET"), ("Commit", "ok", "CONFLICT")]
     tried, caught = collections.Counter(), collections.Counter()
-    for trip, (method, was, reason) in zip(trips(folder), itertools.cycle(forgeries)):
+    for trip, (method, was, reason) in zip(
+        (trip for trip in trips(folder) if "twin" in trip), itertools.cycle(forgeries)
+    ):
         ops = [op for op in trip["ops"] if (op["method"], op["role"], gist(op["answer"])) == (method, "", was)]
         if ops and not Judge(trip, collections.Counter()).run():
             op = random.Random(trip["task"]).choice(ops)
@@ -624,6 +706,6 @@ if __name__ == "__main__":
     if sys.argv[-1] == "--doctor":
         doctor(Path(sys.argv[1]))
     elif len(sys.argv) > 2:
-        tell(next(trip for trip in trips(Path(sys.argv[1]), sys.argv[2].split("-")[0]) if trip["task"] == sys.argv[2]))
+        tell(next(trip for trip in trips(Path(sys.argv[1]), sys.argv[2].split("-")[0]) if trip["id"] == sys.argv[2]))
     else:
         sys.exit(main(Path(sys.argv[1])))

@@ -4,6 +4,8 @@ between requests. It is read after each one, and check.py can then tell which an
 import http.client
 import json
 import random
+import re
+import ssl
 import time
 import uuid
 
@@ -31,27 +33,54 @@ WEIGHTS = dict(
 )
 
 
+def shown(answer):
+    return [c.get("claim", c) for c in answer.get("claims", [answer] * ("claim" in answer))]
+
+
+def outline(answer):
+    return [gist(answer), *([c["state"], c.get("amount"), c.get("looseEnds")] for c in shown(answer))]
+
+
 class Client:
-    def __init__(self, addrs):
-        self.addrs, self.connections = addrs, {}
+    def __init__(self, addrs, ca=None, key=""):
+        self.addrs, self.connections, self.key, self.agent_key = addrs, {}, key, ""
+        self.tls = ca and ssl.create_default_context(cafile=ca)
+
+    def connect(self, addr):
+        if self.tls:
+            return http.client.HTTPSConnection(addr, timeout=20, context=self.tls)
+        return http.client.HTTPConnection(addr, timeout=20)
 
     def ask(self, method, fields):
         """The definite answer, and how many copies were sent. Each goes to a random node."""
         path, until = f"/intentledger.v1.{method if '/' in method else 'Ledger/' + method}", time.time() + 120
-        copies, answer = 0, None
+        copies, answer, headers = 0, None, {"Content-Type": "application/json"}
+        if self.key:
+            by_agent = self.agent_key and "/" not in method and not method.startswith("Set")
+            headers["Authorization"] = f"Bearer {self.agent_key if by_agent else self.key}"
         while time.time() < until:
             addr, copies = random.choice(self.addrs), copies + 1
-            connection = self.connections.pop(addr, None) or http.client.HTTPConnection(addr, timeout=20)
+            connection = self.connections.pop(addr, None) or self.connect(addr)
             try:
-                connection.request("POST", path, json.dumps(fields).encode(), {"Content-Type": "application/json"})
+                connection.request("POST", path, json.dumps(fields).encode(), headers)
                 answer = json.load(connection.getresponse())
-                self.connections[addr] = connection
+                self.connections[addr], self.last = connection, addr
                 if answer.get("code") not in ("unavailable", "resource_exhausted", "deadline_exceeded", "canceled"):
                     return answer, copies
             except (OSError, http.client.HTTPException):
                 connection.close()
             time.sleep(0.05)
         raise TimeoutError(f"{method} had no definite answer for two minutes: {answer}")
+
+    def widen(self, task, provider, seats):
+        """Gives a task many effects that no rule about its others should notice."""
+        attempt = self.ask("Begin", dict(task=task, step="seats", attempt_id="1", lease_ms=3_600_000))[0]["attempt"]
+        for first in range(0, seats, 50):
+            names = [f"guest-{n}" for n in range(first, first + 50)]
+            group = [dict(attempt=attempt, claim_id=n, intent=intent("seat", n), provider=provider) for n in names]
+            for granted in self.ask("ClaimAll", dict(claims=group))[0]["claims"]:
+                self.ask("Commit", dict(attempt=attempt, token=granted["claim"]["token"], receipt=encoded("seat")))
+        self.ask("Finish", dict(attempt=attempt))
 
     def read(self, task):
         def page(method):
@@ -61,14 +90,14 @@ class Client:
         return dict(
             open=got.get("open", []),
             budget=got["budgets"][0],
-            standing=[effect["claim"] for effect in page("GetStanding").get("effects", ())],
+            standing=[e["claim"] for e in page("GetStanding").get("effects", ()) if e["claim"]["step"] != "seats"],
             entries=page("ListEntries").get("entries", []),
         )
 
 
 class Trip:
     def __init__(self, client, task, provider):
-        self.client, self.task, self.provider, self.rand = client, task, provider, random.Random(task)
+        self.client, self.task, self.provider, self.rand = client, task, provider, random.Random(provider + task)
         self.ops, self.attempts, self.live, self.calls, self.seq = [], [], {}, [], 0
         self.in_turn = False  # The provider then does all that it is asked, for no fee.
         self.made, self.barred, self.sales = {}, set(), {}  # The provider's books.
@@ -78,7 +107,7 @@ class Trip:
 
     def send(self, method, role="", **fields):
         answer, copies = self.client.ask(method, fields)
-        self.now = self.client.read(self.task)
+        answered, self.now = time.time(), self.client.read(self.task)
         self.ops.append(
             dict(
                 method=method,
@@ -86,25 +115,41 @@ class Trip:
                 request=fields,
                 answer=answer,
                 copies=copies,
+                answered=answered,
                 after=self.now,
                 in_turn=self.in_turn,
             )
         )
         return answer
 
-    def run(self):
+    def run(self, seats):
         self.client.ask("Review/SetAccount", dict(name=self.task, limit=LIMIT, currency="usd"))
         self.send("SetTask", task=self.task, budgets={"card": LIMIT}, gate=self.rand.choice(["GATE_TASK", "GATE_STEP"]))
+        if seats:
+            self.client.widen(self.task, self.provider, seats)
         self.begin()
         for name in self.rand.choices(list(WEIGHTS), WEIGHTS.values(), k=self.rand.randint(20, 160)):
             getattr(self, name)()
-        self.send("Review/CloseTask", task=self.task, cancel=self.chance(0.6), note="over")
+        self.send("Review/CloseTask", task=self.task, cancel=self.chance(0.6) and not seats, note="over")
         self.drain("IN_DOUBT", "CANCELLING", "STRAY", "FOUND")
         books = {
             token: sale["paid"] if sale["state"] == "stands" else sale["fee"] for token, sale in self.sales.items()
         }
         kept = [token for token, sale in self.sales.items() if sale["kept"]]
-        return dict(task=self.task, ops=self.ops, last=self.now, books=books, kept=kept)
+        return dict(task=self.task, ops=self.ops, last=self.now, books=books, kept=kept, twin=list(self.twin()))
+
+    def twin(self):
+        """Sends the same requests for a task that has no seats, is never read, and meets other faults."""
+        name, tokens = self.task + "-twin", {}
+        self.client.ask("Review/SetAccount", dict(name=name, limit=LIMIT, currency="usd"))
+        for op in self.ops:
+            text = json.dumps(op["request"]).replace(f'"{self.task}"', f'"{name}"')
+            text = re.sub("[A-Z2-7]{20}", lambda found: tokens.get(found[0], found[0]), text)
+            answer, copies = self.client.ask(op["method"], json.loads(text))
+            yield dict(told=outline(answer), message=answer.get("message", ""), copies=copies)
+            if outline(answer) != outline(op["answer"]):
+                return
+            tokens |= {a["token"]: b["token"] for a, b in zip(shown(op["answer"]), shown(answer), strict=True)}
 
     def claims(self, *states):
         every = {c["token"]: c for c in self.now["standing"] + self.now["open"]}
