@@ -162,9 +162,10 @@ class Judge:
                 self.ranks[step] *= epoch != self.epochs[step]
             if op["role"]:
                 promise = {"dry": "C38", "repeat": "C19", "bad": "C143 C145"}[op["role"]]
-                # A copy of UNDO_FAILED cannot be told from a second failure, which only a person can judge.
+                # The manual lets a copy of UNDO_FAILED or CONFIRMED list its claim, since it may be news.
                 unclear = (
-                    op["request"].get("outcome") == "REPORT_UNDO_FAILED" and self.before.entries == self.after.entries
+                    op["request"].get("outcome") in ("REPORT_UNDO_FAILED", "REPORT_CONFIRMED")
+                    and self.before.entries == self.after.entries
                 )
                 self.need(
                     promise,
@@ -340,7 +341,10 @@ class Judge:
                 [c for c in unresolved if not self.step_gate or c["step"] == step or c in there],
             ),
             CONFLICT=(
-                there != exact or too_much or refunds or any(akin(c["intent"], wanted) for c in self.gone.values()),
+                there != exact
+                or too_much
+                or refunds
+                or any(c["intent"]["kind"] == wanted["kind"] for c in self.gone.values()),
                 there != exact or too_much,
             ),
             DIFFERS=(

@@ -82,6 +82,15 @@ class Client:
                 self.ask("Commit", dict(attempt=attempt, token=granted["claim"]["token"], receipt=encoded("seat")))
         self.ask("Finish", dict(attempt=attempt))
 
+    def lengthen(self, task):
+        """Adds enough events for the task's settled claims and steps to be archived."""
+        decisions = [dict(key=str(n), value="eA==") for n in range(1000)]
+        for step in (uuid.uuid4().hex for _ in range(5)):
+            began, _ = self.ask("Begin", dict(task=task, step=step, attempt_id="1", lease_ms=3_600_000))
+            if "attempt" in began:
+                self.ask("Finish", dict(attempt=began["attempt"], decisions=decisions))
+        time.sleep(0.3)
+
     def read(self, task):
         def page(method):
             return self.ask(method, {"task": task})[0]
@@ -130,6 +139,8 @@ class Trip:
         self.begin()
         for name in self.rand.choices(list(WEIGHTS), WEIGHTS.values(), k=self.rand.randint(20, 160)):
             getattr(self, name)()
+            if seats and random.random() < 0.1:
+                self.client.lengthen(self.task)
         self.send("Review/CloseTask", task=self.task, cancel=self.chance(0.6) and not seats, note="over")
         self.drain("IN_DOUBT", "CANCELLING", "STRAY", "FOUND")
         books = {
@@ -145,6 +156,7 @@ class Trip:
         for op in self.ops:
             text = json.dumps(op["request"]).replace(f'"{self.task}"', f'"{name}"')
             text = re.sub("[A-Z2-7]{20}", lambda found: tokens.get(found[0], found[0]), text)
+            text = text.replace('"looked", "version": "', '"looked at ')  # A version belongs to one task.
             answer, copies = self.client.ask(op["method"], json.loads(text))
             yield dict(told=outline(answer), message=answer.get("message", ""), copies=copies)
             if outline(answer) != outline(op["answer"]):

@@ -10,7 +10,17 @@ import subprocess
 
 from plain import lab
 
-EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0xC0045877, 0xC0045878, 0x8004587D, 2
+
+
+def tell_disk(folder, request, flags=0):
+    handle = os.open(folder, os.O_RDONLY)
+    try:
+        if os.fstat(handle).st_dev == folder.parent.stat().st_dev:
+            raise OSError(f"{folder} is not on its own image")
+        fcntl.ioctl(handle, request, struct.pack("I", flags))
+    finally:
+        os.close(handle)
 
 
 class SecuredLinks(lab.Links):
@@ -57,16 +67,20 @@ class Machines(lab.Lab):
         subprocess.run(["mount", "-o", "loop", f"{folder}.img", folder], check=True)
         self.mounts.append(folder)
 
+    @contextlib.contextmanager
+    def disks_hung(self, nodes):
+        with contextlib.ExitStack() as frozen:
+            for node in nodes:
+                tell_disk(self.mounts[node.index], FIFREEZE)
+                frozen.callback(tell_disk, self.mounts[node.index], FITHAW)
+            yield
+
     def cut_power(self):
         """Each file system drops all that it has not written to its image."""
         for node in self.nodes:
             self.processes[node.name].send_signal(signal.SIGSTOP)
         for folder in self.mounts:
-            handle = os.open(folder, os.O_RDONLY)
-            if os.fstat(handle).st_dev == folder.parent.stat().st_dev:
-                raise OSError(f"{folder} is not on its own image")
-            fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
-            os.close(handle)
+            tell_disk(folder, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING)
         self.kill(*self.nodes)
         for node, folder in zip(self.nodes, self.mounts, strict=True):
             subprocess.run(["umount", folder], check=True)

@@ -1,5 +1,5 @@
 """Runs load.py and tour.py against a cluster whose nodes fail, and has check.py judge the record. Run it from a
-checkout's root. The fault `power` needs root.
+checkout's root. The fault `power` needs root, and `hang` and `hangall` go only with it.
 
 It exits with 1 if a promise was broken or a node died. The seed fixes the dice, but not the timing."""
 
@@ -47,7 +47,7 @@ def work(connect, args, number, folder, until):
     with gzip.open(folder / f"{name}.jsonl.gz", "wt", compresslevel=1) as out:
         while time.time() < until:
             task, looks = f"t{row}-{len(tasks)}", []
-            seats = args.seats * (rand.random() < 0.1)
+            seats = args.seats * (rand.random() < args.wide)
             if onlooker:
                 onlooker.watch = task, looks
             if scripted:
@@ -76,6 +76,9 @@ def strike(cluster, fault, rand):
         held = wait()
         for node in nodes:
             cluster.processes[node.name].send_signal(signal.SIGCONT)
+    elif fault.startswith("hang"):
+        with cluster.disks_hung(nodes):
+            held = wait()
     elif fault.startswith("cut"):
         mode, ways = rand.choice([lab.DROP, lab.HOLD]), rand.choice([(1,), (-1,), (1, -1)])
         for pair in [(node, other)[::way] for node in nodes for other in cluster.nodes for way in ways]:
@@ -155,7 +158,8 @@ def main():
         parser.add_argument("--" + name, type=type(default), default=default)
     parser.add_argument("--tourists", type=int, default=6, help="how many of the workers play tour.py")
     parser.add_argument("--namespaces", type=int, default=3, help="0 for a cluster with no keys")
-    parser.add_argument("--seats", type=int, default=150, help="further effects of every tenth task")
+    parser.add_argument("--seats", type=int, default=150, help="the further effects of a wide task")
+    parser.add_argument("--wide", type=float, default=0.1, help="the share of tasks that are wide and long")
     parser.add_argument("--flags", default="", help="for each node")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

@@ -1,6 +1,7 @@
 """One scripted task. Its record has each request, its answer, and the answers that the manual makes due."""
 
 import base64
+import random
 import time
 import uuid
 
@@ -38,6 +39,7 @@ class Story:
     def __init__(self, client, task, provider, ops=None):
         self.client, self.task, self.provider, self.seq = client, task, provider, 0
         self.ops, self.promises = [] if ops is None else ops, ""
+        self.wide = False
 
     def beside(self, name):
         other = Story(self.client, f"{self.task}/{name}", self.provider, self.ops)
@@ -45,6 +47,8 @@ class Story:
         return other
 
     def ask(self, method, **fields):
+        if self.wide and random.random() < 0.2:
+            self.client.lengthen(self.task)
         sent = time.time()
         answer, self.copies = self.client.ask(method, fields)
         op = dict(method=method, request=fields, answer=answer, copies=self.copies, sent=sent, due=[])

@@ -21,7 +21,7 @@ def play(client, task, provider, number, seats):
     try:
         if seats:
             client.widen(task, provider, seats)
-        t.promises = promises
+        t.promises, t.wide = promises, bool(seats)
         script(t)
     except Astray:
         pass
@@ -102,8 +102,8 @@ def one_call(t):
 def spelling(t):
     t.begin("hotel")
     room = t.make(intent("lodging", "o'neil-lee"), 300, request=RITZ, tool="book")
-    t.begin("hotel")
     for subject in "O\u2019Neil\u2013Lee", " \uff4f'neil-\u200blee":
+        t.begin("hotel")
         same = encoded('\n{"beds": 2, "hotel":"Ritz"}')
         t.due(token(t.due(t.claim(intent("LODGING", subject), 300, request=same, differs="REPLACE"), "ok")), room)
     t.due(t.claim(intent("lodging", "o'neil-lee"), 300, request=RITZ, tool="other", differs="SWAP"), "DIFFERS", "ok")
@@ -242,6 +242,19 @@ def lookup(t):
     t.due(t.work("CANCEL", "KEPT"), "DUPLICATE")
     t.is_now(other, "COMMITTED")
     t.finish()
+
+
+@judges("C71")
+def no_cancel_function(t):
+    t.own_provider()
+    room = t.step("hotel", ROOM, 300)
+    t.begin("drop")
+
+    def after_a_poll():
+        t.ask("PollChores", provider=t.provider, cannot_cancel=True, wait_ms=300)
+        return verdicts(t.act("CheckTurn", calls=[dict(cancel=room)]))
+
+    t.soon(after_a_poll, ["KEPT"])
 
 
 @judges("C72")
