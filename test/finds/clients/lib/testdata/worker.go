@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -45,6 +46,7 @@ type job struct {
 	Calls                []call
 	Lease, Patience      time.Duration
 	Takeover             bool
+	Together             bool // Its calls run in parallel.
 }
 
 var (
@@ -150,10 +152,33 @@ func (c call) effect(trip string) client.Effect {
 	return e
 }
 
+// together gives each call's approval, which is empty if it did not pause.
+func (j job) together(ctx context.Context, a *client.Attempt) ([]string, error) {
+	approvals, errs := make([]string, len(j.Calls)), make([]error, len(j.Calls))
+	var all sync.WaitGroup
+	for i, c := range j.Calls {
+		e := c.effect(j.Task)
+		if c.Guard != "" && j.Approval == "" {
+			e.Before = func(ctx context.Context) (err error) {
+				approvals[i], err = a.Pause(ctx, c.Guard)
+				return err
+			}
+		}
+		all.Go(func() { _, errs[i] = a.Perform(ctx, e) })
+	}
+	all.Wait()
+	return approvals, errors.Join(errs...)
+}
+
 func (j job) run(ctx context.Context, ledger *client.Client) {
 	answer := fields{"id": j.ID}
 	step := client.Step{Task: j.Task, Name: j.Step, Lease: j.Lease * time.Second, Patience: j.Patience * time.Second, Takeover: j.Takeover, Approval: j.Approval}
 	result, err := ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		if j.Together {
+			approvals, err := j.together(ctx, a)
+			answer["approvals"] = approvals
+			return []byte("null"), err
+		}
 		pause := func(ctx context.Context, key string) (err error) {
 			answer["approval"], err = a.Pause(ctx, key)
 			return errors.Join(errors.New("paused"), err)

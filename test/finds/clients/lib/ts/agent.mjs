@@ -66,6 +66,15 @@ const scenes = {
     await run("yes", answered(first, true), "I have paid.");
   },
 
+  async no_after_a_declined_yes() {
+    const run = agent({ requires: [PAYMENT] }, "pay");
+    const first = await run("first", JOB, [["book", {}]], [["pay", {}]]);
+    const second = control ? first : await run("second", JOB, [["book", {}]], [["pay", {}]]);
+    await run("yes", answered(first, true), "The card was declined.");
+    await run("no", answered(second, false), "I have not paid.");
+    await run("retry", answered(first, true), "I have paid.");
+  },
+
   async delivered_again() {
     await ledger.run({ task: "trip", step: "book" }, async () => [await book({}), await pay({})]);
     const run = agent({ requires: [PAYMENT] }, "refund");

@@ -1,5 +1,5 @@
 // Steps of plain code. The first argument names one, and "control" leaves its trigger out.
-import { nights } from "intentledger";
+import { fencingCheck, lookupCheck, nights } from "intentledger";
 import { connect, outcome, post, say, send } from "./kit.mjs";
 
 const ledger = await connect();
@@ -39,6 +39,28 @@ const scenes = {
     ({ approval } = await outcome(ledger.run(step, work)));
     quotes[control ? "lodging" : "flight"] = 900;
     return ledger.run({ ...step, approval }, work);
+  },
+
+  async miss_in_an_array() {
+    const search = async ({ token }) => [await post("find", { token })].filter((hit) => hit || !control);
+    const provider = { name: "inn", check: lookupCheck(search), lateCallBoundMs: 1_000 };
+    await ledger.setProvider(provider);
+    return ledger.run(step, () => ledger.protect({ ...room, provider })({}));
+  },
+
+  async logged_cancel() {
+    async function cancel(claim) {
+      if (!control) console.error("  cancelling", JSON.stringify(claim, (_, value) => (typeof value === "bigint" ? String(value) : value)).slice(0, 60));
+      await post("act", { trip: "trip", purpose: "refund", sale: "S1", amount: claim.ownAmount, token: `undo-${claim.token}` });
+      return { outcome: "cancelled" };
+    }
+    const provider = { name: "cards", check: fencingCheck(({ token }) => post("bar", { token })), cancel };
+    await ledger.setProvider(provider);
+    return ledger.run(step, async (attempt) => {
+      const make = (terms) => attempt.perform({ ...card, provider, ...terms, call: (grant) => card.call({}, grant) });
+      await make({ purpose: "charge" });
+      await attempt.cancel((await make({ purpose: "add", key: "night-4", amount: 100 })).claim.token);
+    });
   },
 
   async bad_date() {
