@@ -100,7 +100,7 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 	s.unsent, s.recorded = !s.refused && g.sealIfUnused(), true
 	op := a.failOp(g.token, s.refused || s.unsent)
 	// A search by token cannot find a call that left without it. A tool's own refusal must not need a person, though.
-	op.GetFail().TokenUnread = g.state.Load() == tokenUnread && mayHaveLeft(s.callErr)
+	op.GetFail().TokenUnread = g.state.Load() == tokenUnread && (a.standIn != nil || mayHaveLeft(s.callErr))
 	res, err := a.report(g.ctx, op)
 	s.claim, s.ledgerErr = res.GetFail().GetClaim(), err
 }

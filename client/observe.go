@@ -135,23 +135,18 @@ func (o *observer) warn(err error) {
 	o.complain.Do(func() { o.ledger.log.Warn("intentledger: observe-only mode could not use the ledger", "error", err) })
 }
 
-// standing returns the effects that a need names, this client's latest calls included. It waits only briefly.
-func (o *observer) standing(ctx context.Context, task string, need *Need) (effects []*Claim, err error) {
+// preview returns what a grant would tell a call, once this client's calls are on record. It waits only briefly.
+func (o *observer) preview(ctx context.Context, call *v1.ClaimRequest) (*v1.ClaimResponse, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, grace, ErrUnavailable)
 	defer cancel()
-	if err := o.caughtUp(ctx, task); err != nil {
+	if err := o.caughtUp(ctx, call.Attempt.Task); err != nil {
 		return nil, err
 	}
-	all, _, err := o.ledger.readStanding(ctx, task, need.Intent)
-	if err != nil {
-		return nil, err
+	res, err := o.ledger.Do(ctx, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: &v1.GetStandingRequest{Task: call.Attempt.Task, Preview: call}}})
+	if err == nil && res.GetGetStanding().GetPreview() == nil {
+		err = invalidf("observe-only mode needs nodes of 0.8.0 or later: upgrade those first")
 	}
-	for _, effect := range all.Effects {
-		if need.Token == "" || need.Token == effect.Claim.Token {
-			effects = append(effects, effect.Claim)
-		}
-	}
-	return effects, nil
+	return res.GetGetStanding().GetPreview(), err
 }
 
 // setTask sends a task's first settings in the background.

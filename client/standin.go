@@ -1,14 +1,13 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base32"
 	"encoding/binary"
+	"errors"
 	"math"
-	"slices"
 	"sync"
 
 	"connectrpc.com/connect/v2"
@@ -58,11 +57,14 @@ func (s *standIn) answer(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 		return &v1.Result{Response: &v1.Result_ClaimAll{ClaimAll: all}}, nil
 	case *v1.Op_OpenTurn:
 		return &v1.Result{Response: &v1.Result_OpenTurn{OpenTurn: passTurn(r.OpenTurn)}}, nil
+	case *v1.Op_Mark:
+		s.mark(r.Mark)
 	case *v1.Op_Commit:
 		return &v1.Result{Response: &v1.Result_Commit{Commit: &v1.CommitResponse{Claim: s.commit(r.Commit), Finished: r.Commit.Finish}}}, nil
 	case *v1.Op_Fail:
 		if call := s.end(r.Fail.Token); call != nil && !r.Fail.Declined {
-			call.Amount, call.AmountUnknown = 0, true // It may have acted, so it holds its slot, and is listed for a person.
+			// It may have acted, so it is in doubt.
+			call.SentAmount, call.Amount, call.AmountUnknown, call.TokenRead = new(call.Amount), 0, true, !r.Fail.TokenUnread
 			s.observer.record(call)
 		}
 		return &v1.Result{Response: &v1.Result_Fail{Fail: &v1.FailResponse{Claim: &Claim{State: void}}}}, nil
@@ -87,26 +89,34 @@ func passTurn(r *v1.OpenTurnRequest) *v1.OpenTurnResponse {
 }
 
 func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimResponse, error) {
-	call := &v1.ImportRequest{
-		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: newToken(r.Attempt.Task), Observed: true, Note: "made in observe-only mode",
-		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.Amount, Needs: r.Needs, CancelOnLoss: r.CancelOnLoss,
-		ClaimedAmount: new(r.Amount), Tool: r.Tool, Terms: r.Terms, Accounts: r.Accounts, Exclusive: r.Exclusive,
+	if r.Follows != nil || isFollowUp(r.Terms.GetPurpose()) {
+		return nil, errObservedChange
 	}
-	answer := &v1.ClaimResponse{Granted: true, Claim: &Claim{Token: call.Token}}
-	for _, need := range r.Needs {
-		bases, err := s.observer.standing(ctx, call.Task, need)
-		if len(bases) == 0 && r.Dry != nil {
-			return nil, cmp.Or(err, refusef(v1.Reason_REASON_UNMET, nil, "UNMET: an effect that the price depends on is not on record"))
-		} else if len(bases) == 0 {
-			bases = []*Claim{nil} // Left out, it would make a total too low with no sign of that.
-		}
-		answer.Needs = append(answer.Needs, bases...)
+	var shown *v1.ClaimResponse
+	var err error
+	mayCancel := r.IfDiffers != policies[Refuse] && r.IfDiffers != policies[Keep]
+	if mayCancel || len(r.Needs) > 0 {
+		shown, err = s.observer.preview(ctx, r)
 	}
-	if r.Dry != nil {
+	answer := &v1.ClaimResponse{Granted: true, Claim: cmp.Or(shown.GetClaim(), &Claim{Amount: r.Amount}), Needs: shown.GetNeeds(), Refunded: shown.GetRefunded()}
+	switch needsUnknown := len(r.Needs) > 0 && len(answer.Needs) == 0; {
+	case r.Dry != nil && needsUnknown:
+		return nil, cmp.Or(err, refusef(v1.Reason_REASON_UNMET, nil, "UNMET: an effect that the price depends on is not on record"))
+	case r.Dry != nil:
 		return answer, nil
-	}
-	if err := s.refuseChange(ctx, r, call); err != nil {
+	case mayCancel && shown.GetDiffers(): // The old effect would stand beside the new.
+		return nil, errObservedChange
+	case mayCancel && err != nil && (r.IfDiffers != policies[KeepOrSwap] || !errors.Is(err, ErrUnavailable)):
 		return nil, err
+	case needsUnknown:
+		answer.Needs = []*Claim{nil} // Left out, it would make a total too low with no sign of that.
+	}
+	answer.Claim.Token = newToken(r.Attempt.Task)
+	call := &v1.ImportRequest{
+		Task: r.Attempt.Task, Step: r.Attempt.Step, Token: answer.Claim.Token, Observed: true, Note: "made in observe-only mode",
+		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: answer.Claim.Amount, Needs: r.Needs, CancelOnLoss: r.CancelOnLoss,
+		ClaimedAmount: new(r.Amount), AmountIsZero: r.AmountIsZero, IfDiffers: r.IfDiffers, Terms: r.Terms, Accounts: r.Accounts, Exclusive: r.Exclusive,
+		Tool: r.Tool, ToolVariant: r.ToolVariant, OtherVariants: r.OtherVariants, Decimals: r.Decimals,
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -114,22 +124,13 @@ func (s *standIn) grant(ctx context.Context, r *v1.ClaimRequest) (*v1.ClaimRespo
 	return answer, nil
 }
 
-// refuseChange stops a call that protection would pair with a cancellation. Alone, it would book twice.
-func (s *standIn) refuseChange(ctx context.Context, r *v1.ClaimRequest, call *v1.ImportRequest) error {
-	if r.Follows != nil || isFollowUp(r.Terms.GetPurpose()) {
-		return errObservedChange
+// mark keeps an amount for a call whose answer is then lost.
+func (s *standIn) mark(r *v1.MarkRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if call := s.calls[r.Token]; call != nil && r.Amount != nil {
+		call.Amount = *r.Amount
 	}
-	if r.IfDiffers == policies[Refuse] || r.IfDiffers == policies[Keep] {
-		return nil
-	}
-	holders, err := s.observer.standing(ctx, call.Task, NeedIntent(call.Intent))
-	differs := func(c *Claim) bool {
-		return !c.Intent.GetSpan().EqualVT(call.Intent.GetSpan()) || c.Provider != call.Provider || !bytes.Equal(c.Request, call.Request)
-	}
-	if slices.ContainsFunc(holders, differs) {
-		return errObservedChange
-	}
-	return err
 }
 
 func (s *standIn) commit(r *v1.CommitRequest) *Claim {

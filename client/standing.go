@@ -27,7 +27,7 @@ type Standing struct {
 // read is linearizable. A task of over 500 effects is read again if it changes meanwhile.
 func (c *Client) Standing(ctx context.Context, task string) (*Standing, error) {
 	for tries := 0; ; tries++ {
-		all, oneMoment, err := c.readStanding(ctx, task, nil)
+		all, oneMoment, err := c.readStanding(ctx, task)
 		if err != nil || oneMoment {
 			return all, err
 		}
@@ -35,12 +35,12 @@ func (c *Client) Standing(ctx context.Context, task string) (*Standing, error) {
 	}
 }
 
-// readStanding reads every page once. With an intent, it reads only the effects that overlap that.
-func (c *Client) readStanding(ctx context.Context, task string, overlapping *Intent) (all *Standing, oneMoment bool, err error) {
+// readStanding reads every page once.
+func (c *Client) readStanding(ctx context.Context, task string) (all *Standing, oneMoment bool, err error) {
 	all, oneMoment = &Standing{Totals: map[string]int64{}, Held: map[string]int64{}}, true
 	var last *v1.GetStandingResponse
 	for last == nil || last.NextSeq != 0 {
-		req := &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq(), Overlapping: overlapping}
+		req := &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq()}
 		res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: req}})
 		if err != nil {
 			return nil, false, err

@@ -27,8 +27,21 @@ The Go SDK ran 4,459 steps of two calls each in 12 s against three nodes, of whi
 majority. A whole step took 78 µs at the median, 1.8 ms at the 99th percentile and 10 ms at most, and all 8,918 calls got the expected verdict.
 The machine had 32 cores and a load of over 100. Python and TypeScript were not timed.
 
+## One set of rules
+
+The replay has since given way to an import into the real task. At first each SDK worked out an observed call's needs, sale and amount itself,
+and sent a follow-up as a report, which has no token, span or fate. That was the cause of ten bugs, from K303 to K325. In a generated test,
+93 of 120 trips that were observed and then retried ended otherwise than their protected twins. Now none does.
+
+`judgeObserved` uses the rules that price a claim. It answers the read before a call, and gives the import its terms.
+
+| Option | Why not |
+| --- | --- |
+| The whole of `judgeClaim`, under the import's own attempt | That attempt inherits the step's earlier observed calls, so drift would refuse ordinary work. And no refusal can stop a call that was made. |
+| A dry import as the read | A node of 0.7.0 would ignore the flag, and record a call that was never made. |
+| Let an idempotent check repeat an unclear call | The call's idempotency key may not have been its token. |
+| Watch an unclear call whose observed retry succeeded, and cancel it if it turns up | Under the worker's own key the two may be one booking. So it is listed instead. |
+
 ## What it cannot do
 
-A tool that adds up `grant.needs` would charge too little if it were shown only some of them, and to fetch the rest would wait for the ledger.
-So a need that matches none of the attempt's own calls is an error when it is read. An intent that matches one of those and also an earlier
-step's effect is still shown in part.
+A tool that adds up `grant.needs` would charge too little if it were shown only some of them. So a need that is not on record, or is in doubt, is an error when it is read.

@@ -5324,10 +5324,12 @@ func (x *Effect) GetClaimedAmount() int64 {
 }
 
 type GetStandingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
-	AfterSeq      uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"` // The next_seq of the page before.
-	Overlapping   *Intent                `protobuf:"bytes,3,opt,name=overlapping,proto3" json:"overlapping,omitempty"`            // If set, only the effects that overlap it are listed.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Task        string                 `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	AfterSeq    uint64                 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"` // The next_seq of the page before.
+	Overlapping *Intent                `protobuf:"bytes,3,opt,name=overlapping,proto3" json:"overlapping,omitempty"`            // If set, only the effects that overlap it are listed.
+	// A call that an observe-only worker is about to make. It needs no attempt. The answer then has only its preview.
+	Preview       *ClaimRequest `protobuf:"bytes,210,opt,name=preview,proto3" json:"preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5383,6 +5385,13 @@ func (x *GetStandingRequest) GetOverlapping() *Intent {
 	return nil
 }
 
+func (x *GetStandingRequest) GetPreview() *ClaimRequest {
+	if x != nil {
+		return x.Preview
+	}
+	return nil
+}
+
 // The effects in force, as they are now: those that were committed, and still hold a slot.
 type GetStandingResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -5396,8 +5405,11 @@ type GetStandingResponse struct {
 	// What the whole task's effects have moved that are known to exist and were never committed, such as a DUPLICATE that
 	// turned up late, written off or not. The entries add up to these, the pages' totals and the fees. A late refund is negative.
 	UncommittedTotals []*Total `protobuf:"bytes,205,rep,name=uncommitted_totals,json=uncommittedTotals,proto3" json:"uncommitted_totals,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// What a grant would tell the call's tool: needs, refunded, and a claim's amount, part and amended. It has no needs if one is not on
+	// record or not settled, and no part for a follow-up whose sale is not. differs says that another call holds some of the slot.
+	Preview       *ClaimResponse `protobuf:"bytes,210,opt,name=preview,proto3" json:"preview,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStandingResponse) Reset() {
@@ -5475,6 +5487,13 @@ func (x *GetStandingResponse) GetTotalsByBudget() []*Total {
 func (x *GetStandingResponse) GetUncommittedTotals() []*Total {
 	if x != nil {
 		return x.UncommittedTotals
+	}
+	return nil
+}
+
+func (x *GetStandingResponse) GetPreview() *ClaimResponse {
+	if x != nil {
+		return x.Preview
 	}
 	return nil
 }
@@ -6840,11 +6859,12 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12*\n" +
 	"\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n" +
-	"\x0f_claimed_amount\"\x80\x01\n" +
+	"\x0f_claimed_amount\"\xba\x01\n" +
 	"\x12GetStandingRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x129\n" +
-	"\voverlapping\x18\x03 \x01(\v2\x17.intentledger.v1.IntentR\voverlapping\"\xb6\x03\n" +
+	"\voverlapping\x18\x03 \x01(\v2\x17.intentledger.v1.IntentR\voverlapping\x128\n" +
+	"\apreview\x18\xd2\x01 \x01(\v2\x1d.intentledger.v1.ClaimRequestR\apreview\"\xf1\x03\n" +
 	"\x13GetStandingResponse\x129\n" +
 	"\aeffects\x18\x01 \x03(\v2\x1f.intentledger.v1.StandingEffectR\aeffects\x12H\n" +
 	"\x06totals\x18\x02 \x03(\v20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n" +
@@ -6852,7 +6872,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12 \n" +
 	"\vuncommitted\x18\x05 \x01(\x04R\vuncommitted\x12@\n" +
 	"\x10totals_by_budget\x18\x06 \x03(\v2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x12F\n" +
-	"\x12uncommitted_totals\x18\xcd\x01 \x03(\v2\x16.intentledger.v1.TotalR\x11uncommittedTotals\x1a9\n" +
+	"\x12uncommitted_totals\x18\xcd\x01 \x03(\v2\x16.intentledger.v1.TotalR\x11uncommittedTotals\x129\n" +
+	"\apreview\x18\xd2\x01 \x01(\v2\x1e.intentledger.v1.ClaimResponseR\apreview\x1a9\n" +
 	"\vTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb1\x01\n" +
@@ -7289,79 +7310,81 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	71,  // 93: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
 	17,  // 94: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
 	15,  // 95: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	75,  // 96: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	87,  // 97: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	74,  // 98: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	74,  // 99: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
-	17,  // 100: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	90,  // 101: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
-	80,  // 102: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	11,  // 103: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	17,  // 104: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	12,  // 105: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	81,  // 106: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	17,  // 107: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	13,  // 108: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	17,  // 109: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	17,  // 110: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	15,  // 111: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	17,  // 112: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	91,  // 113: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
-	92,  // 114: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
-	0,   // 115: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
-	21,  // 116: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	23,  // 117: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	26,  // 118: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	28,  // 119: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	31,  // 120: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	33,  // 121: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	47,  // 122: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	35,  // 123: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	52,  // 124: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	54,  // 125: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	56,  // 126: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	58,  // 127: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	61,  // 128: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	38,  // 129: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	40,  // 130: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	42,  // 131: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	64,  // 132: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	67,  // 133: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	69,  // 134: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	93,  // 135: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	72,  // 136: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	76,  // 137: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	78,  // 138: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	82,  // 139: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	22,  // 140: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	24,  // 141: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	27,  // 142: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	30,  // 143: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	32,  // 144: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	51,  // 145: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	48,  // 146: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	45,  // 147: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	53,  // 148: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	55,  // 149: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	57,  // 150: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	60,  // 151: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	62,  // 152: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	39,  // 153: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	41,  // 154: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	43,  // 155: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	66,  // 156: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	68,  // 157: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	70,  // 158: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	94,  // 159: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	73,  // 160: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	77,  // 161: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	79,  // 162: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	83,  // 163: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	140, // [140:164] is the sub-list for method output_type
-	116, // [116:140] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	33,  // 96: intentledger.v1.GetStandingRequest.preview:type_name -> intentledger.v1.ClaimRequest
+	75,  // 97: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	87,  // 98: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	74,  // 99: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	74,  // 100: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
+	51,  // 101: intentledger.v1.GetStandingResponse.preview:type_name -> intentledger.v1.ClaimResponse
+	17,  // 102: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	90,  // 103: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
+	80,  // 104: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	11,  // 105: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	17,  // 106: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	12,  // 107: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	81,  // 108: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	17,  // 109: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	13,  // 110: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	17,  // 111: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	17,  // 112: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	15,  // 113: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	17,  // 114: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	91,  // 115: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
+	92,  // 116: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
+	0,   // 117: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
+	21,  // 118: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	23,  // 119: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	26,  // 120: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	28,  // 121: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	31,  // 122: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	33,  // 123: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	47,  // 124: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	35,  // 125: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	52,  // 126: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	54,  // 127: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	56,  // 128: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	58,  // 129: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	61,  // 130: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	38,  // 131: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	40,  // 132: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	42,  // 133: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	64,  // 134: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	67,  // 135: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	69,  // 136: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	93,  // 137: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	72,  // 138: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	76,  // 139: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	78,  // 140: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	82,  // 141: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	22,  // 142: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	24,  // 143: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	27,  // 144: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	30,  // 145: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	32,  // 146: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	51,  // 147: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	48,  // 148: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	45,  // 149: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	53,  // 150: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	55,  // 151: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	57,  // 152: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	60,  // 153: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	62,  // 154: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	39,  // 155: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	41,  // 156: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	43,  // 157: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	66,  // 158: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	68,  // 159: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	70,  // 160: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	94,  // 161: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	73,  // 162: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	77,  // 163: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	79,  // 164: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	83,  // 165: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	142, // [142:166] is the sub-list for method output_type
+	118, // [118:142] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }

@@ -1899,12 +1899,18 @@ type ImportRequest struct {
 	OtherVariants []uint32 `protobuf:"varint,21,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	Decimals      []byte   `protobuf:"bytes,22,opt,name=decimals,proto3" json:"decimals,omitempty"`
 	// A follow-up needs level 6. It has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
-	// and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held. An observer uses Report instead.
+	// and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held.
+	// An observer's terms are as in a ClaimRequest.
 	Terms *Terms `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"`
 	// As in a ClaimRequest. The effect exists, so it counts even past a limit, or in another task's slot.
-	Accounts      []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Exclusive     bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
-	MadeAtMs      int64    `protobuf:"varint,112,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Unix time, which picks the accounts' periods and the statement that should show it. 0: now.
+	Accounts  []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Exclusive bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	MadeAtMs  int64    `protobuf:"varint,112,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Unix time, which picks the accounts' periods and the statement that should show it. 0: now.
+	// The rest go with claimed_amount, from level 6 on. With amount_unknown and no receipt such a call has ended unclearly, and is IN_DOUBT.
+	SentAmount    *int64    `protobuf:"varint,113,opt,name=sent_amount,json=sentAmount,proto3,oneof" json:"sent_amount,omitempty"`                       // That of a call which ended unclearly. Default: claimed_amount.
+	TokenRead     bool      `protobuf:"varint,114,opt,name=token_read,json=tokenRead,proto3" json:"token_read,omitempty"`                                // That call carried its token, so a check's miss counts.
+	AmountIsZero  bool      `protobuf:"varint,115,opt,name=amount_is_zero,json=amountIsZero,proto3" json:"amount_is_zero,omitempty"`                     // As in a ClaimRequest.
+	IfDiffers     IfDiffers `protobuf:"varint,116,opt,name=if_differs,json=ifDiffers,proto3,enum=intentledger.v1.IfDiffers" json:"if_differs,omitempty"` // A call that would have replaced or swapped its slot's holder is recorded, as a DUPLICATE.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2119,6 +2125,34 @@ func (x *ImportRequest) GetMadeAtMs() int64 {
 		return x.MadeAtMs
 	}
 	return 0
+}
+
+func (x *ImportRequest) GetSentAmount() int64 {
+	if x != nil && x.SentAmount != nil {
+		return *x.SentAmount
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetTokenRead() bool {
+	if x != nil {
+		return x.TokenRead
+	}
+	return false
+}
+
+func (x *ImportRequest) GetAmountIsZero() bool {
+	if x != nil {
+		return x.AmountIsZero
+	}
+	return false
+}
+
+func (x *ImportRequest) GetIfDiffers() IfDiffers {
+	if x != nil {
+		return x.IfDiffers
+	}
+	return IfDiffers_IF_DIFFERS_UNSPECIFIED
 }
 
 type ImportResponse struct {
@@ -2414,7 +2448,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"shrunkAtMs\x12\x1d\n" +
 	"\n" +
 	"for_person\x18\x0e \x01(\x04R\tforPerson\x12\x19\n" +
-	"\aunfound\x18\xd7\x01 \x01(\x04R\aunfound\"\xde\x06\n" +
+	"\aunfound\x18\xd7\x01 \x01(\x04R\aunfound\"\x94\b\n" +
 	"\rImportRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12/\n" +
@@ -2443,8 +2477,16 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
 	"\texclusive\x18o \x01(\bR\texclusive\x12\x1c\n" +
 	"\n" +
-	"made_at_ms\x18p \x01(\x03R\bmadeAtMsB\x11\n" +
-	"\x0f_claimed_amount\"t\n" +
+	"made_at_ms\x18p \x01(\x03R\bmadeAtMs\x12$\n" +
+	"\vsent_amount\x18q \x01(\x03H\x01R\n" +
+	"sentAmount\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"token_read\x18r \x01(\bR\ttokenRead\x12$\n" +
+	"\x0eamount_is_zero\x18s \x01(\bR\famountIsZero\x129\n" +
+	"\n" +
+	"if_differs\x18t \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffersB\x11\n" +
+	"\x0f_claimed_amountB\x0e\n" +
+	"\f_sent_amount\"t\n" +
 	"\x0eImportResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
 	"\bimported\x18\x02 \x01(\bR\bimported\x12\x18\n" +
@@ -2593,33 +2635,34 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*Need)(nil),                     // 35: intentledger.v1.Need
 	(*Follows)(nil),                  // 36: intentledger.v1.Follows
 	(*Terms)(nil),                    // 37: intentledger.v1.Terms
-	(*Attempt)(nil),                  // 38: intentledger.v1.Attempt
-	(*ReadFeedRequest)(nil),          // 39: intentledger.v1.ReadFeedRequest
-	(*SetFeedRequest)(nil),           // 40: intentledger.v1.SetFeedRequest
-	(*ListCallsRequest)(nil),         // 41: intentledger.v1.ListCallsRequest
-	(*SearchClaimsRequest)(nil),      // 42: intentledger.v1.SearchClaimsRequest
-	(*SetIndexRequest)(nil),          // 43: intentledger.v1.SetIndexRequest
-	(*ListSpendingRequest)(nil),      // 44: intentledger.v1.ListSpendingRequest
-	(*GetRetentionRequest)(nil),      // 45: intentledger.v1.GetRetentionRequest
-	(*PreviewRetentionRequest)(nil),  // 46: intentledger.v1.PreviewRetentionRequest
-	(*SetRetentionRequest)(nil),      // 47: intentledger.v1.SetRetentionRequest
-	(*SetAccountRequest)(nil),        // 48: intentledger.v1.SetAccountRequest
-	(*GetAccountRequest)(nil),        // 49: intentledger.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),      // 50: intentledger.v1.ListAccountsRequest
-	(*GetSlotsRequest)(nil),          // 51: intentledger.v1.GetSlotsRequest
-	(*ReadFeedResponse)(nil),         // 52: intentledger.v1.ReadFeedResponse
-	(*SetFeedResponse)(nil),          // 53: intentledger.v1.SetFeedResponse
-	(*ListCallsResponse)(nil),        // 54: intentledger.v1.ListCallsResponse
-	(*SearchClaimsResponse)(nil),     // 55: intentledger.v1.SearchClaimsResponse
-	(*SetIndexResponse)(nil),         // 56: intentledger.v1.SetIndexResponse
-	(*ListSpendingResponse)(nil),     // 57: intentledger.v1.ListSpendingResponse
-	(*GetRetentionResponse)(nil),     // 58: intentledger.v1.GetRetentionResponse
-	(*PreviewRetentionResponse)(nil), // 59: intentledger.v1.PreviewRetentionResponse
-	(*SetRetentionResponse)(nil),     // 60: intentledger.v1.SetRetentionResponse
-	(*SetAccountResponse)(nil),       // 61: intentledger.v1.SetAccountResponse
-	(*GetAccountResponse)(nil),       // 62: intentledger.v1.GetAccountResponse
-	(*ListAccountsResponse)(nil),     // 63: intentledger.v1.ListAccountsResponse
-	(*GetSlotsResponse)(nil),         // 64: intentledger.v1.GetSlotsResponse
+	(IfDiffers)(0),                   // 38: intentledger.v1.IfDiffers
+	(*Attempt)(nil),                  // 39: intentledger.v1.Attempt
+	(*ReadFeedRequest)(nil),          // 40: intentledger.v1.ReadFeedRequest
+	(*SetFeedRequest)(nil),           // 41: intentledger.v1.SetFeedRequest
+	(*ListCallsRequest)(nil),         // 42: intentledger.v1.ListCallsRequest
+	(*SearchClaimsRequest)(nil),      // 43: intentledger.v1.SearchClaimsRequest
+	(*SetIndexRequest)(nil),          // 44: intentledger.v1.SetIndexRequest
+	(*ListSpendingRequest)(nil),      // 45: intentledger.v1.ListSpendingRequest
+	(*GetRetentionRequest)(nil),      // 46: intentledger.v1.GetRetentionRequest
+	(*PreviewRetentionRequest)(nil),  // 47: intentledger.v1.PreviewRetentionRequest
+	(*SetRetentionRequest)(nil),      // 48: intentledger.v1.SetRetentionRequest
+	(*SetAccountRequest)(nil),        // 49: intentledger.v1.SetAccountRequest
+	(*GetAccountRequest)(nil),        // 50: intentledger.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),      // 51: intentledger.v1.ListAccountsRequest
+	(*GetSlotsRequest)(nil),          // 52: intentledger.v1.GetSlotsRequest
+	(*ReadFeedResponse)(nil),         // 53: intentledger.v1.ReadFeedResponse
+	(*SetFeedResponse)(nil),          // 54: intentledger.v1.SetFeedResponse
+	(*ListCallsResponse)(nil),        // 55: intentledger.v1.ListCallsResponse
+	(*SearchClaimsResponse)(nil),     // 56: intentledger.v1.SearchClaimsResponse
+	(*SetIndexResponse)(nil),         // 57: intentledger.v1.SetIndexResponse
+	(*ListSpendingResponse)(nil),     // 58: intentledger.v1.ListSpendingResponse
+	(*GetRetentionResponse)(nil),     // 59: intentledger.v1.GetRetentionResponse
+	(*PreviewRetentionResponse)(nil), // 60: intentledger.v1.PreviewRetentionResponse
+	(*SetRetentionResponse)(nil),     // 61: intentledger.v1.SetRetentionResponse
+	(*SetAccountResponse)(nil),       // 62: intentledger.v1.SetAccountResponse
+	(*GetAccountResponse)(nil),       // 63: intentledger.v1.GetAccountResponse
+	(*ListAccountsResponse)(nil),     // 64: intentledger.v1.ListAccountsResponse
+	(*GetSlotsResponse)(nil),         // 65: intentledger.v1.GetSlotsResponse
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	23, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
@@ -2645,59 +2688,60 @@ var file_intentledger_v1_review_proto_depIdxs = []int32{
 	35, // 20: intentledger.v1.ImportRequest.needs:type_name -> intentledger.v1.Need
 	36, // 21: intentledger.v1.ImportRequest.follows:type_name -> intentledger.v1.Follows
 	37, // 22: intentledger.v1.ImportRequest.terms:type_name -> intentledger.v1.Terms
-	28, // 23: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
-	38, // 24: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
-	3,  // 25: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
-	5,  // 26: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
-	8,  // 27: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
-	11, // 28: intentledger.v1.Review.CountWaiting:input_type -> intentledger.v1.CountWaitingRequest
-	14, // 29: intentledger.v1.Review.FindClaim:input_type -> intentledger.v1.FindClaimRequest
-	16, // 30: intentledger.v1.Review.ListTasks:input_type -> intentledger.v1.ListTasksRequest
-	39, // 31: intentledger.v1.Review.ReadFeed:input_type -> intentledger.v1.ReadFeedRequest
-	40, // 32: intentledger.v1.Review.SetFeed:input_type -> intentledger.v1.SetFeedRequest
-	41, // 33: intentledger.v1.Review.ListCalls:input_type -> intentledger.v1.ListCallsRequest
-	42, // 34: intentledger.v1.Review.SearchClaims:input_type -> intentledger.v1.SearchClaimsRequest
-	43, // 35: intentledger.v1.Review.SetIndex:input_type -> intentledger.v1.SetIndexRequest
-	44, // 36: intentledger.v1.Review.ListSpending:input_type -> intentledger.v1.ListSpendingRequest
-	19, // 37: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	21, // 38: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	24, // 39: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
-	26, // 40: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
-	45, // 41: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
-	46, // 42: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
-	47, // 43: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
-	48, // 44: intentledger.v1.Review.SetAccount:input_type -> intentledger.v1.SetAccountRequest
-	49, // 45: intentledger.v1.Review.GetAccount:input_type -> intentledger.v1.GetAccountRequest
-	50, // 46: intentledger.v1.Review.ListAccounts:input_type -> intentledger.v1.ListAccountsRequest
-	51, // 47: intentledger.v1.Review.GetSlots:input_type -> intentledger.v1.GetSlotsRequest
-	4,  // 48: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 49: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 50: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 51: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
-	15, // 52: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
-	17, // 53: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
-	52, // 54: intentledger.v1.Review.ReadFeed:output_type -> intentledger.v1.ReadFeedResponse
-	53, // 55: intentledger.v1.Review.SetFeed:output_type -> intentledger.v1.SetFeedResponse
-	54, // 56: intentledger.v1.Review.ListCalls:output_type -> intentledger.v1.ListCallsResponse
-	55, // 57: intentledger.v1.Review.SearchClaims:output_type -> intentledger.v1.SearchClaimsResponse
-	56, // 58: intentledger.v1.Review.SetIndex:output_type -> intentledger.v1.SetIndexResponse
-	57, // 59: intentledger.v1.Review.ListSpending:output_type -> intentledger.v1.ListSpendingResponse
-	20, // 60: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	22, // 61: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	25, // 62: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	27, // 63: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
-	58, // 64: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
-	59, // 65: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
-	60, // 66: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
-	61, // 67: intentledger.v1.Review.SetAccount:output_type -> intentledger.v1.SetAccountResponse
-	62, // 68: intentledger.v1.Review.GetAccount:output_type -> intentledger.v1.GetAccountResponse
-	63, // 69: intentledger.v1.Review.ListAccounts:output_type -> intentledger.v1.ListAccountsResponse
-	64, // 70: intentledger.v1.Review.GetSlots:output_type -> intentledger.v1.GetSlotsResponse
-	48, // [48:71] is the sub-list for method output_type
-	25, // [25:48] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	38, // 23: intentledger.v1.ImportRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	28, // 24: intentledger.v1.ImportResponse.claim:type_name -> intentledger.v1.Claim
+	39, // 25: intentledger.v1.FenceAttemptRequest.attempt:type_name -> intentledger.v1.Attempt
+	3,  // 26: intentledger.v1.Review.DescribeTask:input_type -> intentledger.v1.DescribeTaskRequest
+	5,  // 27: intentledger.v1.Review.GetHistory:input_type -> intentledger.v1.GetHistoryRequest
+	8,  // 28: intentledger.v1.Review.ListWaiting:input_type -> intentledger.v1.ListWaitingRequest
+	11, // 29: intentledger.v1.Review.CountWaiting:input_type -> intentledger.v1.CountWaitingRequest
+	14, // 30: intentledger.v1.Review.FindClaim:input_type -> intentledger.v1.FindClaimRequest
+	16, // 31: intentledger.v1.Review.ListTasks:input_type -> intentledger.v1.ListTasksRequest
+	40, // 32: intentledger.v1.Review.ReadFeed:input_type -> intentledger.v1.ReadFeedRequest
+	41, // 33: intentledger.v1.Review.SetFeed:input_type -> intentledger.v1.SetFeedRequest
+	42, // 34: intentledger.v1.Review.ListCalls:input_type -> intentledger.v1.ListCallsRequest
+	43, // 35: intentledger.v1.Review.SearchClaims:input_type -> intentledger.v1.SearchClaimsRequest
+	44, // 36: intentledger.v1.Review.SetIndex:input_type -> intentledger.v1.SetIndexRequest
+	45, // 37: intentledger.v1.Review.ListSpending:input_type -> intentledger.v1.ListSpendingRequest
+	19, // 38: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	21, // 39: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	24, // 40: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	26, // 41: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
+	46, // 42: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
+	47, // 43: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
+	48, // 44: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
+	49, // 45: intentledger.v1.Review.SetAccount:input_type -> intentledger.v1.SetAccountRequest
+	50, // 46: intentledger.v1.Review.GetAccount:input_type -> intentledger.v1.GetAccountRequest
+	51, // 47: intentledger.v1.Review.ListAccounts:input_type -> intentledger.v1.ListAccountsRequest
+	52, // 48: intentledger.v1.Review.GetSlots:input_type -> intentledger.v1.GetSlotsRequest
+	4,  // 49: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 50: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 51: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 52: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
+	15, // 53: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
+	17, // 54: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
+	53, // 55: intentledger.v1.Review.ReadFeed:output_type -> intentledger.v1.ReadFeedResponse
+	54, // 56: intentledger.v1.Review.SetFeed:output_type -> intentledger.v1.SetFeedResponse
+	55, // 57: intentledger.v1.Review.ListCalls:output_type -> intentledger.v1.ListCallsResponse
+	56, // 58: intentledger.v1.Review.SearchClaims:output_type -> intentledger.v1.SearchClaimsResponse
+	57, // 59: intentledger.v1.Review.SetIndex:output_type -> intentledger.v1.SetIndexResponse
+	58, // 60: intentledger.v1.Review.ListSpending:output_type -> intentledger.v1.ListSpendingResponse
+	20, // 61: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	22, // 62: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	25, // 63: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	27, // 64: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	59, // 65: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
+	60, // 66: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
+	61, // 67: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
+	62, // 68: intentledger.v1.Review.SetAccount:output_type -> intentledger.v1.SetAccountResponse
+	63, // 69: intentledger.v1.Review.GetAccount:output_type -> intentledger.v1.GetAccountResponse
+	64, // 70: intentledger.v1.Review.ListAccounts:output_type -> intentledger.v1.ListAccountsResponse
+	65, // 71: intentledger.v1.Review.GetSlots:output_type -> intentledger.v1.GetSlotsResponse
+	49, // [49:72] is the sub-list for method output_type
+	26, // [26:49] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_review_proto_init() }

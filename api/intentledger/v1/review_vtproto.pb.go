@@ -532,6 +532,9 @@ func (m *ImportRequest) CloneVT() *ImportRequest {
 	r.Terms = m.Terms.CloneVT()
 	r.Exclusive = m.Exclusive
 	r.MadeAtMs = m.MadeAtMs
+	r.TokenRead = m.TokenRead
+	r.AmountIsZero = m.AmountIsZero
+	r.IfDiffers = m.IfDiffers
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -567,6 +570,10 @@ func (m *ImportRequest) CloneVT() *ImportRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Accounts = tmpContainer
+	}
+	if rhs := m.SentAmount; rhs != nil {
+		tmpVal := *rhs
+		r.SentAmount = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1476,6 +1483,18 @@ func (this *ImportRequest) EqualVT(that *ImportRequest) bool {
 		return false
 	}
 	if this.MadeAtMs != that.MadeAtMs {
+		return false
+	}
+	if p, q := this.SentAmount, that.SentAmount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.TokenRead != that.TokenRead {
+		return false
+	}
+	if this.AmountIsZero != that.AmountIsZero {
+		return false
+	}
+	if this.IfDiffers != that.IfDiffers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3027,6 +3046,44 @@ func (m *ImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfDiffers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfDiffers))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.AmountIsZero {
+		i--
+		if m.AmountIsZero {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.TokenRead {
+		i--
+		if m.TokenRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.SentAmount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SentAmount))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MadeAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeAtMs))
 		i--
@@ -4106,6 +4163,18 @@ func (m *ImportRequest) SizeVT() (n int) {
 	}
 	if m.MadeAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MadeAtMs))
+	}
+	if m.SentAmount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SentAmount))
+	}
+	if m.TokenRead {
+		n += 3
+	}
+	if m.AmountIsZero {
+		n += 3
+	}
+	if m.IfDiffers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfDiffers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8657,6 +8726,85 @@ func (m *ImportRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MadeAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAmount", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAmount = &v
+		case 114:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenRead = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AmountIsZero", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AmountIsZero = bool(v != 0)
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfDiffers", wireType)
+			}
+			m.IfDiffers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfDiffers |= IfDiffers(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13638,6 +13786,85 @@ func (m *ImportRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MadeAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAmount", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SentAmount = &v
+		case 114:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenRead = bool(v != 0)
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AmountIsZero", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AmountIsZero = bool(v != 0)
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfDiffers", wireType)
+			}
+			m.IfDiffers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfDiffers |= IfDiffers(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

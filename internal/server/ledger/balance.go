@@ -68,6 +68,11 @@ func (b *balance) awaitsCapture(terms *v1.Terms, amount int64) bool {
 	return b.whyNot(terms, amount) != "" && b.held > 0 && after.whyNot(terms, amount) == ""
 }
 
+// takesOffRefunds reports whether a follow-up is a capture that the refunds of earlier sales are still to come off.
+func (b *balance) takesOffRefunds(sale *claim, terms *v1.Terms) bool {
+	return terms.Purpose == purposeCapture && !terms.Net && (b.refundsLeft > 0 || !b.captured && sale.flags.has(flagNeedsNet))
+}
+
 // netCapture takes the refunds of earlier sales off a hold's captures, until all are taken. With 80 refunded, captures of 50 and 400 become 0 and 370.
 func (b *balance) netCapture(terms *v1.Terms, amount int64) int64 {
 	if terms.Net {

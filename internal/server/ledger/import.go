@@ -15,7 +15,7 @@ import (
 // importEffect records an effect that was made outside the ledger, as the one claim of an attempt
 // that begins and ends in this write. So the step's next attempt inherits it like any other.
 func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
-	if isFollowUp(r.Terms.GetPurpose()) {
+	if isFollowUp(r.Terms.GetPurpose()) && !r.Observed {
 		return x.importPart(r)
 	}
 	if x.closure != nil {
@@ -26,11 +26,17 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if !ok {
 		return x.refuseBadToken()
 	}
-	if x.answer && r.Observed && r.Token != "" && r.ClaimedAmount != nil {
-		x.verdict = x.verdictOnObserved(r, wanted, x.findClaim(k))
+	known := x.findClaim(k)
+	if x.answer && asksForVerdict(r) {
+		x.verdict = x.verdictOnObserved(r, known)
 	}
-	if c := x.findClaim(k); c != nil {
-		return x.importKnownToken(c, r, wanted)
+	switch observed := asksForVerdict(r) && x.atStrictLevel(); {
+	case observed && known == nil:
+		return x.importObserved(r, k)
+	case observed && known.imported() && known.provider == r.Provider:
+		return x.imported(known)
+	case known != nil:
+		return x.importKnownToken(known, r, wanted)
 	}
 	twin, same, searched := x.findTwin(r, wanted)
 	if same {
@@ -144,30 +150,36 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 // beginsImport is for a began fact. Every Begin has a lease.
 func (f *fact) beginsImport() bool { return f.leaseMs == 0 }
 
-// recordImport takes nil for base if the effect follows none.
-func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes stakes, base *claim, needs importedNeeds) *claim {
-	terms.fence, terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
+// grantImport begins the import's attempt, and records a grant that has its terms and its status. follows may be nil.
+func (x *call) grantImport(r *v1.ImportRequest, s *step, granted *fact, follows *v1.Follows, needs importedNeeds) (*claim, inheritance) {
+	granted.terms.fence, granted.terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
 	handed := s.linked(linkRelies)
 	note := slices.Concat(x.inputNote(s, nil), x.importsSightNote(s))
-	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(terms.token[:]), payload: note}, s, nil)
+	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(granted.terms.token[:]), payload: note}, s, nil)
 	for _, at := range handed { // The step's next attempt still counts on these.
 		if s.entry(at) == nil {
 			x.recordLink(s, linkRelies, x.claimAt(at))
 		}
 	}
+	granted.kind, granted.attempt, granted.payload = factGranted, s.began, r.Request
+	x.record(granted, s, nil)
+	c := s.claims[len(s.claims)-1].resident
+	if follows != nil {
+		x.relate(c.at, relationOf[follows.How], x.findClaimByText(follows.Token).at)
+	}
+	return c, x.recordNeeds(c, r.Needs, needs.bases)
+}
+
+// recordImport takes nil for base if the effect follows none.
+func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes stakes, base *claim, needs importedNeeds) *claim {
 	claimedFor := r.Amount
 	if r.Observed && r.GetClaimedAmount() != 0 && base == nil && !r.AmountUnknown { // A protected retry will claim that.
 		claimedFor = r.GetClaimedAmount()
 	}
-	granted := fact{kind: factGranted, attempt: s.began, payload: r.Request, terms: terms}
+	granted := fact{terms: terms}
 	granted.terms.stated, granted.status = x.termsOfImport(r, base, claimedFor)
 	granted.terms.stated = withStakes(granted.terms.stated, stakes, claimedFor)
-	x.record(&granted, s, nil)
-	c := s.claims[len(s.claims)-1].resident
-	if base != nil {
-		x.relate(c.at, relationOf[r.Follows.How], base.at)
-	}
-	inherited := x.recordNeeds(c, r.Needs, needs.bases)
+	c, inherited := x.grantImport(r, s, &granted, r.Follows, needs)
 	if s.name == DefaultImportStep {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}

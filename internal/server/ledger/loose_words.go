@@ -130,9 +130,9 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +
 					"Otherwise settle it as CANCELLED."
 		}
-		return "It was reported as ended, and also as confirmed, or its cancellation as failed.",
-			"Look it up at " + p + ". Settle it as CANCELLED if it does not stand. Otherwise settle it as EXISTS, and it is cancelled."
+		return "It was reported as ended, and also as confirmed, or its cancellation as failed. Or it ended unclearly in observe-only mode, and a later call took its place.",
+			"Look it up at " + p + ". Settle it as CANCELLED if it does not stand, or is one effect with that later call. Otherwise settle it as EXISTS, and it is cancelled."
 	}
-	return "The effect was amended, and " + p + " has reported that a part of it has ended.",
+	return "The effect was amended, and " + p + " has reported that a part of it has ended. Or an observe-only worker has followed it up in a way that could not be recorded.",
 		"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
 }

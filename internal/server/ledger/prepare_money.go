@@ -78,6 +78,13 @@ func (c *checker) reportTerms(r *v1.ReportRequest) {
 
 func (c *checker) importTerms(r *v1.ImportRequest) {
 	purpose := r.Terms.GetPurpose()
+	if isFollowUp(purpose) && asksForVerdict(r) {
+		c.claimTerms(claimFor(r))
+		c.amount("amount", amountSent(r))
+		return
+	}
+	c.amount("claimed_amount", r.GetClaimedAmount())
+	c.amount("sent_amount", r.GetSentAmount())
 	if !isFollowUp(purpose) || r.Observed {
 		c.terms(r.Terms, r.Amount)
 		if isFollowUp(purpose) || purpose != unstated && r.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND {

@@ -70,7 +70,6 @@ func (c *checker) importRequest(r *v1.ImportRequest) {
 	c.importTerms(r)
 	r.Accounts = c.accounts(r.Accounts, r.Exclusive, r.Intent)
 	c.unixMs("made_at_ms", r.MadeAtMs)
-	c.amount("claimed_amount", r.GetClaimedAmount())
 	if r.AmountUnknown && r.Amount != 0 {
 		c.fail("amount", "is given, and also said to be unknown")
 	}

@@ -100,6 +100,9 @@ func spellingOf(kind, subject string) uint32 {
 
 func (c *checker) getStanding(r *v1.GetStandingRequest) {
 	c.name("task", r.GetTask())
+	if r.GetPreview() != nil {
+		c.call(r.Preview)
+	}
 	if r.GetOverlapping() != nil {
 		c.intent("overlapping.", r.Overlapping)
 	}

@@ -155,8 +155,9 @@ func (c *claim) settled(s *wire.Settlement, pending bool) (state, flags) {
 			return is, c.flags &^ flagPending
 		}
 	case v1.Outcome_OUTCOME_BARRED:
-		// Barring a token does not stop a call that the provider has already accepted.
-		if is == inDoubt && (manual || !c.flags.has(flagPending)) || is == void {
+		// Barring a token does not stop a call that the provider has already accepted, nor an observed one that went without it.
+		mayExist := c.flags.has(flagPending) || c.imported() && c.flags.has(flagUnread)
+		if is == inDoubt && (manual || !mayExist) || is == void {
 			return void, unwatched
 		}
 	case v1.Outcome_OUTCOME_ABSENT:

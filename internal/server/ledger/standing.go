@@ -13,6 +13,10 @@ const standingPerPage = 500
 // getStanding lists the effects in force, as they are now, in the order of their commits.
 func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 	page := &v1.GetStandingResponse{Version: cmp.Or(uint64(t.quietFrom), t.End())}
+	if r.Preview != nil {
+		page.Preview = rulebook{t}.preview(r.Preview)
+		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
+	}
 	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
 	var wanted []*slot
 	if r.Overlapping != nil {

@@ -54,7 +54,7 @@ const (
 	flagCommitRefused // The history already shows its attempt's refused Commit.
 	flagUnread        // Its tool has not been given the token,
 	flagRead          // or has, for good.
-	flagFuture        // It was once seen stamped in the future.
+	flagFuture        // No check may repeat its call: it was once seen stamped in the future, or it was observed.
 	_                 // storesTimes
 	flagCancelDropped // A cancellation of it was given up, by a person or because no worker had a cancel function.
 	flagPending       // Its provider has accepted the call, and its result is still to come,

@@ -72,7 +72,7 @@ func (j *judge) request(request any) {
 		j.everywhere(operator, setLimit)
 
 	case nil, // An empty operation, or one of a later release. Anyone may be told so.
-		*v1.GetTaskRequest, *v1.ListEffectsRequest, *v1.GetStandingRequest, *v1.ListEntriesRequest,
+		*v1.GetTaskRequest, *v1.ListEffectsRequest, *v1.ListEntriesRequest,
 		*v1.DescribeTaskRequest, *v1.GetHistoryRequest, *v1.FindClaimRequest, *v1.ListTasksRequest,
 		*v1.ListWaitingRequest, *v1.CountWaitingRequest, *v1.ListProvidersRequest,
 		*v1.GetRetentionRequest, *v1.ReadFeedRequest, *v1.ListSpendingRequest,
@@ -80,6 +80,10 @@ func (j *judge) request(request any) {
 		*v1.GetAccountRequest, *v1.ListAccountsRequest, *v1.GetSlotsRequest,
 		*v1.GetRoutesRequest, *v1.StatusRequest:
 		j.hasRole(reader)
+	case *v1.GetStandingRequest:
+		if j.hasRole(reader); r.GetPreview() != nil {
+			j.claim(r.Preview)
+		}
 	case *v1.ListCallsRequest: // Its ids are from receipts.
 		if j.hasRole(reader); !Sees(j.scope, r.GetProvider()) {
 			j.denyRight(fmt.Sprintf("read at %.256q", r.GetProvider()))
@@ -159,7 +163,7 @@ func (j *judge) findings(all []*v1.Finding) {
 
 func (j *judge) importEffect(r *v1.ImportRequest) {
 	if r.GetObserved() && r.Follows == nil { // An agent could as well have claimed and committed it.
-		j.claim(&v1.ClaimRequest{Provider: r.Provider, Budget: r.Budget, CancelOnLoss: r.CancelOnLoss})
+		j.claim(&v1.ClaimRequest{Provider: r.Provider, Budget: r.Budget, CancelOnLoss: r.CancelOnLoss, Terms: r.Terms})
 		j.holdsClaim(r.Token)
 		return
 	}

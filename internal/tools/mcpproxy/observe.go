@@ -56,8 +56,10 @@ func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolPa
 	req.Key = &key
 	effect.Request = encode(req)
 	effect.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
-		if _, err := g.ReadToken(); err != nil { // Otherwise a failed call would count as never sent.
-			return nil, err
+		if key != "" { // A check looks for the agent's key. Without one, its miss must free nothing.
+			if _, err := g.ReadToken(); err != nil {
+				return nil, err
+			}
 		}
 		if errors.Is(send().err, errNeedsInput) { // The call that brings the answers is the one to record.
 			return nil, client.Declined(errNeedsInput)

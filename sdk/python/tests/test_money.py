@@ -224,7 +224,7 @@ def test_an_observer_lets_a_refund_of_an_unknown_sale_go_out(task, hotel, cards)
     with il.Ledger(observe_only=True) as observer:
         shop = Shop(observer, task, hotel, cards)
         shop.step(shop.card("refund", 80, key="return-1"))
-        assert (observer.observed, cards.paid()) == ({"unjudged": 1}, -80)
+    assert (observer.observed, cards.paid()) == ({"unjudged": 1}, -80)
 
 
 def test_what_a_node_of_0_6_would_ignore_is_refused(ledger, task, hotel, monkeypatch):

@@ -96,7 +96,10 @@ def test_a_call_that_fails_with_its_token_unread_is_listed(ledger, task, bank):
 
     with il.Ledger(observe_only=True) as observer, pytest.raises(TimeoutError):
         observer.begin(task, "pay").perform(il.Intent("payment"), send_with_own_key, provider=bank.provider, amount=310)
-    assert [c.loose_ends for c in ledger.get_task(task).open] == [["amount_unknown"]]
+    assert [(c.state, c.search_only, c.amount) for c in ledger.get_task(task).open] == [("in_doubt", True, 310)]
+    with pytest.raises(il.Unresolved), ledger.begin(task, "pay", patience=1) as retry:
+        retry.perform(il.Intent("payment"), pytest.fail, provider=bank.provider, amount=310)
+    assert bank.total() == 310
 
 
 def test_a_call_that_may_be_a_change_is_not_made_while_the_ledger_is_down(silent_ledger, task):

@@ -139,7 +139,7 @@ export class GrantState {
 
   /** Whether a call that threw may have gone out with nothing by which a search could find it. */
   mayBeUntraceable(thrown: unknown): boolean {
-    return this.#kind === undefined && this.#state === "unread" && !this.#fenceRead && isOfTheNetwork(thrown);
+    return this.#kind === undefined && this.#state === "unread" && (this.life.observed || (!this.#fenceRead && isOfTheNetwork(thrown)));
   }
 
   /** Whether it is certain that no call was sent. If so, none will be. Only at a provider of a known kind does every call carry the token. */

@@ -1,11 +1,9 @@
 // docs/observe-only.md describes what every SDK does in observe-only mode.
 import { create } from "@bufbuild/protobuf";
 import type { Bridge } from "../bridge.js";
-import { isCode, LedgerError, messageOf, must } from "../errors.js";
-import { type Claim, type ClaimRequest, type Intent, Report } from "../gen/intentledger/v1/ledger_pb.js";
-import { PartSchema } from "../gen/intentledger/v1/money_pb.js";
+import { invalid, isCode, LedgerError, messageOf, must } from "../errors.js";
+import type { Claim, ClaimRequest, ClaimResponse } from "../gen/intentledger/v1/ledger_pb.js";
 import { ImportRequestSchema } from "../gen/intentledger/v1/review_pb.js";
-import { readPages } from "../reads.js";
 import { abortable, GRACE_MS, ignore, now, onAbort, type Signal, sleep, within } from "../signals.js";
 
 const WARNING = "intentledger: OBSERVE-ONLY MODE PROTECTS NOTHING: calls go out unchecked, duplicates included";
@@ -52,35 +50,22 @@ export class Observer {
     void this.drain();
   }
 
-  /** Imports a call that has been made, and counts the verdict. */
-  record(asked: ClaimRequest, made: Claim): void {
-    const { task, step, intent, provider, token, request, receipt, budget, amountUnknown, pending } = made;
-    const amount = amountUnknown ? 0n : made.amount;
-    const { needs, cancelOnLoss, amount: claimedAmount, tool, terms, accounts, exclusive } = asked;
-    const effect = create(ImportRequestSchema, { task, step, intent, provider, token, request, receipt, budget, amount, amountUnknown, pending, needs, cancelOnLoss, claimedAmount, tool, terms, accounts, exclusive, observed: true });
-    this.#judge(made, () => this.bridge.import(effect));
-  }
-
-  /** Records a capture, a release, an addition or a refund as made outside the ledger. It cannot if its end is unclear, or its sale unknown. */
-  recordFollowUp(made: Claim): void {
-    const { task, token, receipt, amended, amountUnknown, part = create(PartSchema) } = made;
-    const { purpose, key, amount, releasesRest } = part;
-    const earlier = amended.findLast((other) => other.part?.purpose === purpose && !other.part.failed && (key === "" || other.part.key === key))?.part;
-    this.#judge(made, async () => {
-      if (earlier) return amount === 0n || amount === earlier.amount ? "repeat" : "differs";
-      if (amountUnknown || amended.length === 0) throw new Error(`a follow-up in ${task} has an unclear end, or no sale on record`);
-      const terms = { purpose, key: key || token, releasesRest };
-      must(await this.bridge.send("report", { task, token: part.sale, outcome: Report.CONFIRMED, receipt, amount: amount || undefined, terms }, { idle: true }));
-      return "granted";
+  /** Imports a call that has been made, or with `doubt` may have been, and counts the verdict. */
+  record(asked: ClaimRequest, made: Claim, doubt?: { tokenRead: boolean }): void {
+    const { task, step, intent, provider, token, request, receipt, budget, pending } = made;
+    const amount = made.part?.stated ? made.part.amount : made.amount;
+    const { needs, cancelOnLoss, amount: claimedAmount, amountIsZero, ifDiffers, tool, toolVariant, otherVariants, terms, accounts, exclusive } = asked;
+    const effect = create(ImportRequestSchema, {
+      ...{ task, step, intent, provider, token, request, receipt, budget, pending, observed: true },
+      ...{ needs, cancelOnLoss, claimedAmount, amountIsZero, ifDiffers, tool, toolVariant, otherVariants, terms, accounts, exclusive },
+      ...(doubt ? { ...doubt, amountUnknown: true, sentAmount: amount } : { amount, amountUnknown: made.amountUnknown && receipt.length > 0 }),
     });
-  }
-
-  #judge({ task, step, intent, provider }: Claim, verdictOf: () => Promise<string>): void {
     const job = async () => {
-      const verdict = await verdictOf();
+      const verdict = await this.bridge.import(effect);
       this.#count(verdict);
-      const entry = JSON.stringify({ task, step, kind: intent?.kind, provider });
-      if (verdict !== "granted") this.report(`intentledger: a call went out UNPROTECTED, and protection would have stepped in: ${verdict} ${entry}`);
+      const entry = JSON.stringify({ task, step, kind: intent?.kind, provider, token });
+      const what = verdict === "unjudged" ? "it is not on record" : "protection would have stepped in";
+      if (verdict !== "granted") this.report(`intentledger: a call went out UNPROTECTED, and ${what}: ${verdict} ${entry}`);
     };
     this.later(task, job, () => this.#count("unjudged"));
   }
@@ -115,16 +100,17 @@ export class Observer {
     return refusal;
   }
 
-  /** What stands in a task, once this client's own calls are on record. It waits only briefly. */
-  async standing(task: string, overlapping: Intent | undefined): Promise<Claim[]> {
+  /** What a grant would tell a call's tool, once this client's own calls are on record. It waits only briefly. */
+  async preview(task: string, call: ClaimRequest): Promise<ClaimResponse> {
     await this.bridge.holding(new Promise<void>((resolve) => onAbort(this.bridge.started, resolve))); // That is not the ledger's delay.
-    return within(GRACE_MS, undefined, async (signal) => {
+    const { preview } = await within(GRACE_MS, undefined, async (signal) => {
       await this.#caughtUp(task, signal);
-      const pages = await readPages(this.bridge, { task, overlapping }, { signal, idle: true });
-      return pages.flatMap(({ effects }) => effects.flatMap(({ claim }) => claim ?? []));
+      return must(await this.bridge.send("getStanding", { task, preview: call }, { signal, idle: true }));
     }).catch((cause: unknown) => {
       throw new LedgerError("unavailable", `observe-only mode could not read what stands: ${messageOf(cause)}`, { cause });
     });
+    if (!preview) throw invalid("observe-only mode needs nodes of 0.8.0 or later: upgrade those first");
+    return preview;
   }
 
   /** Keeps the process alive for a moment while there is a backlog, so that a short program's calls are recorded too. */

@@ -1,8 +1,8 @@
 import { create } from "@bufbuild/protobuf";
 import type { Bridge, Channel, Method, RequestOf, ResponseOf } from "../bridge.js";
-import { invalid, LedgerError } from "../errors.js";
+import { invalid, isCode, LedgerError } from "../errors.js";
 import * as v1 from "../gen/intentledger/v1/ledger_pb.js";
-import { Purpose } from "../gen/intentledger/v1/money_pb.js";
+import { PartSchema, Purpose } from "../gen/intentledger/v1/money_pb.js";
 import { type Op, OpSchema, ResultSchema } from "../gen/intentledger/v1/stream_pb.js";
 import { isFollowUp } from "../money.js";
 import type { Observer } from "./observer.js";
@@ -53,8 +53,7 @@ export class StandIn implements Channel {
         return { claim: this.#record(request.value), finished: request.value.finish };
       case "fail":
         if (request.value.declined) return {};
-        this.#callOf(request.value.token).claim.amountUnknown = true; // It may not have happened, so it is listed for a person.
-        return { claim: this.#record(request.value) };
+        return { claim: this.#record(request.value, { tokenRead: !request.value.tokenUnread }) };
       case "resolve":
         if (request.value.resolution === v1.Resolution.CANCEL) throw changeRefused();
         return { claim: this.#callOf(request.value.token).claim };
@@ -70,36 +69,29 @@ export class StandIn implements Channel {
   async #grant(asked: v1.ClaimRequest): Promise<object> {
     const { attempt: { task = "", step, epoch } = {}, intent, provider, request, budget, amount, terms } = asked;
     if (asked.follows) throw changeRefused();
-    const needs = (await Promise.all(asked.needs.map((need) => this.#meeting(task, need)))).flat();
-    if (asked.dry) return { granted: true, needs };
-    const sale = followsUp(asked) ? await this.#saleOf(task, asked) : undefined;
-    const holders = !followsUp(asked) && MAY_CANCEL.includes(asked.ifDiffers) ? await this.observer.standing(task, intent) : [];
-    if (!holders.every((holder) => isRepeat(asked, holder))) throw changeRefused();
+    const shown = await this.#preview(task, asked);
+    // A need that is not on record is shown as a claim with no token. Left out, it would make a total too low.
+    const needs = asked.needs.length > 0 && shown.needs.length === 0 ? [create(v1.ClaimSchema, { intent: {} })] : shown.needs;
+    if (asked.dry) return { granted: true, needs, refunded: shown.refunded };
+    if (shown.differs && MAY_CANCEL.includes(asked.ifDiffers)) throw changeRefused();
     const token = await newToken(task);
-    const amountUnknown = amount === 0n && !asked.amountIsZero && needs.some((need) => need.amount > 0n);
-    const part = terms && { purpose: terms.purpose, stated: terms.purpose !== Purpose.UNSPECIFIED, currency: terms.currency.toLowerCase(), amount, key: terms.key, releasesRest: terms.releasesRest };
-    const claim = create(v1.ClaimSchema, { task, step, epoch, intent, provider, request, budget, amount, amountUnknown, part, token, state: v1.ClaimState.CLAIMED });
-    if (sale && claim.part) {
-      claim.amended = [...sale.amended, create(v1.AmendedSchema, { token: sale.token, receipt: sale.receipt, amount: sale.amount, request: sale.request, part: sale.part })];
-      claim.part.currency ||= sale.part?.currency ?? "";
-      claim.part.sale = claim.amended[0]?.token ?? "";
-    }
+    const amountUnknown = amount === 0n && !asked.amountIsZero && !followsUp(asked) && needs.some((need) => need.amount > 0n);
+    const claim = shown.claim ?? create(v1.ClaimSchema, { provider, amount, state: v1.ClaimState.CLAIMED });
+    Object.assign(claim, { task, step, epoch, intent, request, budget, amountUnknown, token });
+    claim.part ??= terms && create(PartSchema, { purpose: terms.purpose, stated: terms.purpose !== Purpose.UNSPECIFIED, currency: terms.currency.toLowerCase(), amount, key: terms.key, releasesRest: terms.releasesRest });
     this.#calls.set(token, { asked, claim });
     return { granted: true, claim, needs };
   }
 
-  /** Undefined if it is not on record, as for a hold from before the roll-out. The call goes out all the same. */
-  async #saleOf(task: string, { intent, terms }: v1.ClaimRequest): Promise<v1.Claim | undefined> {
-    const standing = await this.observer.standing(task, intent).catch(() => []);
-    const sales = standing.filter((claim) => !terms?.of || [claim, ...claim.amended].some(({ token }) => token === terms.of));
-    return sales.length === 1 ? sales[0] : undefined;
-  }
-
-  /** A need that is not on record is shown as a claim with no token. Left out, it would make a total too low. */
-  async #meeting(task: string, { token, intent }: v1.Need): Promise<v1.Claim[]> {
-    const standing = await this.observer.standing(task, intent).catch(() => []);
-    const bases = standing.filter((claim) => intent ?? claim.token === token);
-    return bases.length > 0 ? bases : [create(v1.ClaimSchema, { intent: {} })];
+  /** Empty if the call depends on no other, or the ledger does not answer. That stops only an outright change. */
+  async #preview(task: string, asked: v1.ClaimRequest): Promise<v1.ClaimResponse> {
+    const mayCancel = MAY_CANCEL.includes(asked.ifDiffers) && !followsUp(asked);
+    try {
+      if (asked.needs.length > 0 || mayCancel || followsUp(asked)) return await this.observer.preview(task, asked);
+    } catch (error) {
+      if (mayCancel && !(asked.ifDiffers === v1.IfDiffers.KEEP_OR_SWAP && isCode(error, "unavailable"))) throw error;
+    }
+    return create(v1.ClaimResponseSchema);
   }
 
   #update({ token, amount }: { token: string; amount?: bigint }): v1.Claim {
@@ -108,12 +100,10 @@ export class StandIn implements Channel {
     return Object.assign(claim, amount !== undefined && { amount, amountUnknown: false });
   }
 
-  #record(ending: { token: string; amount?: bigint; receipt?: Uint8Array; pending?: boolean }): v1.Claim {
+  #record(ending: { token: string; amount?: bigint; receipt?: Uint8Array; pending?: boolean }, doubt?: { tokenRead: boolean }): v1.Claim {
     const { receipt = new Uint8Array(), pending = false } = ending;
     const claim = Object.assign(this.#update(ending), { receipt, pending, state: v1.ClaimState.COMMITTED });
-    const { asked } = this.#callOf(claim.token);
-    if (followsUp(asked)) this.observer.recordFollowUp(claim);
-    else this.observer.record(asked, claim);
+    this.observer.record(this.#callOf(claim.token).asked, claim, doubt);
     return claim;
   }
 
@@ -131,12 +121,6 @@ export class StandIn implements Channel {
 
 function followsUp({ terms }: v1.ClaimRequest): boolean {
   return isFollowUp(terms && Purpose[terms.purpose].toLowerCase());
-}
-
-/** Compares a call with an effect that the ledger says overlaps it. */
-function isRepeat(call: v1.ClaimRequest, holder: v1.Claim): boolean {
-  const [a, b] = [call.intent?.span, holder.intent?.span];
-  return a?.from === b?.from && a?.to === b?.to && call.provider === holder.provider && Buffer.from(call.request).equals(holder.request);
 }
 
 function changeRefused(): LedgerError {

@@ -10,14 +10,10 @@ import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import cast
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import review_pb
-from .._model import Claim
-from .._money import FollowUp
-from ..errors import Conflict, LedgerError, TaskClosed, Unavailable
-from . import task as tasks
+from ..errors import Conflict, Invalid, LedgerError, TaskClosed, Unavailable
 from .cluster import Cluster
 from .scope import GRACE, spawn
 
@@ -67,12 +63,15 @@ class Observer:
         if self._queues:
             await asyncio.wait([worker for _, worker in self._queues.values()], timeout=GRACE)
 
-    async def standing(self, task: str, intents: list[pb.Intent | None]) -> list[list[pb.Claim]]:
-        """For each intent, the effects that overlap it, once this client's calls are on record. It waits briefly."""
+    async def preview(self, task: str, call: pb.ClaimRequest) -> pb.ClaimResponse:
+        """What a grant would tell the call's tool, once this client's calls are on record. It waits briefly."""
         with suppress(TimeoutError):
             async with asyncio.timeout(GRACE):
                 await self._caught_up(task)
-                return [await tasks.overlapping(self._cluster, task, intent) for intent in intents]
+                page = await self._cluster.do(pb.GetStandingRequest(task=task, preview=call), pb.GetStandingResponse)
+                if page.preview is None:
+                    raise Invalid("observe-only mode needs nodes of 0.8.0 or later: upgrade those first")
+                return page.preview
         raise Unavailable(f"observe-only mode could not read what stands within {GRACE} s")
 
     def set_task(self, task: str, send: Job) -> int:
@@ -116,24 +115,6 @@ class Observer:
         if not self.later(call.task, lambda: self._import(call)):
             self._counts["unjudged"] += 1
 
-    def record_follow_up(self, call: Claim, *, unclear: bool) -> None:
-        """It is recorded as made outside the ledger. With an unclear end, or no sale on record, it is only logged."""
-        made = [p.part for p in call.amended if p.purpose == call.purpose and not p.part.failed]
-        if earlier := [part for part in made if call.key in ("", part.key)]:
-            self._judged("repeat" if call.part.amount in (earlier[-1].amount, 0) else "differs", call)
-        elif unclear or not call.amended or not self.later(call.task, lambda: self._report(call)):
-            self._judged("unjudged", call)
-
-    async def _report(self, call: Claim) -> None:
-        purpose, key, amount = cast(FollowUp, call.purpose), call.key or call.token, call.part.amount or None
-        report = tasks.outside_report(call.sale, purpose, key, amount, call.receipt, False, call.part.releases_rest)
-        try:
-            await tasks.record(self._cluster, report, call.task)
-        except LedgerError:
-            self._judged("unjudged", call)
-            raise
-        self._judged("granted", call)
-
     async def _import(self, call: review_pb.ImportRequest) -> None:
         assert call.intent is not None
         try:
@@ -147,7 +128,7 @@ class Observer:
             raise
         self._judged(verdict, call)
 
-    def _judged(self, verdict: str, call: Claim | review_pb.ImportRequest) -> None:
+    def _judged(self, verdict: str, call: review_pb.ImportRequest) -> None:
         if verdict != "granted" and call.intent is not None:
             entry = {"task": call.task, "step": call.step, "kind": call.intent.kind, "provider": call.provider}
             what = "it is not on record" if verdict == "unjudged" else "protection would have stepped in"

@@ -129,7 +129,7 @@ async def _record(a: AttemptState, call: Call, grant: Grant, outcome: Outcome, s
     """Tells the ledger how the call ended, and returns the claim as it is then."""
     if not isinstance(outcome, Receipt):
         declined = call.unsent or isinstance(outcome, Declined)
-        went_without_token = not declined and not grant._exposed and is_lost_reply(outcome)
+        went_without_token = not declined and not grant._exposed and (a.observed or is_lost_reply(outcome))
         return await a.fail(scope, grant._token, declined=declined, token_unread=went_without_token)
     if a.observed and not grant._exposed:
         where = {"task": a.step.task, "step": a.step.name}

@@ -4,7 +4,6 @@ import base64
 import copy
 import math
 import secrets
-from contextlib import suppress
 from dataclasses import replace
 from typing import Any, cast, get_args
 
@@ -14,9 +13,8 @@ from xxhash import xxh64_digest
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import money_pb
 from .._gen.intentledger.v1.review_pb import ImportRequest
-from .._model import Claim
 from .._money import FollowUp
-from ..errors import Invalid, LedgerError, NotFound
+from ..errors import Invalid, LedgerError, NotFound, Unavailable
 from . import step as steps
 from .attempt import AttemptState, Step
 from .cluster import Cluster, R
@@ -26,6 +24,7 @@ from .observer import Observer
 from .scope import Scope
 
 _NO_CHANGES = "observe-only mode cannot cancel, replace, swap or amend an effect: use a protected client"
+_MAY_CANCEL = pb.IfDiffers.REPLACE, pb.IfDiffers.SWAP, pb.IfDiffers.KEEP_OR_SWAP
 _UNKNOWN_NEED = pb.Claim(intent=pb.Intent())
 """Shown in place of a need that was not found. Left out, it would make a total too low."""
 
@@ -40,27 +39,18 @@ async def begin_observed(observer: Observer, scope: Scope, step: Step) -> Attemp
     return a
 
 
-def _repeats(call: pb.ClaimRequest, held: Claim) -> bool:
-    same_call = (call.provider, call.request) == (held.provider, held.raw_request)
-    return same_call and (held.amount_unknown or call.amount in (0, held.amount)) and not held.unfounded
-
-
 def _part(terms: money_pb.Terms, amount: int) -> money_pb.Part:
     part = money_pb.Part(purpose=terms.purpose, stated=bool(terms.purpose), amount=amount, key=terms.key)
     part.currency, part.releases_rest = terms.currency.lower(), terms.releases_rest
     return part
 
 
-def _follows_up(claim: pb.Claim) -> bool:
-    return claim.part is not None and claim.part.purpose.name.lower() in get_args(FollowUp)
+def _follows_up(call: pb.ClaimRequest) -> bool:
+    return call.terms is not None and call.terms.purpose.name.lower() in get_args(FollowUp)
 
 
-def _follow_up(claim: pb.Claim, sale: pb.Claim) -> None:
-    """Gives a call what its tool may read of its sale."""
-    assert claim.part is not None
-    last = pb.Amended(token=sale.token, receipt=sale.receipt, amount=sale.amount, request=sale.request, part=sale.part)
-    claim.amended, shown = [*sale.amended, last], Claim(sale)
-    claim.part.sale, claim.part.currency = shown.sale, claim.part.currency or shown.currency
+def _own_amount(claim: pb.Claim) -> int:
+    return claim.part.amount if claim.part is not None and claim.part.stated else claim.amount
 
 
 def _reprice(claim: pb.Claim, amount: int) -> None:
@@ -105,81 +95,64 @@ class _StandIn:
         return None
 
     async def _grant(self, r: pb.ClaimRequest) -> pb.ClaimResponse:
-        needs = await self._needs(r)
+        if r.follows is not None:
+            raise Invalid(_NO_CHANGES)
+        shown = await self._preview(r)
+        needs = [_UNKNOWN_NEED] if r.needs and not shown.needs else shown.needs
         if r.dry is not None:
             if _UNKNOWN_NEED in needs:
                 raise Invalid("observe-only mode could not find what this call needs, so it cannot price it")
-            return pb.ClaimResponse(granted=True, needs=needs)
-        await self._refuse_change(r)
-        token = _new_token(self._task)
-        claim = pb.Claim(token=token, task=self._task, step=self._step, epoch=1, state=pb.ClaimState.CLAIMED)
-        claim.intent, claim.provider, claim.request = r.intent, r.provider, r.request
-        claim.budget, claim.amount = r.budget, r.amount
-        if r.terms is not None:
+            return pb.ClaimResponse(granted=True, needs=needs, refunded=shown.refunded)
+        if shown.differs and r.if_differs in _MAY_CANCEL:  # The old effect would stand beside the new.
+            raise Invalid(_NO_CHANGES)
+        claim = shown.claim or pb.Claim(state=pb.ClaimState.CLAIMED, provider=r.provider, amount=r.amount)
+        claim.token, claim.task, claim.step, claim.epoch = _new_token(self._task), self._task, self._step, 1
+        claim.intent, claim.request, claim.budget = r.intent, r.request, r.budget
+        if claim.part is None and r.terms is not None:
             claim.part = _part(r.terms, r.amount)
-        if _follows_up(claim) and (sale := await self._sale(r)) is not None:
-            _follow_up(claim, sale)
-        self._asked[token], self._claims[token] = r, claim
+        self._asked[claim.token], self._claims[claim.token] = r, claim
         return pb.ClaimResponse(granted=True, claim=claim, needs=needs)
 
-    async def _sale(self, r: pb.ClaimRequest) -> pb.Claim | None:
-        """None if it is not on record, as for a hold from before the roll-out. The call goes out all the same."""
-        try:
-            (standing,) = await self._observer.standing(self._task, [r.intent])
-        except LedgerError:
-            return None
-        named = r.terms.of if r.terms is not None else ""
-        sales = [c for c in standing if named in ("", c.token, *(part.token for part in c.amended))]
-        return sales[0] if len(sales) == 1 else None
-
-    async def _refuse_change(self, r: pb.ClaimRequest) -> None:
-        """This mode cancels nothing, so a change would leave the old effect standing beside the new."""
-        if r.follows is not None:
-            raise Invalid(_NO_CHANGES)
-        if r.if_differs not in (pb.IfDiffers.REFUSE, pb.IfDiffers.KEEP):
-            (holders,) = await self._observer.standing(self._task, [r.intent])
-            if not all(_repeats(r, Claim(held)) for held in holders):
-                raise Invalid(_NO_CHANGES)
-
-    async def _needs(self, r: pb.ClaimRequest) -> list[pb.Claim]:
-        if not r.needs:
-            return []
-        with suppress(LedgerError):
-            found = await self._observer.standing(self._task, [need.intent for need in r.needs])
-            named = [[c for c in cs if need.token in ("", c.token)] for need, cs in zip(r.needs, found, strict=True)]
-            if all(named):
-                return sorted({c.token: c for cs in named for c in cs}.values(), key=lambda c: c.commit_seq)
-        return [_UNKNOWN_NEED]
+    async def _preview(self, r: pb.ClaimRequest) -> pb.ClaimResponse:
+        """Empty if the call depends on no other, or the ledger does not answer. That stops only an outright change."""
+        may_cancel = r.if_differs in _MAY_CANCEL and not _follows_up(r)
+        if r.needs or may_cancel or _follows_up(r):
+            try:
+                return await self._observer.preview(self._task, r)
+            except LedgerError as error:
+                if may_cancel and not (r.if_differs == pb.IfDiffers.KEEP_OR_SWAP and isinstance(error, Unavailable)):
+                    raise
+        return pb.ClaimResponse()
 
     def _commit(self, r: pb.CommitRequest) -> pb.Claim:
         claim = self._claims[r.token] = copy.copy(self._claims[r.token])
         claim.state, claim.receipt, claim.pending = pb.ClaimState.COMMITTED, r.receipt, r.pending
         if r.has_field("amount"):
             _reprice(claim, r.amount)
-        self._record(claim, unclear=False)
+        self._observer.record(self._import_of(claim))
         return claim
 
     def _fail(self, r: pb.FailRequest) -> pb.Claim:
         claim = copy.copy(self._claims[r.token])
         if not r.declined:  # It may have acted, so a protected retry must not make it again.
-            self._record(claim, unclear=True)
+            call = self._import_of(claim)
+            call.sent_amount, call.amount, call.amount_unknown = call.amount, 0, True
+            call.token_read = not r.token_unread
+            self._observer.record(call)
         claim.state = pb.ClaimState.VOID
         return claim
 
-    def _record(self, claim: pb.Claim, *, unclear: bool) -> None:
-        """An unclear call has an unknown amount, which lists it for a person."""
-        if _follows_up(claim):
-            self._observer.record_follow_up(Claim(claim), unclear=unclear)
-            return
+    def _import_of(self, claim: pb.Claim) -> ImportRequest:
         asked = self._asked[claim.token]
         call = ImportRequest(task=self._task, step=self._step, token=claim.token, observed=True)
         call.intent, call.provider, call.request = asked.intent, asked.provider, asked.request
-        call.receipt, call.budget, call.amount = claim.receipt, claim.budget, 0 if unclear else claim.amount
-        call.amount_unknown, call.pending = unclear, claim.pending
+        call.receipt, call.budget, call.amount = claim.receipt, claim.budget, _own_amount(claim)
+        call.pending, call.amount_is_zero, call.if_differs = claim.pending, asked.amount_is_zero, asked.if_differs
         call.needs, call.cancel_on_loss, call.claimed_amount = asked.needs, asked.cancel_on_loss, asked.amount
         call.tool, call.decimals, call.terms = asked.tool, asked.decimals, asked.terms
         call.accounts, call.exclusive = asked.accounts, asked.exclusive
-        self._observer.record(call)
+        call.tool_variant, call.other_variants = asked.tool_variant, asked.other_variants
+        return call
 
     def _resolve(self, r: pb.ResolveRequest) -> pb.Claim:
         if r.resolution == pb.Resolution.CANCEL:
