@@ -56,4 +56,4 @@ A replacement is two writes. Between them a charge for "all rooms" would have le
 
 ## What is left
 
-The ledger cannot tell that a call of another kind than `payment`, with no purpose and no `needs`, is a charge. And a program that pays before it books can be refused its booking after it has paid, with or without a crash.
+The ledger cannot tell that a call of another kind than `payment`, with no purpose and no `needs`, is a charge. It holds such a call for the 250 ms, and then grants it. And a program that pays before it books can be refused its booking after it has paid, with or without a crash.

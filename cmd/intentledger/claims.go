@@ -172,9 +172,9 @@ func waitingWords(list *v1.ListWaitingResponse, onlyDefault bool) string {
 	var b strings.Builder
 	for _, w := range list.Claims {
 		c := w.Claim
-		fmt.Fprintf(&b, "%s  %s for %v\n  task     %s, attempt %s/%d\n  effect   %s at %s\n  why      %s\n  to free  %s\n",
+		fmt.Fprintf(&b, "%s  %s for %v\n  task     %s, attempt %s/%d\n  effect   %s\n  why      %s\n  to free  %s\n",
 			c.Token, stateWords(c), wholeSeconds(w.AgeMs), plain(c.Task), plain(c.Step), c.Epoch,
-			intentWords(c.Intent), plain(c.Provider), plain(w.Why), plain(w.Remedy))
+			either(c.Provider == "", "none under way", intentWords(c.Intent)+" at "+plain(c.Provider)), plain(w.Why), plain(w.Remedy))
 		if c.TraceId != "" {
 			fmt.Fprintf(&b, "  trace    %s\n", plain(c.TraceId))
 		}

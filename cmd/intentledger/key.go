@@ -35,9 +35,11 @@ namespace '*' administers the whole cluster.
 
 ` + scopeHelp + `
 
+An agent's key needs --allow. With --allow all it may do all that its role may, at every provider.
+
 Examples:
   intentledger key create hotel-agent --role agent --allow claim,amend,cancel,chores:hotels --expires 90d
-  (umask 077; intentledger key create booking-workers --role agent --namespace travel > workers.key)
+  (umask 077; intentledger key create booking-workers --role agent --namespace travel --allow all > workers.key)
   intentledger key create on-call --role operator --namespace '*'`
 
 func runKeyCreate(ctx context.Context, args []string) error {
@@ -57,6 +59,10 @@ func runKeyCreate(ctx context.Context, args []string) error {
 	scope, err := limits.scope(f)
 	if err != nil {
 		return err
+	}
+	if role == v1.Role_ROLE_AGENT && scope == nil && !limits.all {
+		return f.mistake("an agent's key needs --allow, such as --allow claim,amend,cancel,chores:hotels; " +
+			"with --allow all it could also refund or free any other agent's effect")
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		created, err := client.Admin.CreateKey(ctx, &v1.CreateKeyRequest{

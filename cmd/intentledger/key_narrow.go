@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -19,6 +20,7 @@ const scopeHelp = `With --allow, the key may do only what is named, and sees onl
 // keyLimits are the flags that narrow a key's role.
 type keyLimits struct {
 	allowed       []*v1.Right
+	all           bool
 	mustUseBudget bool
 	expiresAtMs   int64
 }
@@ -26,6 +28,10 @@ type keyLimits struct {
 func addKeyLimits(f flags) *keyLimits {
 	l := &keyLimits{}
 	f.Func("allow", "`RIGHTS` such as claim,cancel:hotels,flights; may be repeated", func(text string) error {
+		if strings.EqualFold(strings.TrimSpace(text), "all") {
+			l.all = true
+			return nil
+		}
 		parsed, err := rights.Parse(text)
 		l.allowed = append(l.allowed, parsed...)
 		return err
@@ -50,12 +56,15 @@ func (l *keyLimits) setExpiry(text string) error {
 	return nil
 }
 
-// scope is nil without --allow.
+// scope is nil unless --allow names actions.
 func (l *keyLimits) scope(f flags) (scope *v1.Scope, err error) {
-	if len(l.allowed) > 0 {
+	switch {
+	case l.all && len(l.allowed) > 0:
+		err = f.mistake("give either --allow all, or the actions that the key needs")
+	case len(l.allowed) > 0:
 		scope = &v1.Scope{Rights: l.allowed, MustUseBudget: l.mustUseBudget}
-	} else if l.mustUseBudget {
-		err = f.mistake("--must-use-budget needs --allow, or the key could raise the budget itself")
+	case l.mustUseBudget:
+		err = f.mistake("--must-use-budget needs --allow with its actions, or the key could raise the budget itself")
 	}
 	return scope, err
 }
@@ -81,6 +90,9 @@ func runKeyNarrow(ctx context.Context, args []string) error {
 	request := &v1.NarrowKeyRequest{Name: name, ExpiresAtMs: limits.expiresAtMs}
 	if request.Scope, err = limits.scope(f); err != nil {
 		return err
+	}
+	if limits.all {
+		return f.mistake("--allow must name the actions that the key keeps, since nothing gives rights back")
 	}
 	if request.Scope == nil && request.ExpiresAtMs == 0 {
 		return f.mistake("give --allow or --expires")

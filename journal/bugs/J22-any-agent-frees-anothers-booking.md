@@ -1,6 +1,6 @@
 # J22: Any agent key can free another agent's booking
 
-Status: open in part, as the last paragraph says. Before that: fixed.
+Status: fixed.
 
 One role covered steps, chores and reports. So a leaked or misled agent could report ENDED for any effect of its namespace, and a retry then booked beside it.
 It could also refund a payment, raise its own budget, and have its task cancelled through a deadline.
@@ -10,4 +10,6 @@ A key with no scope still has all the rights of its role. Webhook handlers of 0.
 
 `TestAHotelAgentCannotTouchAPayment` in test/api sends the report, and 28 other requests, through every node.
 
-**Still open.** Any agent key can free another agent's booking, refund a payment, read every payload and raise its own budget. The trigger: A key made without `--allow` (the default), and every key from 0.6.0. It has no failing test yet.
+**The default.** In 0.7.0, `key create --role agent` still gave every right unless it was told otherwise. It now needs `--allow`, if only `--allow all`. `TestAnAgentsKeyMustStateItsRights` shows that.
+A reader has one action, and an operator's role is itself a statement of trust, so those need none. The rule is in the command, for which the `Admin` service exists.
+Stored keys keep their rights, since the ledger cannot know which of them running workers need. `key narrow` takes them away.

@@ -1,11 +1,12 @@
 # VC11: an attempt that hangs keeps its step
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. An attempt that hangs keeps its step for ever.
+A model reviewer found it by reading the manual and the journal of 0.7.0. An attempt with no `deadline` that hung between calls kept its step for ever, and nothing showed it.
 
-**Trigger.** No `deadline` (the default).
+**Cause.** Its process goes on renewing the lease, and the leader listed only calls under way.
 
-**The reviewer's view.** Bug by its default: have a default deadline.
+**Fix.** The leader lists an attempt that has called and decided nothing for ten minutes, and counts it in `calls_hanging`. An operator can then fence it. It leaves the list when it goes on or ends.
+A default deadline was rejected: work that takes longer would be cut off at every retry.
 
-It has no failing test yet.
+**Test.** `TestAnAttemptThatOnlyRenewsItsLeaseIsListed` in internal/rigs/sim.

@@ -197,7 +197,7 @@ func TestEventsNameTheirKeys(t *testing.T) {
 
 func TestKeysAreNarrowedAndExpireOnRecord(t *testing.T) {
 	a := newAgency(t)
-	old := a.key("old --role agent").at(a.c.Nodes[1])
+	old := a.key("old --role agent --allow all").at(a.c.Nodes[1])
 	old.ok("Ledger/SetTask", `{"task":"trip","budgets":{"trip":100}}`)
 	old.call("Ledger/SetTask", `{"task":"due","deadline":{"requires":[{"kind":"x"}],"within_ms":1,"otherwise":"OVERDUE_CANCEL"}}`).
 		fails("permission_denied", "a deadline that cancels its task needs the operator role")

@@ -96,6 +96,9 @@ func (a *actor) listWaiting() []*wire.Waiter {
 	waiters := reply.GetReview().GetWaiting().GetWaiters()
 	for _, w := range waiters {
 		c, listed := w.Claim.Claim, time.Duration(w.Claim.AgeMs)*ms
+		if c.Provider == "" { // It stands for a quiet attempt.
+			continue
+		}
 		life := a.model.claims[c.Token]
 		if life.state != c.State || life.movedAt > sentAt || !a.nodesKnowTheTime() {
 			continue

@@ -22,6 +22,10 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		chore, byHand = "check", "stop the caller, look the token up at "+p+" and settle it as EXISTS or BARRED"
 	}
 	switch last := w.Claim.LastOutcome; {
+	case c.State == v1.ClaimState_CLAIM_STATE_CLAIMED && p == "":
+		return v1.Wait_WAIT_CALL_HANGS,
+			"The attempt is still alive, but has called and decided nothing for over ten minutes.",
+			"Wait, or end the attempt with intentledger fence, so that its step can be retried."
 	case c.State == v1.ClaimState_CLAIM_STATE_CLAIMED:
 		return v1.Wait_WAIT_CALL_HANGS,
 			"Its call to " + p + " has run for over a minute, and its attempt is still alive.",

@@ -51,9 +51,10 @@ type Attempt struct {
 }
 
 type lease struct {
-	Attempt // zero once it has ended
-	length  time.Duration
-	keyID   uint32 // that began the attempt, once BegunBy has been asked
+	Attempt  // zero once it has ended
+	length   time.Duration
+	startedS uint32 // in seconds of the Clock's Now
+	keyID    uint32 // that began the attempt, once BegunBy has been asked
 	// At its last renewal: when it was to end, and for how long the node had been paused in all.
 	until, pausedBefore time.Duration
 	expired             bool // and its expiry is on its way through the log
@@ -114,12 +115,17 @@ func (t *Table) BegunBy(a Attempt) uint32 {
 	return held.keyID
 }
 
+// Age is how long this table has had an attempt's lease, to the second.
+func (t *Table) Age(a Attempt) time.Duration {
+	return t.clock.Now() - time.Duration(t.leases.at(t.find(a)).startedS)*time.Second
+}
+
 // Warm touches what Renew will; see tasks.Warm.
 func (t *Table) Warm(e *tasks.Entry) byte { return ledger.Touch(t.inEntry(e)) }
 
 // Start gives an attempt its lease.
 func (t *Table) Start(a Attempt, length time.Duration) {
-	granted := lease{Attempt: a, length: length}
+	granted := lease{Attempt: a, length: length, startedS: uint32(t.clock.Now() / time.Second)}
 	t.extend(&granted)
 	isFirst := t.inEntry(a.Task) == nil
 	id := t.leases.add(granted)

@@ -28,6 +28,29 @@ func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
 	return calls
 }
 
+// QuietSince returns when a step's live attempt last began, decided, claimed or cancelled anything. quiet is false if it has a call under way, or has ended.
+func (t *Task) QuietSince(step string) (unixMs int64, quiet bool) {
+	t.enter()
+	defer t.leave()
+	s := t.steps.get(step)
+	if s == nil || !s.live() || s.callsUnderWay() > 0 {
+		return 0, false
+	}
+	latest := s.began
+	for _, d := range s.decisions {
+		latest = max(latest, d.at)
+	}
+	if n := len(s.claims); n > 0 {
+		latest = max(latest, t.rulebook().claimOf(&s.claims[n-1]).last)
+	}
+	if cancellations := t.cancellationsOf(s); len(cancellations) > 0 {
+		latest = max(latest, cancellations[len(cancellations)-1].at)
+	}
+	var f fact
+	t.rulebook().read(latest, &f)
+	return t.bornMs + f.ms, true
+}
+
 // fenceAttempt succeeds too if the attempt has ended already. For a step's latest it also forgets the ranks: only a person
 // can tell a job that was added again, and so counts its tries anew, from a late try of the old one.
 func (x *call) fenceAttempt(r *v1.FenceAttemptRequest) *v1.Result {

@@ -56,7 +56,7 @@ func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 			// Only a step that claims its kind owes an import, so a payment step may need one.
 			return !t.owes(s, c) || t.owesImport(s, c.at) || v.dry.accountsFor(c)
 		})
-	case paysForAll(r):
+	case paysForAll(r), t.lingersAsCharge(r):
 		owed = t.firstOwed(s, "", func(c *claim) bool { return t.isBooking(c) && !v.dry.accountsFor(c) })
 	}
 	if len(owed) == 0 || t.knowsPrice(r, v) {
@@ -91,6 +91,14 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 }
 
 func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPayment(r) }
+
+// lingersAsCharge reports whether a claim could be a charge or a booking, as a deposit or a flight with no purpose could. It counts as a charge for as
+// long as it can be held, which lets a parallel call for the owed booking be judged first. An answer from an account would start that time again.
+func (t rulebook) lingersAsCharge(r *v1.ClaimRequest) bool {
+	unclear := r.Amount > 0 && r.Terms.GetPurpose() == unstated && r.Intent.Span == nil
+	canBeHeld := t.env.MayLinger && r.Dry == nil && r.Turn == nil && len(r.Accounts) == 0 && !r.Exclusive && !amends(r)
+	return unclear && canBeHeld && r.Strict && t.atStrictLevel()
+}
 
 func (t rulebook) isBooking(c *claim) bool { return t.firstPart(c).books() }
 

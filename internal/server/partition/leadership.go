@@ -77,7 +77,7 @@ func (l *leadership) Claim(task ledger.Key, token string) (c *v1.Claim, onlyCall
 		void := c.State == v1.ClaimState_CLAIM_STATE_VOID
 		unsafe := void || c.Pending || unkeyed || l.tasks.Env.Restored(task.Name, c.Fence) || ledger.StampedInFuture(c.ClaimedAtMs, l.UnixMs())
 		onlyCalledOff = c.SearchOnly && !unsafe && !c.AmountUnknown && t.CalledOff(token)
-		c.SearchOnly = c.SearchOnly || unsafe
+		c.SearchOnly = c.SearchOnly || unsafe || t.MayBeUnsent(token)
 	}
 	return c, onlyCalledOff
 }

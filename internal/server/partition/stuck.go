@@ -51,6 +51,7 @@ type stuckClaim struct {
 	miss            miss
 	state           v1.ClaimState
 	onlyPending     bool
+	quiet           *v1.Attempt // If it is no claim. See quiet.go.
 }
 
 type listName struct {
@@ -121,18 +122,27 @@ func (s *stuck) moved(now time.Duration, t *ledger.Task, view ledger.ClaimView) 
 		if old.state == view.State && view.Listed && !committed && !old.onlyPending {
 			return
 		}
-		delete(s.claims, key)
-		s.count(old, -1)
-		s.misses.set(old, miss{})
-		for _, name := range old.listNames() {
-			s.lists[name].Delete(old)
-		}
+		s.remove(key)
 	}
 	switch {
 	case view.Listed:
 		s.add(now, t, view, false)
 	case view.Pending:
 		s.add(now, t, view, true)
+	}
+}
+
+// remove does nothing if the claim is not listed.
+func (s *stuck) remove(key claimKey) {
+	old := s.claims[key]
+	if old == nil {
+		return
+	}
+	delete(s.claims, key)
+	s.count(old, -1)
+	s.misses.set(old, miss{})
+	for _, name := range old.listNames() {
+		s.lists[name].Delete(old)
 	}
 }
 
@@ -203,7 +213,7 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 	task := &l.tasks.Get(c.task).Task
 	w := &wire.Waiter{
-		Claim:  &v1.WaitingClaim{Claim: task.ActiveClaim(c.token), SinceMs: c.sinceMs, LastOutcome: c.last, AgeMs: l.stuck.ageMs(c)},
+		Claim:  &v1.WaitingClaim{Claim: c.show(task), SinceMs: c.sinceMs, LastOutcome: c.last, AgeMs: l.stuck.ageMs(c)},
 		Closed: task.Closed(),
 		Held:   l.tasks.Env.Held,
 	}

@@ -13,9 +13,9 @@ PAYLOAD = b"r" * 100
 
 def trial(cluster):
     cluster.start(1)
-    owner, full = cluster.key("owner", "operator", "a"), cluster.key("full", "agent", "a")
+    owner, full = cluster.key("owner", "operator", "a"), cluster.key("full", "agent", "a", "--allow", "all")
     hotel = cluster.key(
-        "hotel", "agent", "a", *([] if keyed.CONTROL else ["--allow", "claim,amend,cancel,chores:hotels"])
+        "hotel", "agent", "a", "--allow", "all" if keyed.CONTROL else "claim,amend,cancel,chores:hotels"
     )
     keyed.Caller(cluster, owner).call("SetProvider", name="air")
     booker, seen = keyed.Caller(cluster, full), Counter()

@@ -11,7 +11,7 @@ def trial(cluster):
     cluster.start(3)
     owner = cluster.key("owner", "operator", "a")
     hotel = cluster.key(
-        "hotel", "agent", "a", *([] if keyed.CONTROL else ["--allow", "claim,amend,cancel,chores:hotels"])
+        "hotel", "agent", "a", "--allow", "all" if keyed.CONTROL else "claim,amend,cancel,chores:hotels"
     )
     booker, lists = keyed.Caller(cluster, owner), []
     booker.call("SetProvider", name="air")

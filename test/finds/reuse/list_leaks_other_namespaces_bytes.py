@@ -17,7 +17,7 @@ def trial(cluster):
     cluster.start(1)
     a, b = cluster.key("a", "operator", "a"), cluster.key("b", "operator", "b")
     hotel = cluster.key(
-        "hotel", "agent", "a", *([] if keyed.CONTROL else ["--allow", "claim,amend,cancel,chores:hotels"])
+        "hotel", "agent", "a", "--allow", "all" if keyed.CONTROL else "claim,amend,cancel,chores:hotels"
     )
     for key, provider, count, payload in (a, "air", 900, b"r" * 60), (b, "bank", 60, SECRET * 100):
         keyed.Caller(cluster, key).call("SetProvider", name=provider)

@@ -140,7 +140,7 @@ function filters(filter, total) {
 function row({ claim, ageMs, wait, why, remedy }, tickable, context) {
   return [
     [line(tickable && tickBox(claim), h("strong", {}, duration(ageMs))), stateBadge(claim)],
-    [line(link(timelineOf(claim), name(claim.task)), " ", muted(name(claim.step), `/${claim.epoch}`)), line(effect(claim)), token(claim)],
+    [line(link(timelineOf(claim), name(claim.task)), " ", muted(name(claim.step), `/${claim.epoch}`)), claim.provider && [line(effect(claim)), token(claim)]],
     [waitsForAPerson.has(wait) && line(badge("bad", waitsForAPerson.get(wait) ?? "")), why],
     remedy,
     [wait !== "WAIT_TURN_TO_CANCEL" && settleButton(claim, context), fenceButton(claim, context)],
