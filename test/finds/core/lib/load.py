@@ -92,15 +92,17 @@ class Client:
         time.sleep(0.3)
 
     def read(self, task):
-        def page(method):
-            return self.ask(method, {"task": task})[0]
+        def page(method, **fields):
+            return self.ask(method, {"task": task, **fields})[0]
 
-        got = page("GetTask")
+        got, pages = page("GetTask"), [page("ListEntries")]
+        while "nextCursor" in pages[-1]:
+            pages.append(page("ListEntries", cursor=pages[-1]["nextCursor"]))
         return dict(
             open=got.get("open", []),
             budget=got["budgets"][0],
             standing=[e["claim"] for e in page("GetStanding").get("effects", ()) if e["claim"]["step"] != "seats"],
-            entries=page("ListEntries").get("entries", []),
+            entries=[entry for one in pages for entry in one.get("entries", ())],
         )
 
 

@@ -196,7 +196,7 @@ class Story:
             time.sleep(0.3)
         self.due(got, right)
 
-    def account(self, limit, name="", **fields):
+    def account(self, limit, name="/card", **fields):
         self.must("Review/SetAccount", name=self.task + name, limit=limit, **dict(currency="usd") | fields)
         return [self.task + name]
 
