@@ -164,6 +164,9 @@ func (e *Error) Error() string {
 
 // Is reports whether target is one of the Err variables that describe e.
 func (e *Error) Is(target error) bool {
+	if e.details.GetDeclined() {
+		return target == ErrNotPerformed
+	}
 	return target != nil && (e.parked && target == ErrParked || target == reasonErrors[e.Reason] || target == codeErrors[e.Code])
 }
 

@@ -6316,6 +6316,7 @@ type Refusal struct {
 	Missing       []*Intent   `protobuf:"bytes,12,rep,name=missing,proto3" json:"missing,omitempty"`                                                              // With a Finish's UNMET.
 	Cancelled     *Claim      `protobuf:"bytes,13,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                                                          // The effect that this step has already cancelled to make room for the claim.
 	Finished      bool        `protobuf:"varint,14,opt,name=finished,proto3" json:"finished,omitempty"`                                                           // With UNDONE: the step had finished. Its result may be empty.
+	Declined      bool        `protobuf:"varint,15,opt,name=declined,proto3" json:"declined,omitempty"`                                                           // With DIFFERS: this call had no effect in an earlier attempt, which then chose another. Treat it as declined.
 	Ahead         []string    `protobuf:"bytes,70,rep,name=ahead,proto3" json:"ahead,omitempty"`                                                                  // With UNRESOLVED, for a call that waits in its turn: the ids of the first calls that it waits for.
 	Account       *Account    `protobuf:"bytes,110,opt,name=account,proto3" json:"account,omitempty"`                                                             // With OVER_BUDGET: the shared account that has no room.
 	Holder        *SlotHolder `protobuf:"bytes,111,opt,name=holder,proto3" json:"holder,omitempty"`                                                               // With CONFLICT: the other task that holds an exclusive slot.
@@ -6448,6 +6449,13 @@ func (x *Refusal) GetCancelled() *Claim {
 func (x *Refusal) GetFinished() bool {
 	if x != nil {
 		return x.Finished
+	}
+	return false
+}
+
+func (x *Refusal) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
 	}
 	return false
 }
@@ -6948,7 +6956,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\rSettleRequest\x124\n" +
 	"\bfindings\x18\x01 \x03(\v2\x18.intentledger.v1.FindingR\bfindings\"@\n" +
 	"\x0eSettleResponse\x12.\n" +
-	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\xb8\x05\n" +
+	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\"\xd4\x05\n" +
 	"\aRefusal\x12/\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n" +
 	"\x06claims\x18\x02 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x12$\n" +
@@ -6965,7 +6973,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"changed_by\x18\v \x03(\tR\tchangedBy\x121\n" +
 	"\amissing\x18\f \x03(\v2\x17.intentledger.v1.IntentR\amissing\x124\n" +
 	"\tcancelled\x18\r \x01(\v2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n" +
-	"\bfinished\x18\x0e \x01(\bR\bfinished\x12\x14\n" +
+	"\bfinished\x18\x0e \x01(\bR\bfinished\x12\x1a\n" +
+	"\bdeclined\x18\x0f \x01(\bR\bdeclined\x12\x14\n" +
 	"\x05ahead\x18F \x03(\tR\x05ahead\x122\n" +
 	"\aaccount\x18n \x01(\v2\x18.intentledger.v1.AccountR\aaccount\x123\n" +
 	"\x06holder\x18o \x01(\v2\x1b.intentledger.v1.SlotHolderR\x06holder\x12>\n" +

@@ -1889,6 +1889,7 @@ func (m *Refusal) CloneVT() *Refusal {
 	r.View = m.View
 	r.Cancelled = m.Cancelled.CloneVT()
 	r.Finished = m.Finished
+	r.Declined = m.Declined
 	r.Account = m.Account.CloneVT()
 	r.Holder = m.Holder.CloneVT()
 	r.HolderState = m.HolderState
@@ -4827,6 +4828,9 @@ func (this *Refusal) EqualVT(that *Refusal) bool {
 		return false
 	}
 	if this.Finished != that.Finished {
+		return false
+	}
+	if this.Declined != that.Declined {
 		return false
 	}
 	if len(this.Ahead) != len(that.Ahead) {
@@ -10269,6 +10273,16 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.Declined {
+		i--
+		if m.Declined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Finished {
 		i--
 		if m.Finished {
@@ -12508,6 +12522,9 @@ func (m *Refusal) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Finished {
+		n += 2
+	}
+	if m.Declined {
 		n += 2
 	}
 	if len(m.Ahead) > 0 {
@@ -26525,6 +26542,26 @@ func (m *Refusal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Finished = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Declined = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
@@ -40990,6 +41027,26 @@ func (m *Refusal) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Finished = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Declined = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)

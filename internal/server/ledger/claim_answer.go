@@ -116,6 +116,8 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.object(s, v.objection)
 	case claimDiffers:
 		return x.refuseDiffering(c, v)
+	case claimDeclinedBefore:
+		return x.refuseAsDeclined(v)
 	case claimDisputed:
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "%v, but a part of it has ended at its provider; a person must settle that first", c)
 	case claimRepeatsGone:

@@ -170,6 +170,6 @@ func (t rulebook) mayLowerTwice(c *claim) bool {
 	}
 	s, first := c.step, t.firstPart(c)
 	replaced := t.graph.original(t.graph.at(first.at).predecessor())
-	cancelledSince := func(ch *change) bool { return replaced < ch.at && ch.at < s.began }
+	cancelledSince := func(ch *change) bool { return replaced < ch.at && ch.at < s.began && !t.hadRepeated(s, ch, first.at) }
 	return first.at > s.began && replaced != 0 && slices.ContainsFunc(t.cancellationsOf(s), cancelledSince) && c.amount < t.priceAfter(c, first)
 }

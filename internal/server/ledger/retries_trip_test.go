@@ -10,7 +10,8 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
-// A playedTrip is one task. Its worker does what an SDK would, and its providers do all that they are asked.
+// A playedTrip is one task. Its worker does what an SDK would, and its providers do all that they are asked,
+// but for a request that is "full".
 type playedTrip struct {
 	*script
 	log     []string
@@ -116,13 +117,23 @@ func (trip *playedTrip) call(attempt, call string, arrives, commits bool) bool {
 		return false
 	}
 	request := fmt.Sprintf("claim %s c%d %s seq=%[2]d", attempt, len(trip.log), call)
-	answer := trip.doPatiently("%s", request).GetClaim()
+	result := trip.doPatiently("%s", request)
+	answer := result.GetClaim()
+	if result.GetError().GetRefusal().GetDeclined() {
+		return trip.do("%s", request).GetError().GetRefusal().GetDeclined()
+	}
 	if answer == nil {
 		return false
 	}
 	token, before := answer.Claim.Token, trip.Digest()
 	if again := trip.do("%s", request).GetClaim(); again.GetClaim().GetToken() != token || trip.Digest() != before {
 		trip.tb.Fatalf("a copy of a request has another answer, or leaves a trace:\n%s", strings.Join(trip.log, "\n"))
+	}
+	if answer.Granted && strings.Contains(call, "request=full") {
+		if trip.got[kind] = token; commits {
+			trip.do("fail %s %s declined", attempt, trip.ids[token])
+		}
+		return true
 	}
 	if answer.Granted && arrives {
 		w := words(strings.Fields(call))

@@ -16,7 +16,7 @@ const NAMES: Partial<Record<number, ErrorCode>> = {
 /** Reads a failure that the ledger sent. `about` is the step of the request, if it had one. */
 export function errorOf(codec: Codec, { code, message, refusal }: { code: number; message: string; refusal?: Refusal }, about?: { task?: string; step?: string }): LedgerError {
   if (!refusal?.reason) return new LedgerError(NAMES[code] ?? "internal", message);
-  const name = (Reason[refusal.reason] as string | undefined)?.toLowerCase() ?? "internal";
+  const name = refusal.declined ? "not_performed" : ((Reason[refusal.reason] as string | undefined)?.toLowerCase() ?? "internal");
   const { task = "", step = "" } = about ?? {};
   const [missing] = refusal.missing;
   // "closed" is the client's own.

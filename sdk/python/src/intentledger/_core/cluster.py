@@ -82,7 +82,7 @@ def error_of(e: wire.Error) -> errors.LedgerError:
 
 
 def _refused(message: str, details: pb.Refusal) -> errors.Refused:
-    kind = errors.Unmet if details.missing else _REFUSALS[details.reason]
+    kind = errors.Unmet if details.missing else errors.NotPerformed if details.declined else _REFUSALS[details.reason]
     refusal = kind(message, [Claim(c) for c in details.claims], details.advice)
     refusal.standing, refusal.may_pass = [Claim(c) for c in details.standing], details.may_pass
     if details.cancelled is not None:

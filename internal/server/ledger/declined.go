@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A step is declined the Savoy, takes the Inn and dies. Were its retry granted the Savoy, that could cancel the Inn for nothing.
+// So the book answers that the call was declined. A call with no second choice after it is made again.
+
+func (t rulebook) wasDeclined(b *bookedCall) bool {
+	c := t.claimAt(b.part)
+	return c.commitSeq == 0 && c.state == void
+}
+
+// isSecondChoice reports whether a booked call can stand in for a declined one before it.
+func (t rulebook) isSecondChoice(s *step, b *bookedCall) bool {
+	asksForSlot := t.graph.amendedBy(b.part) == 0 || b.base == 0 && wasKept(t.noteOf(b))
+	return !b.isCancel() && asksForSlot && t.onlyChangedByOwnStep(s, t.claimAt(b.part))
+}
+
+// werePricedAlikeAndDiffered is true of two calls that only their order can tell apart, once their needs have changed.
+func (t rulebook) werePricedAlikeAndDiffered(a, b *bookedCall) bool {
+	first, second := t.noteOf(a), t.noteOf(b)
+	return first.PricedOn != 0 && first.PricedOn == second.PricedOn && first.Content != second.Content
+}
+
+// bookDeclinesBefore books the plain calls for a claim's slot that the live attempt was declined, unless it is only trying one again.
+func (x *call) bookDeclinesBefore(r *v1.ClaimRequest, s *step, chosen *claim) {
+	first, _ := s.place(s.began)
+	for i := max(first, len(s.claims)-callsSearched); i < len(s.claims); i++ {
+		if s.claims[i].state != void {
+			continue
+		}
+		c := x.claimAt(s.claims[i].at)
+		booked := func(b *bookedCall) bool { return b.part == c.at }
+		if regionOf(c.heldSlot()).overlaps(regionOf(chosen.heldSlot())) && !x.sameCall(c, r) && !slices.ContainsFunc(s.book.from(c.at), booked) {
+			x.noteCall(s, c.at, &wire.CallNote{Kind: wire.CallNote_KIND_BUILT_ON})
+		}
+	}
+}
+
+// declineAgain sets nothing right, since the call took nothing away that its second choice will not.
+func (x *call) declineAgain(r *v1.ClaimRequest, s *step, b *bookedCall) {
+	if b.reachedBy != s.began {
+		x.noteCall(s, b.part, &wire.CallNote{Kind: wire.CallNote_KIND_REPEATED, Place: uint64(b.place), ClaimId: hashClaimID(r)})
+	}
+}
+
+func (x *call) refuseAsDeclined(v *claimVerdict) *v1.Result {
+	result := x.refuse(v1.Reason_REASON_DIFFERS, x.firstHolders(&v.slot, MaxRefusalClaims),
+		"an earlier attempt made this call with no effect, and then chose another; ask for that, or repeat this call to make it anew")
+	refusal := result.GetError().Refusal
+	refusal.Declined, refusal.Advice = true, "Not done: the provider did not carry it out, and what is below was chosen instead."
+	return result
+}
+
+// forgetSecondChoices is for an attempt that gives up. If it was told of a decline and went no further, it may want nothing else.
+func (x *call) forgetSecondChoices(s *step) {
+	for _, b := range slices.Clone(s.book.all()) {
+		if b.reachedBy != s.began || b.note > s.began || !x.wasDeclined(b) {
+			continue
+		}
+		wentOn := func(later *bookedCall) bool { return later.reachedBy == s.began && later.overlaps(b.region) }
+		if !slices.ContainsFunc(s.book.from(b.place+1), wentOn) {
+			x.bookPassingOver(s, x.claimAt(b.part), nil)
+		}
+	}
+}
