@@ -62,24 +62,58 @@ func (u stepTurns) hasFollowedUp(intent *v1.Intent, terms *v1.Terms, failedBefor
 	return isNew
 }
 
-// leavesUnpaid reports whether a booking stands that a hold was for. One with no needs may be for any of the step's.
+// leavesUnpaid reports whether the bookings that a hold was for stand, and other payments do not cover their price.
 func (u stepTurns) leavesUnpaid(hold *claim) bool {
-	for i := len(u.step.claims) - 1; i >= 0 && u.step.claims[i].at > hold.at; i-- {
-		c := u.claimOf(&u.step.claims[i])
-		isNewPayment := c.state == committed && u.isPayment(c) && !u.onlyHeld(c) && u.firstPart(c).at > hold.at
-		if isNewPayment && slices.Equal(u.graph.at(c.at).wants, u.graph.at(hold.at).wants) { // Someone else has paid for them.
+	bookings := u.bookingsUnder(hold)
+	if len(bookings) == 0 {
+		return false
+	}
+	var due int64
+	payments := u.standingOfStep(func(c *claim) bool { return c.at > hold.at && len(u.graph.at(c.at).wants) == 0 })
+	for _, booking := range bookings {
+		due += booking.amount
+		for _, at := range u.dependentsOfChain(booking) {
+			payments = append(payments, u.heir(u.claimAt(at)))
+		}
+	}
+	counted := map[offset]bool{}
+	for _, c := range payments {
+		if counted[c.at] || c.state != committed || !u.isPayment(c) || u.onlyHeld(c) {
+			continue
+		}
+		counted[c.at] = true
+		if sameCurrency(c.currency(), bookings[0].currency()) {
+			due -= c.totals().paid
+		} else if c.at > hold.at && c.heldSlot().kind == hold.heldSlot().kind { // No sum can be compared, but it has the hold's place.
 			return false
 		}
 	}
-	if wants := u.graph.at(hold.at).wants; len(wants) > 0 {
-		return slices.ContainsFunc(wants, func(wanted slot) bool { return u.oldestSale(&wanted) != nil })
+	return due > 0 || len(counted) == 0
+}
+
+// bookingsUnder returns what stands of a hold's needs. One with no needs may be for any of the step's bookings.
+func (u stepTurns) bookingsUnder(hold *claim) (bookings []*claim) {
+	wants := u.graph.at(hold.at).wants
+	if len(wants) == 0 {
+		return u.standingOfStep(func(c *claim) bool { return c.amount > 0 && u.isBooking(c) })
 	}
-	for i := range u.step.claims {
-		if c := u.claimOf(&u.step.claims[i]); c.state == committed && c.amount > 0 && u.isBooking(c) {
-			return true
+	for _, wanted := range wants {
+		for _, c := range u.firstHolders(&wanted, MaxNeeds-len(bookings)) {
+			if c.state == committed && !hasClaim(bookings, c) {
+				bookings = append(bookings, c)
+			}
 		}
 	}
-	return false
+	return bookings
+}
+
+func (u stepTurns) standingOfStep(fits func(*claim) bool) (effects []*claim) {
+	for i := range u.step.claims {
+		if c := u.claimOf(&u.step.claims[i]); c.state == committed && fits(c) {
+			effects = append(effects, c)
+		}
+	}
+	return effects
 }
 
 func (t rulebook) hasMade(sale *claim, followUp *v1.Terms) bool {
