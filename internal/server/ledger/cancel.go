@@ -115,7 +115,7 @@ func (t rulebook) nextInPlaceOf(c *claim) *claim {
 	}
 	owner := t.stepNameOf(change.attempt)
 	var leaving *claim // The step may have booked several. One that stays counts before one that is being cancelled.
-	for _, other := range oldestOf(t.holders(new(c.heldSlot().atAnyTime())), noLimit) {
+	for _, other := range t.holdersOrClaimsSince(new(c.heldSlot().atAnyTime()), owner, change.at) {
 		switch {
 		case other.at <= change.at || other.stepName != owner || other.state.late():
 		case other.state != cancelling:
@@ -125,6 +125,24 @@ func (t rulebook) nextInPlaceOf(c *claim) *claim {
 		}
 	}
 	return leaving
+}
+
+// holdersOrClaimsSince returns a slot's holders, oldest first. If they are many, it has the first few, and the next that a step claimed after an offset.
+func (t rulebook) holdersOrClaimsSince(wanted *slot, stepName string, since offset) []*claim {
+	holders := t.holders(wanted)
+	if len(holders) < MaxRefusalClaims || !t.atStrictLevel() {
+		return oldestOf(holders, noLimit)
+	}
+	s := t.findStep(stepName)
+	first, _ := s.place(since)
+	for i := first; i < min(len(s.claims), first+MaxBookedCalls); i++ {
+		if e := &s.claims[i]; e.state.holds() && t.claimOf(e).overlaps(wanted) {
+			if holders = append(holders, t.claimOf(e)); e.state == committed {
+				break
+			}
+		}
+	}
+	return oldestOf(holders, noLimit)
 }
 
 func (s slot) atAnyTime() slot {

@@ -54,6 +54,9 @@ func (x *call) refuseAsDeclined(v *claimVerdict) *v1.Result {
 		"an earlier attempt made this call with no effect, and then chose another; ask for that, or repeat this call to make it anew")
 	refusal := result.GetError().Refusal
 	refusal.Declined, refusal.Advice = true, "Not done: the provider did not carry it out, and what is below was chosen instead."
+	if b := v.retraces; b.base != 0 && x.graph.at(b.part).how == relationOf[v1.Succession_SUCCESSION_REPLACE] {
+		refusal.Cancelled = x.showList([]*claim{x.claimAt(b.base)}, 1, MaxRefusalPayloadBytes)[0]
+	}
 	return result
 }
 

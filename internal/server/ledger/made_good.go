@@ -69,7 +69,7 @@ func (u stepTurns) leavesUnpaid(hold *claim) bool {
 		return false
 	}
 	var due int64
-	payments := u.standingOfStep(func(c *claim) bool { return c.at > hold.at && len(u.graph.at(c.at).wants) == 0 })
+	payments := u.standingNear(hold, func(c *claim) bool { return len(u.graph.at(c.at).wants) == 0 })
 	for _, booking := range bookings {
 		due += booking.amount
 		for _, at := range u.dependentsOfChain(booking) {
@@ -91,11 +91,11 @@ func (u stepTurns) leavesUnpaid(hold *claim) bool {
 	return due > 0 || len(counted) == 0
 }
 
-// bookingsUnder returns what stands of a hold's needs. One with no needs may be for any of the step's bookings.
+// bookingsUnder returns what stands of a hold's needs. One with no needs may be for any booking of its step or of this one, or for any later one.
 func (u stepTurns) bookingsUnder(hold *claim) (bookings []*claim) {
 	wants := u.graph.at(hold.at).wants
 	if len(wants) == 0 {
-		return u.standingOfStep(func(c *claim) bool { return c.amount > 0 && u.isBooking(c) })
+		return u.standingNear(hold, func(c *claim) bool { return c.amount > 0 && u.isBooking(c) })
 	}
 	for _, wanted := range wants {
 		for _, c := range u.firstHolders(&wanted, MaxNeeds-len(bookings)) {
@@ -107,11 +107,24 @@ func (u stepTurns) bookingsUnder(hold *claim) (bookings []*claim) {
 	return bookings
 }
 
-func (u stepTurns) standingOfStep(fits func(*claim) bool) (effects []*claim) {
-	for i := range u.step.claims {
-		if c := u.claimOf(&u.step.claims[i]); c.state == committed && fits(c) {
-			effects = append(effects, c)
+// standingNear picks from the effects of this step, those of a hold's, and the next that came after the hold.
+func (u stepTurns) standingNear(hold *claim, fits func(*claim) bool) (effects []*claim) {
+	hold = u.firstPart(hold)
+	seen := map[offset]bool{}
+	consider := func(part *claim) {
+		if c := u.heir(part); c.state == committed && !seen[c.at] && fits(c) {
+			effects, seen[c.at] = append(effects, c), true
 		}
+	}
+	for _, s := range [...]*step{u.step, u.findStep(hold.stepName)} {
+		for i := range s.claims {
+			if e := &s.claims[i]; e.state == committed || e.state == amended {
+				consider(u.claimOf(e))
+			}
+		}
+	}
+	for _, at := range u.effectsAfter(hold.commitSeq, MaxNeeds) {
+		consider(u.claimAt(u.claimAsOf(at).at))
 	}
 	return effects
 }

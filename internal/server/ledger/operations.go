@@ -33,7 +33,7 @@ var operations = [...]Operation{
 	describe(Operation{Name: "ClaimAll", Priority: Ongoing, Access: Writes, Home: AtTask},
 		rules[*v1.ClaimAllRequest]{check: (*checker).claimAll, apply: groupInTurn.apply, blocked: groupInTurn.blocked}),
 	describe(Operation{Name: "CheckTurn", Priority: Ongoing, Access: Writes, Home: AtTask},
-		rules[*v1.CheckTurnRequest]{check: (*checker).checkTurn, apply: (*call).checkTurn, blocked: rulebook.turnWaits}),
+		rules[*v1.CheckTurnRequest]{check: (*checker).checkTurn, apply: (*call).onlyCheckTurn, blocked: rulebook.turnWaits}),
 	describe(Operation{Name: "OpenTurn", Priority: Ongoing, Access: Writes, Home: AtTask, level: wire.MoneyLevel},
 		rules[*v1.OpenTurnRequest]{check: (*checker).openTurn, apply: subTurnInTurn.apply, blocked: subTurnInTurn.blocked}),
 	describe(Operation{Name: "EndTurnCall", Priority: Urgent, Access: Writes, Home: AtTask, level: wire.MoneyLevel},

@@ -154,6 +154,7 @@ type call struct {
 	asks          []Ask    // Likewise.
 	droppedStep   *step    // It was refused as UNDONE,
 	droppedFor    []*claim // over these amendments.
+	onlyAsks      bool     // It is a CheckTurn.
 	stepFinished  bool
 	moved         []movedClaim
 	verdict       string

@@ -437,3 +437,9 @@ func (x *call) showVerdict(c *turnCall) *v1.TurnVerdict {
 	}
 	return shown
 }
+
+// onlyCheckTurn is for a caller who opens no turn, and so gives nothing up when it is refused.
+func (x *call) onlyCheckTurn(r *v1.CheckTurnRequest) *v1.Result {
+	x.onlyAsks = true
+	return x.checkTurn(r)
+}

@@ -1,0 +1,43 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestATurnThatIsOnlyCheckedLeavesNoTrace(t *testing.T) {
+	trip := playSteps(t, [][]string{{"room for=book amount=300 if=refuse"}})
+	trip.do("begin compare a")
+	trip.attempt("extend", []string{"room for=add key=night amount=100 if=refuse"}, noDeath)
+	before := trip.Digest()
+	if trip.do("turn compare/1 R room for=book amount=250 if=replace").GetCheckTurn().GetPasses() || trip.Digest() != before {
+		t.Errorf("%s, and %v are listed", trip.log[len(trip.log)-1], trip.getTask().Open)
+	}
+}
+
+func TestAFollowUpsClaimIDCannotMoveToAnotherSale(t *testing.T) {
+	trip := playSteps(t, [][]string{{"payment for=charge amount=300 if=refuse", "deposit for=charge amount=300 if=refuse"}})
+	trip.do("begin s a")
+	trip.do("claim s/1 R payment for=refund key=noise amount=20 if=refuse")
+	if got := verdict(trip.do("claim s/1 R deposit for=refund key=noise amount=20 if=refuse")); got != "CONFLICT" {
+		t.Errorf("it is %s", got)
+	}
+}
+
+func TestACancelSeesTheSuccessorBehindManyStays(t *testing.T) {
+	var stays []string
+	for night := range 40 {
+		stays = append(stays, fmt.Sprintf("room span=%d-%d if=refuse", night, night+1))
+	}
+	trip := playSteps(t, [][]string{stays})
+	old := trip.ids[trip.got["room"]]
+	trip.do("begin move a")
+	trip.doPatiently("cancel move/1 %s", old)
+	trip.do("claim move/1 N room span=50-51 if=refuse")
+	trip.do("commit move/1 N")
+	trip.do("finish move/1")
+	trip.do("begin drop a")
+	if got := verdict(trip.do("cancel drop/1 %s", old)); got != "CONFLICT" {
+		t.Errorf("it is %s", got)
+	}
+}
