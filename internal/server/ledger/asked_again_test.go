@@ -27,13 +27,13 @@ func TestAFollowUpsClaimIDCannotMoveToAnotherSale(t *testing.T) {
 func TestACancelSeesTheSuccessorBehindManyStays(t *testing.T) {
 	var stays []string
 	for night := range 40 {
-		stays = append(stays, fmt.Sprintf("room span=%d-%d if=refuse", night, night+1))
+		stays = append(stays, fmt.Sprintf("room span=%d:%d if=refuse", night, night+1))
 	}
 	trip := playSteps(t, [][]string{stays})
 	old := trip.ids[trip.got["room"]]
 	trip.do("begin move a")
 	trip.doPatiently("cancel move/1 %s", old)
-	trip.do("claim move/1 N room span=50-51 if=refuse")
+	trip.do("claim move/1 N room span=50:51 if=refuse")
 	trip.do("commit move/1 N")
 	trip.do("finish move/1")
 	trip.do("begin drop a")
