@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -31,13 +32,13 @@ func TestACancelSeesTheSuccessorBehindManyStays(t *testing.T) {
 	}
 	trip := playSteps(t, [][]string{stays})
 	old := trip.ids[trip.got["room"]]
+	trip.do("begin drop a")
 	trip.do("begin move a")
 	trip.doPatiently("cancel move/1 %s", old)
 	trip.do("claim move/1 N room span=50:51 if=refuse")
 	trip.do("commit move/1 N")
 	trip.do("finish move/1")
-	trip.do("begin drop a")
 	if got := verdict(trip.do("cancel drop/1 %s", old)); got != "CONFLICT" {
-		t.Errorf("it is %s", got)
+		t.Errorf("it is %s:\n%s", got, strings.Join(trip.log[len(trip.log)-9:], "\n"))
 	}
 }

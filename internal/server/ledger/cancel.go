@@ -127,17 +127,25 @@ func (t rulebook) nextInPlaceOf(c *claim) *claim {
 	return leaving
 }
 
+const factsSearchedForASuccessor = 2_000
+
 // holdersOrClaimsSince returns a slot's holders, oldest first. If they are many, it has the first few, and the next that a step claimed after an offset.
 func (t rulebook) holdersOrClaimsSince(wanted *slot, stepName string, since offset) []*claim {
 	holders := t.holders(wanted)
 	if len(holders) < MaxRefusalClaims || !t.atStrictLevel() {
 		return oldestOf(holders, noLimit)
 	}
-	s := t.findStep(stepName)
-	first, _ := s.place(since)
-	for i := first; i < min(len(s.claims), first+MaxBookedCalls); i++ {
-		if e := &s.claims[i]; e.state.holds() && t.claimOf(e).overlaps(wanted) {
-			if holders = append(holders, t.claimOf(e)); e.state == committed {
+	left := factsSearchedForASuccessor
+	for at := range t.factsBeyond(since, false) {
+		if left--; left < 0 {
+			break
+		}
+		var f fact
+		if t.read(at, &f); f.kind != factGranted || f.terms.slot.kind != wanted.kind {
+			continue
+		}
+		if c := t.claimAt(at); c.stepName == stepName && c.state.holds() && c.overlaps(wanted) {
+			if holders = append(holders, c); c.state == committed {
 				break
 			}
 		}

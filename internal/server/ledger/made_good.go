@@ -116,15 +116,15 @@ func (u stepTurns) standingNear(hold *claim, fits func(*claim) bool) (effects []
 			effects, seen[c.at] = append(effects, c), true
 		}
 	}
-	for _, s := range [...]*step{u.step, u.findStep(hold.stepName)} {
-		for i := range s.claims {
-			if e := &s.claims[i]; e.state == committed || e.state == amended {
-				consider(u.claimOf(e))
-			}
+	for i := range u.step.claims {
+		if e := &u.step.claims[i]; e.state == committed || e.state == amended {
+			consider(u.claimOf(e))
 		}
 	}
-	for _, at := range u.effectsAfter(hold.commitSeq, MaxNeeds) {
-		consider(u.claimAt(u.claimAsOf(at).at))
+	for _, at := range u.effectsAfter(max(hold.commitSeq, MaxNeeds)-MaxNeeds, 2*MaxNeeds) {
+		if c := u.claimAsOf(at); c.at > hold.at || c.stepName == hold.stepName {
+			consider(u.claimAt(c.at))
+		}
 	}
 	return effects
 }

@@ -38,3 +38,9 @@ func (s *step) failedBetween(from, to offset) bool {
 	end, _ := s.place(to)
 	return slices.ContainsFunc(s.claims[max(first, end-callsSearched):end], func(e stepClaim) bool { return e.state == void })
 }
+
+// makesAnew reports whether a claim is for the slot of a sale that was forgotten, and needs nothing. It is then on the book's way.
+func (b *callBook) makesAnew(v *claimVerdict) bool {
+	return len(v.needs) == 0 && v.unmet == nil && slices.ContainsFunc(b.rolledBack, regionOf(v.slot).overlaps) &&
+		!slices.ContainsFunc(b.calls, func(call *bookedCall) bool { return call.misleads && call.overlaps(regionOf(v.slot)) })
+}
