@@ -60,7 +60,7 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 	if onLoss := values["on-loss"]; onLoss != "" && onLoss != "list" && onLoss != "cancel" {
 		return nil, fmt.Errorf("on-loss: %q is neither list nor cancel", onLoss)
 	}
-	pending, err := parseYes(values, "pending")
+	pending, err := ParseYes(values, "pending")
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,8 @@ func ParseEffect(values map[string]string) (*v1.ImportRequest, error) {
 	return effect, cmp.Or(parseAccounts(effect, values), checkIDs(effect, CheckID))
 }
 
-func parseYes(values map[string]string, field string) (bool, error) {
+// ParseYes reads a field that says yes or no.
+func ParseYes(values map[string]string, field string) (bool, error) {
 	word := strings.ToLower(values[field]) // A spreadsheet writes TRUE.
 	if !slices.Contains([]string{"", "yes", "no", "true", "false"}, word) {
 		return false, fmt.Errorf("%s: %q is neither yes nor no", field, values[field])
@@ -99,13 +100,13 @@ func parseAccounts(effect *v1.ImportRequest, values map[string]string) (err erro
 		}
 	}
 	if text := values["made-at"]; text != "" {
-		at, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1))
+		at, err := ParseMadeAt(text)
 		if err != nil {
 			return fmt.Errorf("made-at: %q is not a time with its zone, such as 2027-03-31T14:00:00Z", text)
 		}
 		effect.MadeAtMs = at.UnixMilli()
 	}
-	effect.Exclusive, err = parseYes(values, "exclusive")
+	effect.Exclusive, err = ParseYes(values, "exclusive")
 	return err
 }
 
@@ -202,7 +203,7 @@ func parseTerms(values map[string]string) (*v1.Terms, error) {
 	terms := &v1.Terms{Purpose: ParsePurpose(values["purpose"]), Currency: values["currency"], Of: values["of"], Key: values["id"]}
 	terms.StepKey = ParseKey(values["step-key"], terms.Purpose)
 	var err error
-	if terms.ReleasesRest, err = parseYes(values, "releases-rest"); err != nil {
+	if terms.ReleasesRest, err = ParseYes(values, "releases-rest"); err != nil {
 		return nil, err
 	}
 	switch known := terms.Purpose != v1.Purpose_PURPOSE_UNSPECIFIED && terms.Purpose != v1.Purpose_PURPOSE_CANCEL; {
@@ -317,4 +318,9 @@ func parseBound(name, text string) (int64, error) {
 		return 0, fmt.Errorf("%s: %q is neither a whole number nor a date written as 2027-03-31; a span needs both from and to", name, text)
 	}
 	return bound, nil
+}
+
+// ParseMadeAt reads a time with its zone, which may have a space for the T.
+func ParseMadeAt(text string) (time.Time, error) {
+	return time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1))
 }

@@ -63,6 +63,7 @@ func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptFo
 		}
 		byTask[c.taskOf(f)] = append(byTask[c.taskOf(f)], f)
 	}
+	c.noteUnrecorded()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(tasksAtOnce)
 	for _, findings := range byTask {
@@ -160,6 +161,11 @@ func (x fixer) fix(ctx context.Context, f *Finding) (err error) {
 	if f.Fix == Confirm && f.Line.ID != f.Call.Id {
 		if doubt := x.checkReceipt(f.Line); doubt != nil {
 			return unfit{doubt}
+		}
+	}
+	if f.Fix == Record || f.Fix == Cancel {
+		if early := x.checkOrder(f); early != nil {
+			return early
 		}
 	}
 	var part *v1.Claim

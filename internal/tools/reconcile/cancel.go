@@ -30,14 +30,19 @@ type saleName struct {
 
 func (f *Finding) changesSale() bool { return f.Fix != Cancel }
 
-// sale returns that of a finding's call, or else of its line.
-func (x fixer) sale(f *Finding) *saleNow {
+// saleNameOf returns that of a finding's call, or else of its line.
+func (c *Comparison) saleNameOf(f *Finding) saleName {
 	if f.Call == nil || f.Fix == Import {
-		name := saleName{line: cmp.Or(x.saleLine(f), f.Line)}
-		x.sales[name] = cmp.Or(x.sales[name], &saleNow{})
-		return x.sales[name]
+		return saleName{line: cmp.Or(c.saleLine(f), f.Line)}
 	}
-	first := saleName{token: (&call{ProviderCall: f.Call}).sale()}
+	return saleName{token: (&call{ProviderCall: f.Call}).sale()}
+}
+
+func (x fixer) sale(f *Finding) *saleNow {
+	first := x.saleNameOf(f)
+	if first.line != nil {
+		x.sales[first] = cmp.Or(x.sales[first], &saleNow{})
+	}
 	if x.sales[first] == nil {
 		s := &saleNow{lastPart: cmp.Or(f.Call.LastPart, f.Call.Token), kind: f.Call.Intent.GetKind(), paid: f.Call.SalePaid, unjoined: map[string]v1.ClaimState{}}
 		s.isFound = f.Call.State == found && f.Call.Sale == ""

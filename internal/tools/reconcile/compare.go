@@ -53,6 +53,8 @@ type Comparison struct {
 	followUps     map[string][]*call // By sale. One of any time may be what a line shows under another id.
 	refunds       map[string]bool    // By sale: whether a line gives money back.
 	cancellations map[string][]*Line // By sale: the lines that show that it was cancelled.
+
+	unrecorded map[saleName][]*Finding // See order.go.
 }
 
 // named is what has a token or an id, on either side.

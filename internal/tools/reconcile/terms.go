@@ -8,10 +8,13 @@ import (
 	"intentledger/internal/tools/backup"
 )
 
-// otherTerm names what a line with a task says otherwise than a call, or is empty. Two passengers' seats may share an id and a fare.
+// otherTerm names what a line with a task or a key says otherwise than a call, or is empty. Two passengers' seats may share an id and a fare.
 func (c *Comparison) otherTerm(l *Line, one *call) string {
 	cell := func(field string) string { return c.statement.cell(l, field) }
 	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
+	if key := backup.ParseKey(cell("key"), one.Purpose); key != nil && one.Key != one.Id && differ(ledger.Normalize(*key), ledger.Normalize(one.Key)) {
+		return "key"
+	}
 	if cell("task") == "" {
 		return ""
 	}

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+	"intentledger/internal/tools/localcluster"
+)
+
+func TestAStayIsMovedInTheOrderOfItsCalls(t *testing.T) {
+	t.Parallel()
+	const header, second, first = "id,purpose,of,key,amount,from,to,releases-rest,made-at\n", "M-2,add,H-1,b,21,21,23,yes,", "M-1,add,H-1,a,20,11,13,yes,"
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	s.reconcile("id,purpose,amount,task,kind,from,to\nH-1,book,300,trip,lodging,1,3\n", "--apply", "--receipts", "bare").want(0)
+	const sale = "\nH-1,book,,,300,,,,\n"
+	s.reconcile(header+second+"\n"+first+sale, "--apply").want(1, "does not show which came first")
+	s.reconcile(header+second+"2020-05-02T00:00:00Z\n"+first+"2020-05-01T00:00:00Z"+sale, "--apply").want(0, "Put right: 2.")
+	if span := read(t, s.api.Ledger.GetStanding, &v1.GetStandingRequest{Task: "trip"}).Effects[0].Claim.Intent.Span; span.From != 21 {
+		t.Errorf("the stay is %v", span)
+	}
+}
+
+func TestAReleaseWaitsForItsHoldsCapture(t *testing.T) {
+	t.Parallel()
+	const lines = "id,purpose,of,amount,status\nH-1,hold,,500,paid\nL-1,release,H-1,,paid\nC-1,capture,H-1,300,"
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	s.sell("trip", "hold", client.Effect{Amount: 500, Purpose: client.Hold}, `"H-1"`)
+	s.reconcile(lines+"pending", "--apply").want(1, "line 4 of its sale must be put right first")
+	s.reconcile(lines+"paid", "--apply").want(0)
+	s.wantPaid("trip", 300)
+}
+
+func TestACancellationWaitsForARefundThatLacksItsKey(t *testing.T) {
+	t.Parallel()
+	const lines = "token,id,purpose,of,amount,key\n,H-1,book,,300,\n,C-1,cancel,H-1,220,\nAAAABBBBCCCCDDDDEEEE,R-1,refund,H-1,80,"
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.sell("trip", "book", client.Effect{Amount: 300, Purpose: client.Book}, `"H-1"`)
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(lines, "--apply").want(1, "line 4 of its sale must be put right first")
+	s.reconcile(lines+"bag", "--apply").want(0, "Put right: 2.")
+}
+
+func TestARefundWithAnotherKeyDoesNotMatch(t *testing.T) {
+	t.Parallel()
+	const lines = "id,purpose,of,amount,key\nH-1,book,,300,\nR-1,refund,H-1,80,"
+	s := newSite(t, localcluster.Options{Nodes: 1})
+	s.sell("trip", "book", client.Effect{Amount: 300, Purpose: client.Book}, `"H-1"`)
+	s.sell("trip", "delay", client.Effect{Amount: 80, Purpose: client.Refund, Key: "case-1"}, `"R-1"`)
+	s.reconcile(lines + "case-1").want(0)
+	s.reconcile(lines+"case-2").want(1, "has another key")
+}
