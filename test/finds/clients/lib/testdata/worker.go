@@ -47,6 +47,7 @@ type job struct {
 	Lease, Patience      time.Duration
 	Takeover             bool
 	Together             bool // Its calls run in parallel.
+	Turn                 bool // Its calls are one turn.
 }
 
 var (
@@ -170,10 +171,25 @@ func (j job) together(ctx context.Context, a *client.Attempt) ([]string, error) 
 	return approvals, errors.Join(errs...)
 }
 
+func (j job) turn(ctx context.Context, a *client.Attempt) error {
+	var calls []client.TurnCall
+	for _, c := range j.Calls {
+		calls = append(calls, client.TurnCall{Effect: new(c.effect(j.Task))})
+	}
+	results, err := a.PerformTurn(ctx, calls...)
+	for _, result := range results {
+		err = errors.Join(err, result.Err)
+	}
+	return err
+}
+
 func (j job) run(ctx context.Context, ledger *client.Client) {
 	answer := fields{"id": j.ID}
 	step := client.Step{Task: j.Task, Name: j.Step, Lease: j.Lease * time.Second, Patience: j.Patience * time.Second, Takeover: j.Takeover, Approval: j.Approval}
 	result, err := ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		if j.Turn {
+			return []byte("null"), j.turn(ctx, a)
+		}
 		if j.Together {
 			approvals, err := j.together(ctx, a)
 			answer["approvals"] = approvals
