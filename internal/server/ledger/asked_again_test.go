@@ -42,3 +42,12 @@ func TestACancelSeesTheSuccessorBehindManyStays(t *testing.T) {
 		t.Errorf("it is %s:\n%s", got, strings.Join(trip.log[len(trip.log)-9:], "\n"))
 	}
 }
+
+func TestANightOfTheLaterRoomDoesNotShowThatTheFirstHasGone(t *testing.T) {
+	const ritz, night = "room for=book amount=450 if=replace", "room for=add key=night amount=100 if=refuse"
+	trip := playSteps(t, nil)
+	trip.attempt("s", []string{ritz, "room for=book amount=300 if=replace", night}, 8)
+	if trip.attempt("s", []string{ritz, night, "payment for=charge amount=550 needs=@room if=refuse"}, noDeath) {
+		t.Errorf("550 is paid for a stay of 400:\n%s", strings.Join(trip.log, "\n"))
+	}
+}
