@@ -161,9 +161,13 @@ func (x *call) missDeadline(missing []*v1.Intent) {
 	left -= n
 	anyStands := x.overdueClaims()+x.active.uncommitted > 0
 	x.noteDue(true, x.due.Spared || !anyStands && left == 0, left)
-	if !x.due.Spared && anyStands && !x.env.Held && !slices.ContainsFunc(missing, x.mayYetCome) {
+	switch {
+	case x.due.Spared || !anyStands || slices.ContainsFunc(missing, x.mayYetCome):
+	case !x.env.Held:
 		x.actor, x.keyID = deadlineActor, 0
 		x.close(&v1.CloseTaskRequest{Cancel: true, Note: "the task lacked " + intentWords(missing[0])})
+	case left == 0 && x.atStrictLevel(): // It is to pass anew at the hold's release.
+		x.note(0, 0, &wire.Note{Due: &wire.Due{Missed: true}})
 	}
 }
 

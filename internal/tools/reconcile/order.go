@@ -14,7 +14,7 @@ func (c *Comparison) noteUnrecorded() {
 	c.unrecorded = map[saleName][]*Finding{}
 	for i := range c.Findings {
 		f := &c.Findings[i]
-		if f.Verdict != ProviderOnly && f.Verdict != Ambiguous || !f.Line.followsUp() || f.Line.purpose == purposeCancel {
+		if f.Verdict != ProviderOnly && f.Verdict != Ambiguous || !f.Line.followsUp() || f.Line.purpose == purposeCancel || f.Line.status == failed {
 			continue
 		}
 		if f.Call != nil || len(c.by(c.statement.cell(f.Line, "of")).lines) > 0 {

@@ -101,3 +101,16 @@ func (c *Comparison) judgeRefunded(l *Line, calls []*call) Finding {
 	f.Line = l
 	return f
 }
+
+// mayBeOwed reports whether a held ledger may have forgotten a step's follow-up that failed, and nothing has made that anew. sale may be nil.
+func (c *Comparison) mayBeOwed(l *Line, sale *call) bool {
+	key := backup.ParseKey(c.statement.cell(l, "key"), l.purpose)
+	if !c.held || key == nil || !l.followsUp() || l.purpose == purposeCancel {
+		return false
+	}
+	lineRemakes := func(other *Line) bool {
+		return other.tookEffect() && other.purpose == l.purpose && c.statement.cell(other, "key") == c.statement.cell(l, "key")
+	}
+	callRemakes := func(one *call) bool { return one.Purpose == l.purpose && one.Key == *key && one.wasMade() }
+	return !slices.ContainsFunc(c.by(c.statement.cell(l, "of")).followUps, lineRemakes) && (sale == nil || !slices.ContainsFunc(c.followUps[sale.sale()], callRemakes))
+}

@@ -167,7 +167,8 @@ func (c *Comparison) twinOf(l *Line, sale *call) *call {
 	key := *cmp.Or(backup.ParseKey(c.statement.cell(l, "key"), l.purpose), &l.ID)
 	for _, one := range c.followUps[sale.sale()] {
 		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen()) && !c.isEarlierCall(one, l)
-		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key {
+		hasFailed := one.Ended || one.Id != "" && slices.ContainsFunc(one.lines, func(own *Line) bool { return own.status == failed && own.ID == one.Id })
+		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key && (!hasFailed || one.Id == "" || l.ID == "") {
 			return one
 		}
 	}
@@ -198,6 +199,8 @@ func (c *Comparison) judgeUnknown(l *Line) Finding {
 		return sale.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
 	case l.status == cancelled && sale == nil && !l.followsUp() && (other == nil || other.status == made && other.ID == l.ID):
 		return c.judgeSale(l, nil)
+	case l.status == failed && c.mayBeOwed(l, sale):
+		return sale.finding(ProviderOnly, NoFix, "a step has made it and it has failed, so it may still be owed; make it anew after the release")
 	case l.status == failed, l.status == cancelled && (sale != nil || l.followsUp()), other != nil && (l.status == pending || l.status == made && other.status == cancelled && other.ID == l.ID):
 		return match // Nothing stands on either side, or the other line speaks for both.
 	case l.status == pending:
