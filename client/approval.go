@@ -18,6 +18,7 @@ func (f *flight) approve(before func(context.Context) error, effects ...*Effect)
 	for i, e := range effects {
 		guarded[i] = *e
 	}
+	f.guard = v1.Guard_GUARD_PASSED // Otherwise no claim follows.
 	f.guarded.Store(&guarded)
 	defer f.guarded.Store(nil)
 	err := before(f.ctx)
@@ -41,7 +42,7 @@ func (a *Attempt) inGuards() []*flight {
 // approval to whoever answers, and run the step again with it as Step.Approval. If what the step counts on
 // has changed by then, that run is ErrStale. A later pause under the same key makes this approval stale too.
 //
-// In a Before, the question is about that effect. It is not made in this run, and is ErrStale in the next if its amount has changed.
+// In a Before, the question is about that effect. It is not made in this run, and is ErrStale in the next if its terms have changed.
 func (a *Attempt) Pause(ctx context.Context, key string) (approval string, err error) {
 	req := &v1.PauseTurnRequest{Attempt: a.ref, Key: key}
 	guards := a.inGuards()

@@ -58,6 +58,7 @@ type flight struct {
 
 	cancelled atomic.Pointer[Claim]    // The effect that its claim has begun to cancel, to make room.
 	guarded   atomic.Pointer[[]Effect] // What it will claim, while its guard runs.
+	guard     v1.Guard
 }
 
 func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *Attempt {

@@ -112,7 +112,7 @@ func (a *Attempt) claimOp(f *flight, o order, id string, notes []*v1.Decision, w
 
 func (a *Attempt) claimRequest(f *flight, id string, e *Effect) *v1.ClaimRequest {
 	req := a.client.asking(&a.step, e)
-	req.Attempt, req.Seen = a.ref, f.seen
+	req.Attempt, req.Seen, req.Guard = a.ref, f.seen, f.guard
 	a.client.stamp(f.ctx, req, id, a.nextSeq())
 	return req
 }

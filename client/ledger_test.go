@@ -47,6 +47,7 @@ func TestOnACluster(t *testing.T) {
 		aCaughtDeclineDoesNotFinishTheStep, aStepOfThousandsOfCallsIsJudgedByItsFailures, aProxyThatPassesNoUpgradeIsUsedWithUnaryCalls,
 		aResentCommitWhoseEffectHasFailedIsNotToldToTryAgain, callsWithNoRequestDoNotPassForEachOther, aLongChainHasAllOfItsReceipts,
 		aReadThatWasAcceptedBeforeAFenceHandsOutItsToken, anApprovalHoldsOnlyForTheRoomThatItWasAskedOn,
+		aGuardsYesBooksNothingInItsCallsPlace,
 		aPauseInAGuardKeepsItsNotesAndItsAmount, oneGuestsCaptureDoesNotMakeAnothersGood, aHoldDoesNotMakeADeclinedChargeGood,
 		aModelThatNeverCallsDoesNotFinishItsStep, aCallThatTimedOutWithoutItsTokenIsNotFreedByAMiss)
 	for name, transport := range map[string]client.Transport{"proto": client.UnaryProto, "json": client.UnaryJSON} {

@@ -32,3 +32,16 @@ Its terms are now stored if it has come as far as its claim. Otherwise it is hel
 
 Each SDK had its own guess at what makes a failed refund good, and each was wrong in its own way. They now send the call's terms, and `made_good.go` decides.
 A node of 0.7.0 ignores those terms, so nodes must be upgraded before SDKs.
+
+## A guard's call, which has no id
+
+| Option | Why not, or why |
+| --- | --- |
+| Know it by its exact slot | A run that chose six nights for two passed as another call. |
+| Refuse every claim until the approved one has come | A parallel call that needs no approval would be refused, and so would a guard's own mail. |
+| Refuse every guarded claim that the question lacks | Code with one approval and two guards in a row would ask for ever. |
+| Until the approved call has come, refuse overlapping claims and guarded ones. After that, refuse dearer ones in its slot | Chosen. |
+
+The ledger records that the call has come, since a refusal such as OVER_BUDGET leaves no claim to infer it from.
+
+An edit at a LangGraph guard could have counted as `edited`. But an update of a note would then let a new quote through, so the guard asks again.

@@ -340,6 +340,56 @@ func (StartUnread) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
+// Whether a call may have used a person's yes. A guard is the caller's code that runs before a claim, and may ask for one.
+type Guard int32
+
+const (
+	Guard_GUARD_UNSPECIFIED  Guard = 0 // It has no guard, or the client does not say.
+	Guard_GUARD_PASSED       Guard = 1 // Its guard let it go, perhaps on the yes.
+	Guard_GUARD_ASKED_NOBODY Guard = 2 // The person said no or made an edit, and the client saw that this call took no answer.
+)
+
+// Enum value maps for Guard.
+var (
+	Guard_name = map[int32]string{
+		0: "GUARD_UNSPECIFIED",
+		1: "GUARD_PASSED",
+		2: "GUARD_ASKED_NOBODY",
+	}
+	Guard_value = map[string]int32{
+		"GUARD_UNSPECIFIED":  0,
+		"GUARD_PASSED":       1,
+		"GUARD_ASKED_NOBODY": 2,
+	}
+)
+
+func (x Guard) Enum() *Guard {
+	p := new(Guard)
+	*p = x
+	return p
+}
+
+func (x Guard) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Guard) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
+}
+
+func (Guard) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[5]
+}
+
+func (x Guard) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Guard.Descriptor instead.
+func (Guard) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
 // What a claim does when another effect is COMMITTED in exactly its slot.
 type IfDiffers int32
 
@@ -383,11 +433,11 @@ func (x IfDiffers) String() string {
 }
 
 func (IfDiffers) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[5].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
 }
 
 func (IfDiffers) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[5]
+	return &file_intentledger_v1_ledger_proto_enumTypes[6]
 }
 
 func (x IfDiffers) Number() protoreflect.EnumNumber {
@@ -396,7 +446,7 @@ func (x IfDiffers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IfDiffers.Descriptor instead.
 func (IfDiffers) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 type TurnCallEnd int32
@@ -435,11 +485,11 @@ func (x TurnCallEnd) String() string {
 }
 
 func (TurnCallEnd) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[6].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
 }
 
 func (TurnCallEnd) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[6]
+	return &file_intentledger_v1_ledger_proto_enumTypes[7]
 }
 
 func (x TurnCallEnd) Number() protoreflect.EnumNumber {
@@ -448,7 +498,7 @@ func (x TurnCallEnd) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TurnCallEnd.Descriptor instead.
 func (TurnCallEnd) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 type Resolution int32
@@ -484,11 +534,11 @@ func (x Resolution) String() string {
 }
 
 func (Resolution) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[7].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[8].Descriptor()
 }
 
 func (Resolution) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[7]
+	return &file_intentledger_v1_ledger_proto_enumTypes[8]
 }
 
 func (x Resolution) Number() protoreflect.EnumNumber {
@@ -497,7 +547,7 @@ func (x Resolution) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Resolution.Descriptor instead.
 func (Resolution) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type Report int32
@@ -536,11 +586,11 @@ func (x Report) String() string {
 }
 
 func (Report) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[8].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
 }
 
 func (Report) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[8]
+	return &file_intentledger_v1_ledger_proto_enumTypes[9]
 }
 
 func (x Report) Number() protoreflect.EnumNumber {
@@ -549,7 +599,7 @@ func (x Report) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Report.Descriptor instead.
 func (Report) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 // Whose new claims an unresolved claim holds up.
@@ -586,11 +636,11 @@ func (x Gate) String() string {
 }
 
 func (Gate) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[9].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
 }
 
 func (Gate) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[9]
+	return &file_intentledger_v1_ledger_proto_enumTypes[10]
 }
 
 func (x Gate) Number() protoreflect.EnumNumber {
@@ -599,7 +649,7 @@ func (x Gate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gate.Descriptor instead.
 func (Gate) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 // What happens to a task's effects when it misses its deadline.
@@ -637,11 +687,11 @@ func (x Overdue) String() string {
 }
 
 func (Overdue) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[10].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[11].Descriptor()
 }
 
 func (Overdue) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[10]
+	return &file_intentledger_v1_ledger_proto_enumTypes[11]
 }
 
 func (x Overdue) Number() protoreflect.EnumNumber {
@@ -650,7 +700,7 @@ func (x Overdue) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Overdue.Descriptor instead.
 func (Overdue) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 type ChoreKind int32
@@ -686,11 +736,11 @@ func (x ChoreKind) String() string {
 }
 
 func (ChoreKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[11].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[12].Descriptor()
 }
 
 func (ChoreKind) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[11]
+	return &file_intentledger_v1_ledger_proto_enumTypes[12]
 }
 
 func (x ChoreKind) Number() protoreflect.EnumNumber {
@@ -699,7 +749,7 @@ func (x ChoreKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChoreKind.Descriptor instead.
 func (ChoreKind) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 type Outcome int32
@@ -753,11 +803,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[12].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[13].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[12]
+	return &file_intentledger_v1_ledger_proto_enumTypes[13]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -766,7 +816,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 // All are failed_precondition.
@@ -839,11 +889,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[13].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[14].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[13]
+	return &file_intentledger_v1_ledger_proto_enumTypes[14]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -852,7 +902,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 type Attempt struct {
@@ -2528,8 +2578,9 @@ type ClaimRequest struct {
 	OtherVariants []uint32 `protobuf:"varint,27,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	// JSON in the shape of the request, with true for each string that is a decimal number. Those are compared by value.
 	Decimals []byte   `protobuf:"bytes,28,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	Terms    *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"` // A follow-up takes no follows, and has the budget of its sale.
-	Turn     *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`   // The call of an open turn that this is for. In a group, the first claim's counts.
+	Terms    *Terms   `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"`                             // A follow-up takes no follows, and has the budget of its sale.
+	Turn     *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`                               // The call of an open turn that this is for. In a group, the first claim's counts.
+	Guard    Guard    `protobuf:"varint,71,opt,name=guard,proto3,enum=intentledger.v1.Guard" json:"guard,omitempty"` // Matters only if the attempt carries on a question that a guard has asked.
 	// Limits that many tasks share. The amount must fit each, or the claim is OVER_BUDGET. A follow-up or an
 	// amendment also has those of its sale. From cluster level 5 on.
 	Accounts []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
@@ -2778,6 +2829,13 @@ func (x *ClaimRequest) GetTurn() *TurnRef {
 		return x.Turn
 	}
 	return nil
+}
+
+func (x *ClaimRequest) GetGuard() Guard {
+	if x != nil {
+		return x.Guard
+	}
+	return Guard_GUARD_UNSPECIFIED
 }
 
 func (x *ClaimRequest) GetAccounts() []string {
@@ -6634,7 +6692,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\x9e\t\n" +
+	"\x0fReleaseResponse\"\xcc\t\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -6667,7 +6725,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n" +
 	"\bdecimals\x18\x1c \x01(\fR\bdecimals\x12,\n" +
 	"\x05terms\x18( \x01(\v2\x16.intentledger.v1.TermsR\x05terms\x12,\n" +
-	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\x12\x1a\n" +
+	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\x12,\n" +
+	"\x05guard\x18G \x01(\x0e2\x16.intentledger.v1.GuardR\x05guard\x12\x1a\n" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
 	"\texclusive\x18o \x01(\bR\texclusive\"6\n" +
 	"\x06Priced\x12\x14\n" +
@@ -7022,7 +7081,11 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\vStartUnread\x12\x1c\n" +
 	"\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n" +
-	"\x13START_UNREAD_ALWAYS\x10\x02*\x9d\x01\n" +
+	"\x13START_UNREAD_ALWAYS\x10\x02*H\n" +
+	"\x05Guard\x12\x15\n" +
+	"\x11GUARD_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fGUARD_PASSED\x10\x01\x12\x16\n" +
+	"\x12GUARD_ASKED_NOBODY\x10\x02*\x9d\x01\n" +
 	"\tIfDiffers\x12\x1a\n" +
 	"\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n" +
@@ -7123,7 +7186,7 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_ledger_proto_rawDescData
 }
 
-var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 14)
+var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
 var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
@@ -7131,269 +7194,271 @@ var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(Succession)(0),             // 2: intentledger.v1.Succession
 	(CallEnd)(0),                // 3: intentledger.v1.CallEnd
 	(StartUnread)(0),            // 4: intentledger.v1.StartUnread
-	(IfDiffers)(0),              // 5: intentledger.v1.IfDiffers
-	(TurnCallEnd)(0),            // 6: intentledger.v1.TurnCallEnd
-	(Resolution)(0),             // 7: intentledger.v1.Resolution
-	(Report)(0),                 // 8: intentledger.v1.Report
-	(Gate)(0),                   // 9: intentledger.v1.Gate
-	(Overdue)(0),                // 10: intentledger.v1.Overdue
-	(ChoreKind)(0),              // 11: intentledger.v1.ChoreKind
-	(Outcome)(0),                // 12: intentledger.v1.Outcome
-	(Reason)(0),                 // 13: intentledger.v1.Reason
-	(*Attempt)(nil),             // 14: intentledger.v1.Attempt
-	(*Intent)(nil),              // 15: intentledger.v1.Intent
-	(*Span)(nil),                // 16: intentledger.v1.Span
-	(*Claim)(nil),               // 17: intentledger.v1.Claim
-	(*Follows)(nil),             // 18: intentledger.v1.Follows
-	(*Amended)(nil),             // 19: intentledger.v1.Amended
-	(*Need)(nil),                // 20: intentledger.v1.Need
-	(*BeginRequest)(nil),        // 21: intentledger.v1.BeginRequest
-	(*BeginResponse)(nil),       // 22: intentledger.v1.BeginResponse
-	(*RenewRequest)(nil),        // 23: intentledger.v1.RenewRequest
-	(*RenewResponse)(nil),       // 24: intentledger.v1.RenewResponse
-	(*Decision)(nil),            // 25: intentledger.v1.Decision
-	(*DecideRequest)(nil),       // 26: intentledger.v1.DecideRequest
-	(*DecideResponse)(nil),      // 27: intentledger.v1.DecideResponse
-	(*FinishRequest)(nil),       // 28: intentledger.v1.FinishRequest
-	(*CallOutcome)(nil),         // 29: intentledger.v1.CallOutcome
-	(*FinishResponse)(nil),      // 30: intentledger.v1.FinishResponse
-	(*ReleaseRequest)(nil),      // 31: intentledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 32: intentledger.v1.ReleaseResponse
-	(*ClaimRequest)(nil),        // 33: intentledger.v1.ClaimRequest
-	(*Priced)(nil),              // 34: intentledger.v1.Priced
-	(*CheckTurnRequest)(nil),    // 35: intentledger.v1.CheckTurnRequest
-	(*TurnCall)(nil),            // 36: intentledger.v1.TurnCall
-	(*TurnRef)(nil),             // 37: intentledger.v1.TurnRef
-	(*OpenTurnRequest)(nil),     // 38: intentledger.v1.OpenTurnRequest
-	(*OpenTurnResponse)(nil),    // 39: intentledger.v1.OpenTurnResponse
-	(*EndTurnCallRequest)(nil),  // 40: intentledger.v1.EndTurnCallRequest
-	(*EndTurnCallResponse)(nil), // 41: intentledger.v1.EndTurnCallResponse
-	(*PauseTurnRequest)(nil),    // 42: intentledger.v1.PauseTurnRequest
-	(*PauseTurnResponse)(nil),   // 43: intentledger.v1.PauseTurnResponse
-	(*PausedTurn)(nil),          // 44: intentledger.v1.PausedTurn
-	(*CheckTurnResponse)(nil),   // 45: intentledger.v1.CheckTurnResponse
-	(*TurnVerdict)(nil),         // 46: intentledger.v1.TurnVerdict
-	(*ClaimAllRequest)(nil),     // 47: intentledger.v1.ClaimAllRequest
-	(*ClaimAllResponse)(nil),    // 48: intentledger.v1.ClaimAllResponse
-	(*DryRun)(nil),              // 49: intentledger.v1.DryRun
-	(*PlannedClaim)(nil),        // 50: intentledger.v1.PlannedClaim
-	(*ClaimResponse)(nil),       // 51: intentledger.v1.ClaimResponse
-	(*MarkRequest)(nil),         // 52: intentledger.v1.MarkRequest
-	(*MarkResponse)(nil),        // 53: intentledger.v1.MarkResponse
-	(*CommitRequest)(nil),       // 54: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 55: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 56: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 57: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 58: intentledger.v1.ResolveRequest
-	(*Rebase)(nil),              // 59: intentledger.v1.Rebase
-	(*ResolveResponse)(nil),     // 60: intentledger.v1.ResolveResponse
-	(*ReportRequest)(nil),       // 61: intentledger.v1.ReportRequest
-	(*ReportResponse)(nil),      // 62: intentledger.v1.ReportResponse
-	(*Budget)(nil),              // 63: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 64: intentledger.v1.SetTaskRequest
-	(*Deadline)(nil),            // 65: intentledger.v1.Deadline
-	(*SetTaskResponse)(nil),     // 66: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 67: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 68: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 69: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 70: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 71: intentledger.v1.Effect
-	(*GetStandingRequest)(nil),  // 72: intentledger.v1.GetStandingRequest
-	(*GetStandingResponse)(nil), // 73: intentledger.v1.GetStandingResponse
-	(*Total)(nil),               // 74: intentledger.v1.Total
-	(*StandingEffect)(nil),      // 75: intentledger.v1.StandingEffect
-	(*SetProviderRequest)(nil),  // 76: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 77: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 78: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 79: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 80: intentledger.v1.Chore
-	(*Finding)(nil),             // 81: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 82: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 83: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 84: intentledger.v1.Refusal
-	nil,                         // 85: intentledger.v1.SetTaskRequest.BudgetsEntry
-	nil,                         // 86: intentledger.v1.SetTaskRequest.CurrenciesEntry
-	nil,                         // 87: intentledger.v1.GetStandingResponse.TotalsEntry
-	(*Part)(nil),                // 88: intentledger.v1.Part
-	(*Terms)(nil),               // 89: intentledger.v1.Terms
-	(*AccountRule)(nil),         // 90: intentledger.v1.AccountRule
-	(*Account)(nil),             // 91: intentledger.v1.Account
-	(*SlotHolder)(nil),          // 92: intentledger.v1.SlotHolder
-	(*ListEntriesRequest)(nil),  // 93: intentledger.v1.ListEntriesRequest
-	(*ListEntriesResponse)(nil), // 94: intentledger.v1.ListEntriesResponse
+	(Guard)(0),                  // 5: intentledger.v1.Guard
+	(IfDiffers)(0),              // 6: intentledger.v1.IfDiffers
+	(TurnCallEnd)(0),            // 7: intentledger.v1.TurnCallEnd
+	(Resolution)(0),             // 8: intentledger.v1.Resolution
+	(Report)(0),                 // 9: intentledger.v1.Report
+	(Gate)(0),                   // 10: intentledger.v1.Gate
+	(Overdue)(0),                // 11: intentledger.v1.Overdue
+	(ChoreKind)(0),              // 12: intentledger.v1.ChoreKind
+	(Outcome)(0),                // 13: intentledger.v1.Outcome
+	(Reason)(0),                 // 14: intentledger.v1.Reason
+	(*Attempt)(nil),             // 15: intentledger.v1.Attempt
+	(*Intent)(nil),              // 16: intentledger.v1.Intent
+	(*Span)(nil),                // 17: intentledger.v1.Span
+	(*Claim)(nil),               // 18: intentledger.v1.Claim
+	(*Follows)(nil),             // 19: intentledger.v1.Follows
+	(*Amended)(nil),             // 20: intentledger.v1.Amended
+	(*Need)(nil),                // 21: intentledger.v1.Need
+	(*BeginRequest)(nil),        // 22: intentledger.v1.BeginRequest
+	(*BeginResponse)(nil),       // 23: intentledger.v1.BeginResponse
+	(*RenewRequest)(nil),        // 24: intentledger.v1.RenewRequest
+	(*RenewResponse)(nil),       // 25: intentledger.v1.RenewResponse
+	(*Decision)(nil),            // 26: intentledger.v1.Decision
+	(*DecideRequest)(nil),       // 27: intentledger.v1.DecideRequest
+	(*DecideResponse)(nil),      // 28: intentledger.v1.DecideResponse
+	(*FinishRequest)(nil),       // 29: intentledger.v1.FinishRequest
+	(*CallOutcome)(nil),         // 30: intentledger.v1.CallOutcome
+	(*FinishResponse)(nil),      // 31: intentledger.v1.FinishResponse
+	(*ReleaseRequest)(nil),      // 32: intentledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 33: intentledger.v1.ReleaseResponse
+	(*ClaimRequest)(nil),        // 34: intentledger.v1.ClaimRequest
+	(*Priced)(nil),              // 35: intentledger.v1.Priced
+	(*CheckTurnRequest)(nil),    // 36: intentledger.v1.CheckTurnRequest
+	(*TurnCall)(nil),            // 37: intentledger.v1.TurnCall
+	(*TurnRef)(nil),             // 38: intentledger.v1.TurnRef
+	(*OpenTurnRequest)(nil),     // 39: intentledger.v1.OpenTurnRequest
+	(*OpenTurnResponse)(nil),    // 40: intentledger.v1.OpenTurnResponse
+	(*EndTurnCallRequest)(nil),  // 41: intentledger.v1.EndTurnCallRequest
+	(*EndTurnCallResponse)(nil), // 42: intentledger.v1.EndTurnCallResponse
+	(*PauseTurnRequest)(nil),    // 43: intentledger.v1.PauseTurnRequest
+	(*PauseTurnResponse)(nil),   // 44: intentledger.v1.PauseTurnResponse
+	(*PausedTurn)(nil),          // 45: intentledger.v1.PausedTurn
+	(*CheckTurnResponse)(nil),   // 46: intentledger.v1.CheckTurnResponse
+	(*TurnVerdict)(nil),         // 47: intentledger.v1.TurnVerdict
+	(*ClaimAllRequest)(nil),     // 48: intentledger.v1.ClaimAllRequest
+	(*ClaimAllResponse)(nil),    // 49: intentledger.v1.ClaimAllResponse
+	(*DryRun)(nil),              // 50: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 51: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 52: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 53: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 54: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 55: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 56: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 57: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 58: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 59: intentledger.v1.ResolveRequest
+	(*Rebase)(nil),              // 60: intentledger.v1.Rebase
+	(*ResolveResponse)(nil),     // 61: intentledger.v1.ResolveResponse
+	(*ReportRequest)(nil),       // 62: intentledger.v1.ReportRequest
+	(*ReportResponse)(nil),      // 63: intentledger.v1.ReportResponse
+	(*Budget)(nil),              // 64: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 65: intentledger.v1.SetTaskRequest
+	(*Deadline)(nil),            // 66: intentledger.v1.Deadline
+	(*SetTaskResponse)(nil),     // 67: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 68: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 69: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 70: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 71: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 72: intentledger.v1.Effect
+	(*GetStandingRequest)(nil),  // 73: intentledger.v1.GetStandingRequest
+	(*GetStandingResponse)(nil), // 74: intentledger.v1.GetStandingResponse
+	(*Total)(nil),               // 75: intentledger.v1.Total
+	(*StandingEffect)(nil),      // 76: intentledger.v1.StandingEffect
+	(*SetProviderRequest)(nil),  // 77: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 78: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 79: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 80: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 81: intentledger.v1.Chore
+	(*Finding)(nil),             // 82: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 83: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 84: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 85: intentledger.v1.Refusal
+	nil,                         // 86: intentledger.v1.SetTaskRequest.BudgetsEntry
+	nil,                         // 87: intentledger.v1.SetTaskRequest.CurrenciesEntry
+	nil,                         // 88: intentledger.v1.GetStandingResponse.TotalsEntry
+	(*Part)(nil),                // 89: intentledger.v1.Part
+	(*Terms)(nil),               // 90: intentledger.v1.Terms
+	(*AccountRule)(nil),         // 91: intentledger.v1.AccountRule
+	(*Account)(nil),             // 92: intentledger.v1.Account
+	(*SlotHolder)(nil),          // 93: intentledger.v1.SlotHolder
+	(*ListEntriesRequest)(nil),  // 94: intentledger.v1.ListEntriesRequest
+	(*ListEntriesResponse)(nil), // 95: intentledger.v1.ListEntriesResponse
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
-	16,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
-	15,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
+	17,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
+	16,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
 	0,   // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
-	18,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
-	19,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
+	19,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
+	20,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
 	1,   // 5: intentledger.v1.Claim.loose_ends:type_name -> intentledger.v1.LooseEnd
-	88,  // 6: intentledger.v1.Claim.part:type_name -> intentledger.v1.Part
+	89,  // 6: intentledger.v1.Claim.part:type_name -> intentledger.v1.Part
 	2,   // 7: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
-	88,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
-	15,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
-	15,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
-	33,  // 11: intentledger.v1.BeginRequest.claim:type_name -> intentledger.v1.ClaimRequest
-	25,  // 12: intentledger.v1.BeginRequest.decisions:type_name -> intentledger.v1.Decision
-	14,  // 13: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	25,  // 14: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	17,  // 15: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	17,  // 16: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	44,  // 17: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
-	51,  // 18: intentledger.v1.BeginResponse.claim:type_name -> intentledger.v1.ClaimResponse
-	14,  // 19: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	14,  // 20: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	14,  // 21: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	14,  // 22: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	25,  // 23: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	25,  // 24: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	14,  // 25: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 26: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	29,  // 27: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
-	25,  // 28: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
+	89,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
+	16,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	16,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
+	34,  // 11: intentledger.v1.BeginRequest.claim:type_name -> intentledger.v1.ClaimRequest
+	26,  // 12: intentledger.v1.BeginRequest.decisions:type_name -> intentledger.v1.Decision
+	15,  // 13: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	26,  // 14: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	18,  // 15: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	18,  // 16: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	45,  // 17: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
+	52,  // 18: intentledger.v1.BeginResponse.claim:type_name -> intentledger.v1.ClaimResponse
+	15,  // 19: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	15,  // 20: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	15,  // 21: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	15,  // 22: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	26,  // 23: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	26,  // 24: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	15,  // 25: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 26: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	30,  // 27: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	26,  // 28: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
 	3,   // 29: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	15,  // 30: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	89,  // 31: intentledger.v1.CallOutcome.terms:type_name -> intentledger.v1.Terms
-	14,  // 32: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 33: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 34: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	25,  // 35: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	49,  // 36: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	20,  // 37: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	18,  // 38: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	5,   // 39: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	34,  // 40: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	16,  // 30: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	90,  // 31: intentledger.v1.CallOutcome.terms:type_name -> intentledger.v1.Terms
+	15,  // 32: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 33: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 34: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	26,  // 35: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	50,  // 36: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	21,  // 37: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	19,  // 38: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	6,   // 39: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	35,  // 40: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
 	4,   // 41: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	89,  // 42: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
-	37,  // 43: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
-	14,  // 44: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 45: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	33,  // 46: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	6,   // 47: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
-	14,  // 48: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 49: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	37,  // 50: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
-	46,  // 51: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	14,  // 52: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 53: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
-	6,   // 54: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
-	14,  // 55: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	36,  // 56: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	46,  // 57: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	84,  // 58: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	51,  // 59: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	33,  // 60: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	51,  // 61: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	50,  // 62: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	15,  // 63: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	17,  // 64: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	17,  // 65: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	17,  // 66: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	17,  // 67: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	14,  // 68: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	14,  // 69: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 70: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	17,  // 71: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	14,  // 72: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	17,  // 73: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	14,  // 74: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	7,   // 75: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	59,  // 76: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	37,  // 77: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
-	20,  // 78: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	17,  // 79: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	8,   // 80: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	89,  // 81: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
-	17,  // 82: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	85,  // 83: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	9,   // 84: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	86,  // 85: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
-	65,  // 86: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
-	15,  // 87: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
-	10,  // 88: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
-	63,  // 89: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	17,  // 90: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	65,  // 91: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
-	15,  // 92: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
-	71,  // 93: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	17,  // 94: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	15,  // 95: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	33,  // 96: intentledger.v1.GetStandingRequest.preview:type_name -> intentledger.v1.ClaimRequest
-	75,  // 97: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	87,  // 98: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	74,  // 99: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	74,  // 100: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
-	51,  // 101: intentledger.v1.GetStandingResponse.preview:type_name -> intentledger.v1.ClaimResponse
-	17,  // 102: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	90,  // 103: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
-	80,  // 104: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	11,  // 105: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	17,  // 106: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	12,  // 107: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	81,  // 108: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	17,  // 109: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	13,  // 110: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	17,  // 111: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	17,  // 112: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	15,  // 113: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	17,  // 114: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	91,  // 115: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
-	92,  // 116: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
-	0,   // 117: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
-	21,  // 118: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	23,  // 119: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	26,  // 120: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	28,  // 121: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	31,  // 122: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	33,  // 123: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	47,  // 124: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	35,  // 125: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	52,  // 126: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	54,  // 127: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	56,  // 128: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	58,  // 129: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	61,  // 130: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	38,  // 131: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	40,  // 132: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	42,  // 133: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	64,  // 134: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	67,  // 135: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	69,  // 136: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	93,  // 137: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	72,  // 138: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	76,  // 139: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	78,  // 140: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	82,  // 141: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	22,  // 142: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	24,  // 143: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	27,  // 144: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	30,  // 145: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	32,  // 146: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	51,  // 147: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	48,  // 148: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	45,  // 149: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	53,  // 150: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	55,  // 151: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	57,  // 152: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	60,  // 153: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	62,  // 154: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	39,  // 155: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	41,  // 156: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	43,  // 157: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	66,  // 158: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	68,  // 159: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	70,  // 160: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	94,  // 161: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	73,  // 162: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	77,  // 163: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	79,  // 164: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	83,  // 165: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	142, // [142:166] is the sub-list for method output_type
-	118, // [118:142] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	90,  // 42: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
+	38,  // 43: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
+	5,   // 44: intentledger.v1.ClaimRequest.guard:type_name -> intentledger.v1.Guard
+	15,  // 45: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 46: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	34,  // 47: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	7,   // 48: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
+	15,  // 49: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 50: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	38,  // 51: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
+	47,  // 52: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	15,  // 53: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
+	38,  // 54: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
+	7,   // 55: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
+	15,  // 56: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 57: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	47,  // 58: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	85,  // 59: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	52,  // 60: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	34,  // 61: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	52,  // 62: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	51,  // 63: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	16,  // 64: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	18,  // 65: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	18,  // 66: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	18,  // 67: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	18,  // 68: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	15,  // 69: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 70: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 71: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	18,  // 72: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	15,  // 73: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	18,  // 74: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	15,  // 75: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	8,   // 76: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	60,  // 77: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	38,  // 78: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
+	21,  // 79: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	18,  // 80: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	9,   // 81: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	90,  // 82: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
+	18,  // 83: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	86,  // 84: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	10,  // 85: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	87,  // 86: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
+	66,  // 87: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	16,  // 88: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	11,  // 89: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	64,  // 90: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	18,  // 91: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	66,  // 92: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	16,  // 93: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	72,  // 94: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	18,  // 95: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	16,  // 96: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	34,  // 97: intentledger.v1.GetStandingRequest.preview:type_name -> intentledger.v1.ClaimRequest
+	76,  // 98: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	88,  // 99: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	75,  // 100: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	75,  // 101: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
+	52,  // 102: intentledger.v1.GetStandingResponse.preview:type_name -> intentledger.v1.ClaimResponse
+	18,  // 103: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	91,  // 104: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
+	81,  // 105: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	12,  // 106: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	18,  // 107: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	13,  // 108: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	82,  // 109: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	18,  // 110: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	14,  // 111: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	18,  // 112: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	18,  // 113: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	16,  // 114: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	18,  // 115: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	92,  // 116: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
+	93,  // 117: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
+	0,   // 118: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
+	22,  // 119: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	24,  // 120: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	27,  // 121: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	29,  // 122: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	32,  // 123: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	34,  // 124: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	48,  // 125: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	36,  // 126: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	53,  // 127: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	55,  // 128: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	57,  // 129: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	59,  // 130: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	62,  // 131: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	39,  // 132: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	41,  // 133: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	43,  // 134: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	65,  // 135: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	68,  // 136: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	70,  // 137: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	94,  // 138: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	73,  // 139: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	77,  // 140: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	79,  // 141: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	83,  // 142: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	23,  // 143: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	25,  // 144: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	28,  // 145: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	31,  // 146: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	33,  // 147: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	52,  // 148: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	49,  // 149: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	46,  // 150: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	54,  // 151: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	56,  // 152: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	58,  // 153: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	61,  // 154: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	63,  // 155: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	40,  // 156: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	42,  // 157: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	44,  // 158: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	67,  // 159: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	69,  // 160: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	71,  // 161: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	95,  // 162: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	74,  // 163: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	78,  // 164: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	80,  // 165: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	84,  // 166: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	143, // [143:167] is the sub-list for method output_type
+	119, // [119:143] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -7415,7 +7480,7 @@ func file_intentledger_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      14,
+			NumEnums:      15,
 			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,

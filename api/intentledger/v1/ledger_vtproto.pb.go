@@ -596,6 +596,7 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r.ToolVariant = m.ToolVariant
 	r.Terms = m.Terms.CloneVT()
 	r.Turn = m.Turn.CloneVT()
+	r.Guard = m.Guard
 	r.Exclusive = m.Exclusive
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2931,6 +2932,9 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 		return false
 	}
 	if !this.Turn.EqualVT(that.Turn) {
+		return false
+	}
+	if this.Guard != that.Guard {
 		return false
 	}
 	if len(this.Accounts) != len(that.Accounts) {
@@ -6560,6 +6564,13 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.Guard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Guard))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Turn != nil {
 		size, err := m.Turn.MarshalToSizedBufferVT(dAtA[:i])
@@ -11158,6 +11169,9 @@ func (m *ClaimRequest) SizeVT() (n int) {
 	if m.Turn != nil {
 		l = m.Turn.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Guard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Guard))
 	}
 	if len(m.Accounts) > 0 {
 		for _, s := range m.Accounts {
@@ -17644,6 +17658,25 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guard", wireType)
+			}
+			m.Guard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Guard |= Guard(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Accounts", wireType)
@@ -31925,6 +31958,25 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guard", wireType)
+			}
+			m.Guard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Guard |= Guard(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Accounts", wireType)

@@ -12,7 +12,7 @@ import (
 //
 //	open STEP/EPOCH NAME [approval=NAME within=NAME/CALL seen= wait] + CALL + CALL ...
 //	pause STEP/EPOCH NAME [key= memo= seen=] + CALL ...
-//	    a CALL is ID KIND [as claim], cancel ID, keep ID or plain ID, with [id= unpriced queued open-ended edited failed rejected]
+//	    a CALL is ID KIND [as claim], cancel ID, keep ID or plain ID, with [id= in-guard wording= unpriced queued open-ended edited failed rejected]
 //	end STEP/EPOCH NAME/CALL DONE|FAILED|REJECTED
 //	claim, group, cancel, adopt ... [in=NAME[/CALL]]     the call's id is by default the claim's, or cancel or keep
 //	begin ... [approval=NAME resumes-turn=NAME];  finish ... [allow-undone]
@@ -45,6 +45,10 @@ func (s *script) storedCalls(w words) (head words, calls []*v1.TurnCall) {
 			call.Id = cmp.Or(member.text("id"), member[2])
 		}
 		call.Queued, call.OpenEnded, call.Edited = member.has("queued"), member.has("open-ended"), member.has("edited")
+		call.Wording = member.text("wording")
+		if member.has("in-guard") {
+			call.Id = ""
+		}
 		if member.has("failed") {
 			call.End = v1.TurnCallEnd_TURN_CALL_END_FAILED
 		} else if member.has("rejected") {

@@ -124,6 +124,8 @@ func (s *step) foldTurn(f *fact) {
 			earlier.Attempts = slices.DeleteFunc(earlier.Attempts, func(at uint64) bool { return offset(at) == f.attempt })
 		}
 		b.Paused = append(b.Paused, &wire.PausedState{At: uint64(f.at), Key: xxhash.Sum64String(kind.Paused.Key), Size: uint32(len(f.payload))})
+	case *wire.TurnFact_CameBack:
+		b.Resumed.CameBack = append(b.Resumed.CameBack, kind.CameBack)
 	case *wire.TurnFact_Resumed:
 		b.Resumed = kind.Resumed
 		if p := b.paused(offset(b.Resumed.Turn)); p != nil && b.Resumed.TakesUp {
@@ -141,7 +143,7 @@ func (b *turnBook) foldMoved(moved *wire.CallMoved) {
 	if u := b.open(offset(moved.Turn)); u != nil {
 		calls = &u.Calls
 	} else if p := b.paused(offset(moved.Turn)); p != nil {
-		calls = &p.Answered
+		calls, p.AlsoAsked = &p.Answered, append(p.AlsoAsked, moved.AlsoAsked...)
 	} else {
 		panic(history.Corrupt("a call of the unknown turn at %d has moved", moved.Turn))
 	}

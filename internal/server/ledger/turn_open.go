@@ -29,7 +29,7 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 		if o.question = u.question(r.Approval); o.question == nil {
 			return nil
 		}
-		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.viewFor(r.Calls)), u.step.began))
+		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.viewFor(r.Calls)), u.triesOn(o.question)...))
 		if u.env.Level >= wire.StrictLevel {
 			o.turn.Question = o.question.At
 		}
@@ -49,6 +49,14 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 		}
 	}
 	return o
+}
+
+// triesOn returns the attempts whose work is no news to a question's approved turn.
+func (u stepTurns) triesOn(q *question) []offset {
+	if u.env.Level < wire.StrictLevel {
+		return []offset{u.step.began}
+	}
+	return append(q.tries(), u.step.began)
 }
 
 // dryRun is nil if the turn is stopped before the ledger has judged it.
@@ -161,6 +169,7 @@ func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
 	}
 	if o.question != nil {
 		x.answerQuestion(s, o.question, o.turn.Calls)
+		x.rejectGuarded(s, told.Rejected)
 		if !passes {
 			told.Learned = lessonsOf(o.question.Calls, o.turn.Terms...)
 		}

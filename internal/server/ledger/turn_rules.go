@@ -124,6 +124,8 @@ func (t presenter) showTurnFact(f *fact, e *v1.Event) *v1.Event {
 		happened, details = "opened", append(allInWords(kind.Opened.Terms), failuresInWords(kind.Opened.Calls)...)
 	case *wire.TurnFact_Paused:
 		happened, details = "asked a person, in", allInWords(kind.Paused.Calls)
+	case *wire.TurnFact_CameBack:
+		return nil
 	case *wire.TurnFact_Resumed:
 		happened, at = "resumed", offset(kind.Resumed.Turn)
 	case *wire.TurnFact_Moved:

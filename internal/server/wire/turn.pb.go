@@ -33,6 +33,7 @@ type TurnFact struct {
 	//	*TurnFact_Paused
 	//	*TurnFact_Resumed
 	//	*TurnFact_Moved
+	//	*TurnFact_CameBack
 	Kind          isTurnFact_Kind `protobuf_oneof:"kind"`
 	Forgets       []uint64        `protobuf:"varint,5,rep,packed,name=forgets,proto3" json:"forgets,omitempty"` // Turns that the step no longer has.
 	Rejected      []*CallTerms    `protobuf:"bytes,6,rep,name=rejected,proto3" json:"rejected,omitempty"`       // Calls of an open turn that a person has said no to.
@@ -114,6 +115,15 @@ func (x *TurnFact) GetMoved() *CallMoved {
 	return nil
 }
 
+func (x *TurnFact) GetCameBack() string {
+	if x != nil {
+		if x, ok := x.Kind.(*TurnFact_CameBack); ok {
+			return x.CameBack
+		}
+	}
+	return ""
+}
+
 func (x *TurnFact) GetForgets() []uint64 {
 	if x != nil {
 		return x.Forgets
@@ -155,6 +165,10 @@ type TurnFact_Moved struct {
 	Moved *CallMoved `protobuf:"bytes,4,opt,name=moved,proto3,oneof"`
 }
 
+type TurnFact_CameBack struct {
+	CameBack string `protobuf:"bytes,8,opt,name=came_back,json=cameBack,proto3,oneof"` // From level 6 on. See TurnResumed.
+}
+
 func (*TurnFact_Opened) isTurnFact_Kind() {}
 
 func (*TurnFact_Paused) isTurnFact_Kind() {}
@@ -162,6 +176,8 @@ func (*TurnFact_Paused) isTurnFact_Kind() {}
 func (*TurnFact_Resumed) isTurnFact_Kind() {}
 
 func (*TurnFact_Moved) isTurnFact_Kind() {}
+
+func (*TurnFact_CameBack) isTurnFact_Kind() {}
 
 // A turn whose calls are being made. It lasts no longer than its attempt.
 type OpenedTurn struct {
@@ -557,6 +573,7 @@ type TurnResumed struct {
 	Turn          uint64                 `protobuf:"varint,1,opt,name=turn,proto3" json:"turn,omitempty"`                                    // 0 for an approval whose id is lost.
 	ApprovedView  string                 `protobuf:"bytes,2,opt,name=approved_view,json=approvedView,proto3" json:"approved_view,omitempty"` // Set if all of the attempt is judged on it.
 	TakesUp       bool                   `protobuf:"varint,3,opt,name=takes_up,json=takesUp,proto3" json:"takes_up,omitempty"`               // Set from level 6 on. See PausedState.
+	CameBack      []string               `protobuf:"bytes,4,rep,name=came_back,json=cameBack,proto3" json:"came_back,omitempty"`             // The guards' calls that the attempt has asked for as approved. Only in a step's record.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,11 +629,19 @@ func (x *TurnResumed) GetTakesUp() bool {
 	return false
 }
 
+func (x *TurnResumed) GetCameBack() []string {
+	if x != nil {
+		return x.CameBack
+	}
+	return nil
+}
+
 // Calls of an open turn have started or ended, or those of a paused one have been answered.
 type CallMoved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Turn          uint64                 `protobuf:"varint,1,opt,name=turn,proto3" json:"turn,omitempty"`
-	Calls         []*CallProgress        `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"` // In place of those with their ids.
+	Calls         []*CallProgress        `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`                          // In place of those with their ids.
+	AlsoAsked     []*CallTerms           `protobuf:"bytes,3,rep,name=also_asked,json=alsoAsked,proto3" json:"also_asked,omitempty"` // From level 6 on. See PausedState.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +686,13 @@ func (x *CallMoved) GetTurn() uint64 {
 func (x *CallMoved) GetCalls() []*CallProgress {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *CallMoved) GetAlsoAsked() []*CallTerms {
+	if x != nil {
+		return x.AlsoAsked
 	}
 	return nil
 }
@@ -745,11 +777,12 @@ func (x *StepTurns) GetLearned() []*CallTerms {
 type PausedState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`                       // Hashed.
-	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                      // Of its fact.
-	Answered      []*CallProgress        `protobuf:"bytes,4,rep,name=answered,proto3" json:"answered,omitempty"`               // DONE: approved, and opened as a turn. Or REJECTED.
-	Attempts      []uint64               `protobuf:"varint,5,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`       // Those that ran wholly on its approval, and asked nothing new.
-	TakenUp       bool                   `protobuf:"varint,6,opt,name=taken_up,json=takenUp,proto3" json:"taken_up,omitempty"` // Some attempt has carried it on.
+	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`                            // Hashed.
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                           // Of its fact.
+	Answered      []*CallProgress        `protobuf:"bytes,4,rep,name=answered,proto3" json:"answered,omitempty"`                    // DONE: approved, and opened as a turn. Or REJECTED.
+	Attempts      []uint64               `protobuf:"varint,5,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`            // Those that ran wholly on its approval, and asked nothing new.
+	TakenUp       bool                   `protobuf:"varint,6,opt,name=taken_up,json=takenUp,proto3" json:"taken_up,omitempty"`      // Some attempt has carried it on.
+	AlsoAsked     []*CallTerms           `protobuf:"bytes,7,rep,name=also_asked,json=alsoAsked,proto3" json:"also_asked,omitempty"` // The calls of guards that joined the question after it was stored.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,16 +859,24 @@ func (x *PausedState) GetTakenUp() bool {
 	return false
 }
 
+func (x *PausedState) GetAlsoAsked() []*CallTerms {
+	if x != nil {
+		return x.AlsoAsked
+	}
+	return nil
+}
+
 var File_wire_turn_proto protoreflect.FileDescriptor
 
 const file_wire_turn_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/turn.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"\x80\x03\n" +
+	"\x0fwire/turn.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto\"\x9f\x03\n" +
 	"\bTurnFact\x127\n" +
 	"\x06opened\x18\x01 \x01(\v2\x1d.intentledger.wire.OpenedTurnH\x00R\x06opened\x125\n" +
 	"\x06paused\x18\x02 \x01(\v2\x1b.intentledger.wire.QuestionH\x00R\x06paused\x12:\n" +
 	"\aresumed\x18\x03 \x01(\v2\x1e.intentledger.wire.TurnResumedH\x00R\aresumed\x124\n" +
-	"\x05moved\x18\x04 \x01(\v2\x1c.intentledger.wire.CallMovedH\x00R\x05moved\x12\x18\n" +
+	"\x05moved\x18\x04 \x01(\v2\x1c.intentledger.wire.CallMovedH\x00R\x05moved\x12\x1d\n" +
+	"\tcame_back\x18\b \x01(\tH\x00R\bcameBack\x12\x18\n" +
 	"\aforgets\x18\x05 \x03(\x04R\aforgets\x128\n" +
 	"\brejected\x18\x06 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejected\x126\n" +
 	"\alearned\x18\a \x03(\v2\x1c.intentledger.wire.CallTermsR\alearnedB\x06\n" +
@@ -878,27 +919,32 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\x04view\x18\x02 \x01(\tR\x04view\x122\n" +
 	"\x05calls\x18\x03 \x03(\v2\x1c.intentledger.wire.CallTermsR\x05calls\x124\n" +
 	"\x06undone\x18\x04 \x03(\v2\x1c.intentledger.wire.CallTermsR\x06undone\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\fR\x04memo\"a\n" +
+	"\x04memo\x18\x05 \x01(\fR\x04memo\"~\n" +
 	"\vTurnResumed\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x12#\n" +
 	"\rapproved_view\x18\x02 \x01(\tR\fapprovedView\x12\x19\n" +
-	"\btakes_up\x18\x03 \x01(\bR\atakesUp\"V\n" +
+	"\btakes_up\x18\x03 \x01(\bR\atakesUp\x12\x1b\n" +
+	"\tcame_back\x18\x04 \x03(\tR\bcameBack\"\x93\x01\n" +
 	"\tCallMoved\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\x04R\x04turn\x125\n" +
-	"\x05calls\x18\x02 \x03(\v2\x1f.intentledger.wire.CallProgressR\x05calls\"\xa2\x02\n" +
+	"\x05calls\x18\x02 \x03(\v2\x1f.intentledger.wire.CallProgressR\x05calls\x12;\n" +
+	"\n" +
+	"also_asked\x18\x03 \x03(\v2\x1c.intentledger.wire.CallTermsR\talsoAsked\"\xa2\x02\n" +
 	"\tStepTurns\x121\n" +
 	"\x04open\x18\x01 \x03(\v2\x1d.intentledger.wire.OpenedTurnR\x04open\x126\n" +
 	"\x06paused\x18\x02 \x03(\v2\x1e.intentledger.wire.PausedStateR\x06paused\x128\n" +
 	"\aresumed\x18\x03 \x01(\v2\x1e.intentledger.wire.TurnResumedR\aresumed\x128\n" +
 	"\brejected\x18\x04 \x03(\v2\x1c.intentledger.wire.CallTermsR\brejected\x126\n" +
-	"\alearned\x18\x05 \x03(\v2\x1c.intentledger.wire.CallTermsR\alearned\"\xb7\x01\n" +
+	"\alearned\x18\x05 \x03(\v2\x1c.intentledger.wire.CallTermsR\alearned\"\xf4\x01\n" +
 	"\vPausedState\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x04R\x02at\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12;\n" +
 	"\banswered\x18\x04 \x03(\v2\x1f.intentledger.wire.CallProgressR\banswered\x12\x1a\n" +
 	"\battempts\x18\x05 \x03(\x04R\battempts\x12\x19\n" +
-	"\btaken_up\x18\x06 \x01(\bR\atakenUpB#Z!intentledger/internal/server/wireb\x06proto3"
+	"\btaken_up\x18\x06 \x01(\bR\atakenUp\x12;\n" +
+	"\n" +
+	"also_asked\x18\a \x03(\v2\x1c.intentledger.wire.CallTermsR\talsoAskedB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (
 	file_wire_turn_proto_rawDescOnce sync.Once
@@ -942,17 +988,19 @@ var file_wire_turn_proto_depIdxs = []int32{
 	3,  // 11: intentledger.wire.Question.calls:type_name -> intentledger.wire.CallTerms
 	3,  // 12: intentledger.wire.Question.undone:type_name -> intentledger.wire.CallTerms
 	2,  // 13: intentledger.wire.CallMoved.calls:type_name -> intentledger.wire.CallProgress
-	1,  // 14: intentledger.wire.StepTurns.open:type_name -> intentledger.wire.OpenedTurn
-	8,  // 15: intentledger.wire.StepTurns.paused:type_name -> intentledger.wire.PausedState
-	5,  // 16: intentledger.wire.StepTurns.resumed:type_name -> intentledger.wire.TurnResumed
-	3,  // 17: intentledger.wire.StepTurns.rejected:type_name -> intentledger.wire.CallTerms
-	3,  // 18: intentledger.wire.StepTurns.learned:type_name -> intentledger.wire.CallTerms
-	2,  // 19: intentledger.wire.PausedState.answered:type_name -> intentledger.wire.CallProgress
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 14: intentledger.wire.CallMoved.also_asked:type_name -> intentledger.wire.CallTerms
+	1,  // 15: intentledger.wire.StepTurns.open:type_name -> intentledger.wire.OpenedTurn
+	8,  // 16: intentledger.wire.StepTurns.paused:type_name -> intentledger.wire.PausedState
+	5,  // 17: intentledger.wire.StepTurns.resumed:type_name -> intentledger.wire.TurnResumed
+	3,  // 18: intentledger.wire.StepTurns.rejected:type_name -> intentledger.wire.CallTerms
+	3,  // 19: intentledger.wire.StepTurns.learned:type_name -> intentledger.wire.CallTerms
+	2,  // 20: intentledger.wire.PausedState.answered:type_name -> intentledger.wire.CallProgress
+	3,  // 21: intentledger.wire.PausedState.also_asked:type_name -> intentledger.wire.CallTerms
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_turn_proto_init() }
@@ -965,6 +1013,7 @@ func file_wire_turn_proto_init() {
 		(*TurnFact_Paused)(nil),
 		(*TurnFact_Resumed)(nil),
 		(*TurnFact_Moved)(nil),
+		(*TurnFact_CameBack)(nil),
 	}
 	file_wire_turn_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

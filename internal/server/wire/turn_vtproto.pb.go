@@ -96,6 +96,15 @@ func (m *TurnFact_Moved) CloneVT() isTurnFact_Kind {
 	return r
 }
 
+func (m *TurnFact_CameBack) CloneVT() isTurnFact_Kind {
+	if m == nil {
+		return (*TurnFact_CameBack)(nil)
+	}
+	r := new(TurnFact_CameBack)
+	r.CameBack = m.CameBack
+	return r
+}
+
 func (m *OpenedTurn) CloneVT() *OpenedTurn {
 	if m == nil {
 		return (*OpenedTurn)(nil)
@@ -245,6 +254,11 @@ func (m *TurnResumed) CloneVT() *TurnResumed {
 	r.Turn = m.Turn
 	r.ApprovedView = m.ApprovedView
 	r.TakesUp = m.TakesUp
+	if rhs := m.CameBack; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CameBack = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -268,6 +282,13 @@ func (m *CallMoved) CloneVT() *CallMoved {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Calls = tmpContainer
+	}
+	if rhs := m.AlsoAsked; rhs != nil {
+		tmpContainer := make([]*CallTerms, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AlsoAsked = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -345,6 +366,13 @@ func (m *PausedState) CloneVT() *PausedState {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Attempts = tmpContainer
+	}
+	if rhs := m.AlsoAsked; rhs != nil {
+		tmpContainer := make([]*CallTerms, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AlsoAsked = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -522,6 +550,23 @@ func (this *TurnFact_Moved) EqualVT(thatIface isTurnFact_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *TurnFact_CameBack) EqualVT(thatIface isTurnFact_Kind) bool {
+	that, ok := thatIface.(*TurnFact_CameBack)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.CameBack != that.CameBack {
+		return false
 	}
 	return true
 }
@@ -765,6 +810,15 @@ func (this *TurnResumed) EqualVT(that *TurnResumed) bool {
 	if this.TakesUp != that.TakesUp {
 		return false
 	}
+	if len(this.CameBack) != len(that.CameBack) {
+		return false
+	}
+	for i, vx := range this.CameBack {
+		vy := that.CameBack[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -795,6 +849,23 @@ func (this *CallMoved) EqualVT(that *CallMoved) bool {
 			}
 			if q == nil {
 				q = &CallProgress{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.AlsoAsked) != len(that.AlsoAsked) {
+		return false
+	}
+	for i, vx := range this.AlsoAsked {
+		vy := that.AlsoAsked[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CallTerms{}
+			}
+			if q == nil {
+				q = &CallTerms{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -941,6 +1012,23 @@ func (this *PausedState) EqualVT(that *PausedState) bool {
 	}
 	if this.TakenUp != that.TakenUp {
 		return false
+	}
+	if len(this.AlsoAsked) != len(that.AlsoAsked) {
+		return false
+	}
+	for i, vx := range this.AlsoAsked {
+		vy := that.AlsoAsked[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &CallTerms{}
+			}
+			if q == nil {
+				q = &CallTerms{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1128,6 +1216,20 @@ func (m *TurnFact_Moved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
+	return len(dAtA) - i, nil
+}
+func (m *TurnFact_CameBack) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TurnFact_CameBack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CameBack)
+	copy(dAtA[i:], m.CameBack)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CameBack)))
+	i--
+	dAtA[i] = 0x42
 	return len(dAtA) - i, nil
 }
 func (m *OpenedTurn) MarshalVT() (dAtA []byte, err error) {
@@ -1563,6 +1665,15 @@ func (m *TurnResumed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CameBack) > 0 {
+		for iNdEx := len(m.CameBack) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CameBack[iNdEx])
+			copy(dAtA[i:], m.CameBack[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CameBack[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.TakesUp {
 		i--
 		if m.TakesUp {
@@ -1617,6 +1728,18 @@ func (m *CallMoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AlsoAsked) > 0 {
+		for iNdEx := len(m.AlsoAsked) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AlsoAsked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.Calls) > 0 {
 		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
@@ -1758,6 +1881,18 @@ func (m *PausedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AlsoAsked) > 0 {
+		for iNdEx := len(m.AlsoAsked) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AlsoAsked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.TakenUp {
 		i--
@@ -1906,6 +2041,16 @@ func (m *TurnFact_Moved) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *TurnFact_CameBack) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CameBack)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *OpenedTurn) SizeVT() (n int) {
@@ -2092,6 +2237,12 @@ func (m *TurnResumed) SizeVT() (n int) {
 	if m.TakesUp {
 		n += 2
 	}
+	if len(m.CameBack) > 0 {
+		for _, s := range m.CameBack {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2107,6 +2258,12 @@ func (m *CallMoved) SizeVT() (n int) {
 	}
 	if len(m.Calls) > 0 {
 		for _, e := range m.Calls {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AlsoAsked) > 0 {
+		for _, e := range m.AlsoAsked {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2183,6 +2340,12 @@ func (m *PausedState) SizeVT() (n int) {
 	}
 	if m.TakenUp {
 		n += 2
+	}
+	if len(m.AlsoAsked) > 0 {
+		for _, e := range m.AlsoAsked {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2524,6 +2687,38 @@ func (m *TurnFact) UnmarshalVT(dAtA []byte) error {
 			if err := m.Learned[len(m.Learned)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameBack", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &TurnFact_CameBack{CameBack: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3682,6 +3877,38 @@ func (m *TurnResumed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakesUp = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameBack", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CameBack = append(m.CameBack, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3783,6 +4010,40 @@ func (m *CallMoved) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Calls = append(m.Calls, &CallProgress{})
 			if err := m.Calls[len(m.Calls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlsoAsked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlsoAsked = append(m.AlsoAsked, &CallTerms{})
+			if err := m.AlsoAsked[len(m.AlsoAsked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4238,6 +4499,40 @@ func (m *PausedState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TakenUp = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlsoAsked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlsoAsked = append(m.AlsoAsked, &CallTerms{})
+			if err := m.AlsoAsked[len(m.AlsoAsked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4596,6 +4891,42 @@ func (m *TurnFact) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Learned[len(m.Learned)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameBack", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Kind = &TurnFact_CameBack{CameBack: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5783,6 +6114,42 @@ func (m *TurnResumed) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TakesUp = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameBack", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CameBack = append(m.CameBack, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5884,6 +6251,40 @@ func (m *CallMoved) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Calls = append(m.Calls, &CallProgress{})
 			if err := m.Calls[len(m.Calls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlsoAsked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlsoAsked = append(m.AlsoAsked, &CallTerms{})
+			if err := m.AlsoAsked[len(m.AlsoAsked)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6339,6 +6740,40 @@ func (m *PausedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TakenUp = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlsoAsked", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlsoAsked = append(m.AlsoAsked, &CallTerms{})
+			if err := m.AlsoAsked[len(m.AlsoAsked)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,13 +11,13 @@ import agents
 import pydantic_ai
 from agents.testing import ModelStep, ScriptedModel, assistant_message, function_call
 from langchain.agents import AgentState, create_agent
-from langchain.agents.middleware import HumanInTheLoopMiddleware
+from langchain.agents.middleware import HumanInTheLoopMiddleware, wrap_tool_call
 from langchain_core.language_models import BaseChatModel
-from langchain_core.messages import AIMessage
+from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
 from langchain_core.runnables import RunnableLambda
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.graph import START, StateGraph
+from langgraph.graph import END, START, StateGraph
 from langgraph.prebuilt import InjectedState
 from langgraph.types import Command, RetryPolicy, interrupt
 from pydantic_ai.messages import ModelMessagesTypeAdapter, ModelResponse, TextPart, ToolCallPart
@@ -26,7 +26,7 @@ from pydantic_ai.models.function import FunctionModel
 import intentledger as il
 from intentledger import openai_agents as for_openai
 from intentledger import pydantic_ai as for_pydantic
-from intentledger.langgraph import arun_graph, run_graph
+from intentledger.langgraph import arun_graph, run_graph, tool_node
 
 TRAVELLER = "t-17"
 
@@ -98,7 +98,7 @@ class OpenAISubAgent(OpenAI):
 
 
 class Pydantic(Desk):
-    Context = pydantic_ai.RunContext
+    Context, yes = pydantic_ai.RunContext, True
 
     def traveller(self, ctx):
         return ctx.deps
@@ -115,11 +115,19 @@ class Pydantic(Desk):
         options = self.step | {"deps": TRAVELLER}
         if question:
             options["message_history"] = ModelMessagesTypeAdapter.validate_json(question[0])
-            options["deferred_tool_results"] = pydantic_ai.DeferredToolResults(approvals={question[1]: yes})
+            options["deferred_tool_results"] = pydantic_ai.DeferredToolResults(
+                approvals={question[1]: yes and self.yes}
+            )
         run = await for_pydantic.run_agent(ledger, self.agent, None if question else "Pay.", **options)
         if run.paused:
             self.question = run.native.all_messages_json(), run.native.output.approvals[0].tool_call_id
         return run.paused
+
+
+class PydanticForm(Pydantic):
+    """Its form sends the arguments back unchanged."""
+
+    yes = pydantic_ai.ToolApproved(override_args={})
 
 
 class Model(BaseChatModel):
@@ -173,9 +181,37 @@ class Graph(Desk):
         return bool(run_graph(self.ledger, self.graph, given, self.config, **self.step).interrupts)
 
 
+def is_approved():
+    return interrupt("Pay?")["decisions"][0]["type"] == "approve"
+
+
+class ApprovalNode(Graph):
+    """A no ends the graph, and gives the call no answer."""
+
+    def build(self, pay):
+        def model(state):
+            return {"messages": [Model(tool="pay").invoke(state["messages"])]}
+
+        def approval(state):
+            return Command(goto="tools" if state["messages"][-1].tool_calls and is_approved() else END)
+
+        builder = StateGraph(State).add_sequence([model, approval]).add_node("tools", tool_node([pay]))
+        self.graph = builder.add_edge(START, "model").add_edge("tools", "model").compile(InMemorySaver())
+
+
+class AskingMiddleware(Graph):
+    def build(self, pay):
+        @wrap_tool_call
+        def ask(request, run):
+            no = ToolMessage("A person said no.", tool_call_id=request.tool_call["id"], status="error")
+            return run(request) if is_approved() else no
+
+        self.graph = self.agent_of(pay, middleware=[ask], checkpointer=InMemorySaver())
+
+
 class GraphWithGuard(Graph):
     def before(self):
-        return interrupt("Pay?")["decisions"][0]["type"] == "approve"
+        return is_approved()
 
     def build(self, pay):
         self.graph = self.agent_of(pay, middleware=[], checkpointer=InMemorySaver())

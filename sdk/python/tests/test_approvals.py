@@ -13,14 +13,17 @@ import scripted_agents
 import intentledger as il
 
 ROOM = il.Intent("lodging")
-TAKE_A_LATE_YES = [desks.OpenAI, desks.OpenAISubAgent, desks.Pydantic]
+TAKE_A_LATE_YES = [desks.OpenAI, desks.OpenAISubAgent, desks.Pydantic, desks.PydanticForm]
 DESKS = [
     *TAKE_A_LATE_YES,
     *(desks.Graph, desks.GraphWithGuard, desks.RetriedNode, desks.EditedBreakpoint, desks.Subgraph),
     *(desks.AsyncSubgraph, desks.GraphSubAgent, desks.HiddenGraph, desks.StreamedGraph, desks.AsyncStreamedGraph),
-    *(desks.StepInsideAGraph, desks.PlainCode),
+    *(desks.StepInsideAGraph, desks.ApprovalNode, desks.AskingMiddleware, desks.PlainCode),
 ]
+GRAPHS_THAT_TAKE_A_NO = [d for d in DESKS if issubclass(d, desks.Graph) and d is not desks.EditedBreakpoint]
 SHAPES = ["plain", "no needs", "context", "priced from needs", "wrapped"]
+SLOT = "ann", (1, 3)
+OTHER_SLOTS = {"more nights": ("ann", (1, 7)), "no guest": ("", (1, 3)), "another guest": ("bob", (1, 3))}
 
 
 class Death(BaseException):
@@ -30,7 +33,7 @@ class Death(BaseException):
 class Trip:
     def __init__(self, ledger, task, hotel, bank, desk, shape):
         self.ledger, self.task, self.hotel, self.desk = ledger, task, hotel, desk(ledger, task)
-        self.fee, self.doomed = 10, False
+        self.fee, self.doomed, self.declines, self.slot = 10, False, False, SLOT
         self.book(300)
         self.desk.build(self.tool(bank, shape))
 
@@ -51,7 +54,10 @@ class Trip:
         return room + self.fee
 
     def tool(self, bank, shape):
-        options = {"intent": il.Intent("payment"), "needs": [ROOM], "amount": lambda: self.price(self.room)}
+        def intent():
+            return il.Intent("payment", *self.slot)
+
+        options = {"intent": intent, "needs": [ROOM], "amount": lambda: self.price(self.room)}
         options |= {
             "no needs": {"needs": [], "amount": lambda: self.price(300)},
             "context": {"intent": lambda ctx: il.Intent("payment", self.desk.traveller(ctx))},
@@ -61,6 +67,8 @@ class Trip:
         protect = il.protect(provider=bank.provider, purpose="charge", before=self.desk.before, **options)
 
         def with_context(grant, ctx: self.desk.Context) -> str:
+            if self.declines:
+                raise il.Declined("the bank said no")
             return bank.charge(grant.token, (self.room, grant.amount))
 
         def plain(grant) -> str:
@@ -116,6 +124,22 @@ def test_a_yes_pays_only_what_was_asked(ledger, task, hotel, bank, desk, shape, 
     assert len(asked) == (1 if change == "none" and is_foreseen else 2)
 
 
+@pytest.mark.parametrize("fee", [5, 10, 600])
+@pytest.mark.parametrize("slot", OTHER_SLOTS)
+@pytest.mark.parametrize("desk", DESKS)
+def test_a_yes_pays_for_no_other_slot(ledger, task, hotel, bank, desk, slot, fee):
+    trip = Trip(ledger, task, hotel, bank, desk, "plain")
+    assert trip.desk.start()
+    trip.slot, trip.fee = OTHER_SLOTS[slot], fee
+    trip.desk.step["allow_undone"] = True  # The first question's call is never made.
+    try:
+        assert trip.desk.answer(True)
+    except il.Stale:
+        assert trip.desk.start()
+    assert not bank.charges
+    assert not trip.desk.answer(True) and list(bank.charges.values()) == [(300, 300 + fee)]
+
+
 @pytest.mark.parametrize("shape", SHAPES)
 @pytest.mark.parametrize("desk", TAKE_A_LATE_YES)
 def test_a_late_yes_pays_nothing_after_a_no(ledger, task, hotel, bank, desk, shape):
@@ -128,6 +152,20 @@ def test_a_late_yes_pays_nothing_after_a_no(ledger, task, hotel, bank, desk, sha
     assert not bank.charges
 
 
+@pytest.mark.parametrize("no_to", [0, 1])
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("desk", GRAPHS_THAT_TAKE_A_NO)
+def test_a_no_holds_for_the_same_question_on_another_thread(ledger, task, hotel, bank, desk, shape, no_to):
+    trip = Trip(ledger, task, hotel, bank, desk, shape)
+    trip.fee, desk = 0, trip.desk
+    threads = [desk.start() and desk.config for _ in range(2)]
+    for desk.config, yes in (threads[no_to], False), (threads[1 - no_to], True):
+        with suppress(il.Refused):
+            desk.answer(yes)
+    assert not bank.charges
+    assert desk.start() and not desk.answer(True) and len(bank.charges) == 1
+
+
 @pytest.mark.parametrize("desk", TAKE_A_LATE_YES)
 def test_a_no_holds_for_the_same_question_of_another_delivery(ledger, task, hotel, bank, desk):
     desk = Trip(ledger, task, hotel, bank, desk, "plain").desk
@@ -137,6 +175,36 @@ def test_a_no_holds_for_the_same_question_of_another_delivery(ledger, task, hote
         with pytest.raises(il.Unmet):
             desk.run(question, yes)
     assert not bank.charges
+
+
+@pytest.mark.parametrize("desk", [desks.OpenAI, desks.Pydantic])
+def test_a_no_to_a_copy_ends_a_yes_that_came_to_nothing(ledger, task, hotel, bank, desk):
+    trip = Trip(ledger, task, hotel, bank, desk, "plain")
+    first, second = (trip.desk.start() and trip.desk.question for _ in range(2))
+    for question, yes, trip.declines in (first, True, True), (second, False, False), (first, True, False):
+        with suppress(il.Unmet):
+            trip.desk.run(question, yes)
+    assert not bank.charges
+
+
+@pytest.mark.parametrize("desk", DESKS)
+def test_a_decline_does_not_raise_what_a_yes_covers(ledger, task, hotel, bank, desk):
+    trip = Trip(ledger, task, hotel, bank, desk, "plain")
+    trip.fee, charge = 0, trip.tool(bank, "plain")
+
+    def pay() -> str:
+        """Tries again at a new quote."""
+        with suppress(il.NotPerformed):
+            return charge()
+        trip.fee, trip.declines = 600, False
+        return charge()
+
+    trip.desk.build(pay)
+    assert trip.desk.start()
+    trip.declines = True
+    with suppress(il.Refused):
+        trip.desk.answer(True)
+    assert trip.fee == 600 and not bank.charges
 
 
 def test_a_misspelt_tool_stops_its_turn(task, bank):

@@ -304,6 +304,15 @@ def test_a_charge_with_no_purpose_is_refused_in_a_currency_that_is_converted(sho
         shop.send(None, 40_000, step="pay", request=CARD | {"amount": 4_000_000, "currency": "isk"})
 
 
+def test_half_a_cancellation_counts_a_lost_dispute(shop, server):
+    shop.send("charge", 300)
+    shop.send("add", 100, key="night")
+    server.lose_dispute("pi_2")
+    shop.take_webhooks()
+    shop.cancel()
+    assert sum(e.paid for e in shop.ledger.entries(shop.task)) == 0
+
+
 def test_a_lost_dispute_is_recorded(shop, server):
     shop.send("charge", 300)
     server.lose_dispute("pi_1")

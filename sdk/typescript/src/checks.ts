@@ -22,6 +22,10 @@ function exists<Receipt>(record: Accepted<Receipt>): CheckFinding<Receipt> {
   return finding;
 }
 
+function spellsAMiss(answer: unknown): boolean {
+  return answer === undefined || answer === null || answer === false || (Array.isArray(answer) && answer.length === 0);
+}
+
 /** Returns the receipts of all effects that carry the claim's token. */
 export type Search<Request, Receipt> = Chore<Claim<Request>, readonly Accepted<Receipt>[]>;
 
@@ -35,8 +39,7 @@ export function fencingCheck<Request = unknown, Receipt = unknown>(findOrBar: Ch
     // A forgotten return must not free a slot.
     if (receipt === undefined) throw new Error("findOrBar returned undefined, instead of a receipt or null");
     // Nor may a miss that is spelt another way pass for a receipt.
-    const spellsAMiss = receipt === false || (Array.isArray(receipt) && receipt.length === 0);
-    if (spellsAMiss) throw new Error(`findOrBar returned ${JSON.stringify(receipt)}, instead of a receipt or null`);
+    if (receipt !== null && spellsAMiss(receipt)) throw new Error(`findOrBar returned ${JSON.stringify(receipt)}, instead of a receipt or null`);
     return receipt === null ? { outcome: "barred" } : exists(receipt);
   });
 }
@@ -46,6 +49,7 @@ export function lookupCheck<Request = unknown, Receipt = unknown>(search: Search
   return ofKind<Request, Receipt>(undefined, async (claim, signal) => {
     const hits = await search(claim, signal);
     if (!Array.isArray(hits)) throw new Error("the search returned no array");
+    if (hits.some(spellsAMiss)) throw new Error("the search returned a miss among its receipts; return an empty array if there are none");
     // Adopting one would hide the others.
     if (hits.length > 1) throw new Error(`${hits.length} effects carry token ${claim.token}; undo all but one`);
     return hits.length === 0 ? { outcome: "absent" } : exists(hits[0] as Accepted<Receipt>);

@@ -224,12 +224,14 @@ export class ChoreWorker {
 async function cancel(provider: Provider, claim: Claim, signal: AbortSignal): Promise<Finding> {
   const { amended } = claim;
   let looked = false;
-  Object.defineProperty(claim, "amended", {
-    get() {
+  const watched = new Proxy(amended, {
+    get(parts, key): unknown {
+      if (key === "toJSON") return () => parts; // To log or copy the claim is not to use its parts.
       looked = true;
-      return amended;
+      return Reflect.get(parts, key);
     },
   });
+  Object.defineProperty(claim, "amended", { value: watched });
   const finding = (await provider.cancel?.(claim, signal)) ?? { outcome: "unknown" };
   return finding.outcome === "cancelled" && amended.length > 0 ? { coversAmendments: looked, ...finding } : finding;
 }

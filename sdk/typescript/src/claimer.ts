@@ -123,7 +123,7 @@ export class Claimer {
     for (;;) {
       if (disowned !== this.#disowned.size) [named, disowned] = [withNewIds(), this.#disowned.size]; // An id's grant may be among them.
       const decisions = grouped ? [] : this.journal.unsent;
-      const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, seen: flight.seen, turn: flight.turn }));
+      const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, seen: flight.seen, turn: flight.turn, guard: flight.guard }));
       const answer = await this.#send({ members, grouped, waitMs: look ? 0 : wait.next() }, flight);
       if (!(answer instanceof LedgerError)) {
         const answers = answer.map((response, i) => this.#answerOf(response, slots[i]));

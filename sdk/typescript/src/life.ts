@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import type { Channel, Method, RequestOf, ResponseOf } from "./bridge.js";
 import type { Claim } from "./claim.js";
 import { invalid, isCode, LedgerError, must } from "./errors.js";
-import type { BeginResponse } from "./gen/intentledger/v1/ledger_pb.js";
+import type { BeginResponse, Guard } from "./gen/intentledger/v1/ledger_pb.js";
 import { type FirstCall, withdrawBegin } from "./onecall.js";
 import { attending } from "./rest.js";
 import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
@@ -23,6 +23,8 @@ export class Flight extends Stop {
   calling = false;
   /** Set if the ledger is to hold its claim, keep or cancel to the order of a turn. */
   turn: TurnRef | undefined;
+  /** Set once a guard has let its call go, unless that is a model's. */
+  guard: Guard | undefined;
   /** For its claims. */
   traceId = "";
   /** The effect that the ledger has shown it to be cancelling, or to have cancelled, to make room for its claim. */

@@ -33,6 +33,7 @@ export interface Place {
   answered: boolean;
   /** It waits here for other calls. */
   waiting: boolean;
+  inGuard?: boolean;
 }
 
 const current = new AsyncLocalStorage<Place>();
@@ -55,10 +56,9 @@ export class Line {
     return this.#places.has(current.getStore() as Place);
   }
 
-  /** What the call asks for whose guard the caller is, if any. */
-  get unclaimed(): readonly Plan[] {
-    const place = current.getStore();
-    return place && this.isInCall && !place.answered ? place.plans : [];
+  /** What the calls ask for whose guards have yet to answer. */
+  get guarded(): readonly Plan[] {
+    return [...this.#places].flatMap(({ inGuard, plans }) => (inGuard ? plans : []));
   }
 
   async hold<T>(plans: readonly Plan[], work: (place: Place) => Promise<T>): Promise<T> {

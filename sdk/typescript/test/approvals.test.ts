@@ -73,6 +73,34 @@ test("a pause in a guard holds its call to its amount", async () => {
   assert.equal(hotel.calls, 0);
 });
 
+const nights = (from: number, to: number) => ({ ...room, span: { from, to } });
+for (const [name, intent] of Object.entries({ "more nights": nights(1, 7), "other nights": nights(5, 7), "a cabin": { kind: "cabin" } })) {
+  test(`a guard's yes to two nights does not book ${name}`, async () => {
+    const { hotel, step, stay } = await trip();
+    const asked = { ...stay, intent: nights(1, 3), amount: 300, before: () => true };
+    const paused = await ledger.run(step, (a) => a.perform({ ...asked, before: () => a.pause() })).catch((error: unknown) => error);
+    const approved = { ...step, approval: (paused as LedgerError).approval };
+    await assert.rejects(ledger.run(approved, (a) => a.perform({ ...asked, intent })), { code: "stale" });
+    assert.equal(hotel.calls, 0);
+    await ledger.run(approved, async (a) => (await a.perform(asked)).receipt);
+    assert.equal(hotel.calls, 1);
+  });
+}
+
+test("two guards that pause at once are both held to their amounts", async () => {
+  const { hotel, step, stay } = await trip();
+  const run = (fare: number, approval?: string) =>
+    ledger.run({ ...step, approval }, async (a) => {
+      const before = () => approval !== undefined || a.pause();
+      const first = a.perform({ ...stay, amount: 300, before });
+      if (approval) await first;
+      await Promise.all([first, a.perform({ ...stay, intent: { kind: "flight" }, amount: fare, before })]);
+    });
+  const { approval } = (await run(200).catch((error: unknown) => error)) as LedgerError;
+  await assert.rejects(run(900, approval), { code: "stale" });
+  assert.equal(hotel.calls, 1);
+});
+
 test("a stay in June does not make good a refund for May", async () => {
   const { step, stay } = await trip();
   const during = (from: number) => ({ ...stay, intent: { ...room, span: { from, to: from + 3 } }, amount: 80 });
@@ -100,4 +128,19 @@ test("a step of one call books once if its provider is served while its Begin is
   const booked = worker.perform(step, { intent: room, provider: hotel.name, call });
   worker.serve(hotel);
   assert.equal(await booked.finally(() => worker.close()), "room-1");
+});
+
+test("a cancel that only logs its claim has not undone the earlier parts", async (t) => {
+  const { step } = await trip();
+  const [worker, logged] = [new Ledger({ addrs: cluster.addrs }), [] as string[]];
+  t.after(() => worker.close());
+  const provider = { name: `logger-${step.task}`, cancel: (claim: object) => (logged.push(JSON.stringify({ ...claim })), { outcome: "cancelled" as const }) };
+  await worker.setProvider(provider);
+  worker.serve(provider);
+  await worker.run(step, async (a) => {
+    const part = { intent: payment, provider, amount: 100, call: async (grant: Grant) => await grant.readToken() };
+    await a.perform({ ...part, purpose: "charge" });
+    await assert.rejects(a.cancel((await a.perform({ ...part, purpose: "add", key: "night" })).claim.token), { code: "kept" });
+  });
+  assert.match(logged.join(), /"amended":\[\{/);
 });

@@ -21,6 +21,7 @@ test("a lookup never bars, and hides no second hit", async () => {
   assert.deepEqual(await lookupCheck(() => ["a"])(claim(), signal), { outcome: "exists", receipt: "a" });
   await assert.rejects(lookupCheck(() => ["a", "b"])(claim(), signal), /2 effects/);
   await assert.rejects(lookupCheck(() => "" as never)(claim(), signal), /no array/);
+  for (const miss of [null, undefined, false, []]) await assert.rejects(lookupCheck(() => [miss])(claim(), signal), /a miss/);
 });
 
 test("a key is repeated only while it surely lives", async () => {

@@ -283,6 +283,16 @@ test("a failed cancellation that support has made good revives nothing", async (
   await assertBooks(0, 0);
 });
 
+test("half a cancellation counts a lost dispute", async (t) => {
+  const { task, steer, pay, cancel, deliver } = await open(t);
+  const charge = await pay("pay", { purpose: "charge", amount: 300, ...card });
+  await pay("night", { purpose: "add", key: "night", amount: 100 });
+  await steer("lose_dispute/pi_2");
+  await deliver();
+  await cancel(charge);
+  assert.equal((await ledger.entries(task)).reduce((sum, entry) => sum + entry.paid, 0), 0);
+});
+
 test("a lost dispute is recorded", async (t) => {
   const { task, steer, pay, deliver } = await open(t);
   await pay("pay", { purpose: "charge", amount: 300, ...card });

@@ -35,6 +35,7 @@ class EffectOptions(TypedDict, total=False):
     tool: str
     """Names the caller, if the request alone does not say what the call does. Another tool's call then differs."""
     _maker: Maker
+    _guard: pb.Guard
     budget: str
     accounts: Accounts
     """Limits that many tasks share, such as a card's. The amount must fit each."""
@@ -119,6 +120,7 @@ def effect_of(attempt: pb.Attempt, intent: Intent, options: EffectOptions) -> Ef
         exclusive=bool(options.get("exclusive")),
         if_differs=pb.IfDiffers[if_differs.upper()],
         strict=True,
+        guard=options.get("_guard", pb.Guard.UNSPECIFIED),
         start_unread=start_unread(provider),
         trace_id=trace_id(),
         decisions=[pb.Decision(key=k, value=payload("decision", v)) for k, v in options.get("decisions", {}).items()],

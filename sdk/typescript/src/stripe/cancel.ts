@@ -13,8 +13,9 @@ export async function cancel(stripe: Stripe, claim: Claim): Promise<CancelFindin
   for (const payment of payments) {
     const outcome = await undo(stripe, claim, payment).catch(outcomeOfRefusal);
     if (outcome === "kept" && payment !== payments[0]) {
-      const left = await Promise.all(payments.map((id) => stillPaid(stripe, id))); // The earlier ones have gone back.
-      return { outcome, amount: left.reduce((sum, paid) => sum + paid) };
+      const paid = await Promise.all(payments.map((id) => stillPaid(stripe, id))); // The earlier ones have gone back.
+      const left = paid.reduce((sum, each) => sum + each) - lostInDisputes(claim);
+      return left > 0 ? { outcome, amount: left } : { outcome: "cancelled" };
     }
     if (outcome !== "cancelled") return { outcome };
   }
@@ -26,6 +27,11 @@ export async function stillPaid(stripe: Stripe, id: string): Promise<number> {
   const { amount_received: taken, currency } = await stripe.paymentIntents.retrieve(id);
   const returned = (await refundsOf(stripe, id)).reduce((sum, refund) => sum + (hasFailed(refund) ? 0 : refund.amount), 0);
   return fromStripe(taken - returned, currency);
+}
+
+/** Those that the ledger has on record. Stripe does not count them among a payment's refunds. */
+function lostInDisputes(claim: Claim): number {
+  return [...claim.amended, claim].reduce((sum, part) => sum + (part.purpose === "refund" && /^d[pu]_/.test(part.key) ? part.ownAmount : 0), 0);
 }
 
 function outcomeOfRefusal(error: unknown): Outcome {

@@ -19,6 +19,8 @@ class Effect:
     """Its function, if the caller has not stated what the call is."""
     view: str = ""
     """The view that it is held to, in place of its attempt's."""
+    rejected: bool = False
+    """A person has said no to its guard."""
 
     @property
     def needs_token(self) -> bool:

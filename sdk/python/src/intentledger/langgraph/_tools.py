@@ -14,7 +14,7 @@ from langchain_core.tools import BaseTool, tool
 from langgraph.errors import GraphInterrupt
 from langgraph.prebuilt import ToolNode, ToolRuntime
 
-from .._adapter import calls, memory, tools, turns
+from .._adapter import calls, memory, pauses, tools, turns
 from .._base import BaseAttempt
 from .._core import journal
 from .._current import current_attempt
@@ -24,7 +24,7 @@ from .._protect import has_guard, plan_of
 from .._tool_call import ToolCall
 from ..errors import Declined, LedgerError, NotPerformed
 from . import _receipts, _turns
-from ._memory import TOKENS, messages_of, told
+from ._memory import APPROVED, TOKENS, messages_of, told
 
 keep_effect = tool(tools.keep_effect)
 cancel_effect = tool(tools.cancel_effect)
@@ -47,6 +47,7 @@ class _Call:
         self._member = _turns.join(attempt, call, node, runtime)
         self._pause: BaseException | None = None
         self._output: Any = None
+        self._got_a_no = False
 
     def running(self) -> AbstractContextManager[ToolCall]:
         def to_receipt(value: Any) -> Any:
@@ -69,6 +70,8 @@ class _Call:
     def returned(self, running: ToolCall, output: Any) -> None:
         """The node, or a middleware, may have turned an exception into a message."""
         self._output = output
+        # A middleware that has asked a person answers in the tool's place.
+        self._got_a_no = bool(self._answers) and self._member.under_way and running.error is None
         if any(message.status == "error" for message in _tool_messages(output)):
             if isinstance(running.error, LedgerError):
                 raise running.error
@@ -89,6 +92,8 @@ class _Call:
     async def end(self, job: Job, running: ToolCall) -> list[Claim]:
         """Returns the effects that the call has left unfounded. Of a turn's questions, the first is asked first."""
         await journal.save(self._state, job.scope)
+        if self._got_a_no and self._member.failed and (approval := self._member.turn.approval):
+            await pauses.reject(self._state, job.scope, approval, [self._member.name])
         if self._pause is not None:
             raise await self._member.turn.earlier_pause(self._state, job.scope, self._member) or self._pause
         return await calls.unfounded_job(self._attempt)(job) if running.may_have_ended_a_base() else []
@@ -97,6 +102,8 @@ class _Call:
         for message in _tool_messages(self._output):
             if running.effects or self._member.protected:
                 message.response_metadata[TOKENS] = [(e.amended_to or e.claim).token for e in running.effects]
+            if self._member.turn.approval:
+                message.response_metadata[APPROVED] = True
             for note in calls.notes(running.effects, unfounded, _turns.schemas_of(self._tools)):
                 content = message.content
                 message.content = f"{content}\n{note}" if isinstance(content, str) else [*content, note]

@@ -6,6 +6,7 @@ goes through, to add one there. Outside the tool calls of a protected run it is 
 
 import inspect
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import wraps
 from typing import Any
@@ -28,6 +29,7 @@ from pydantic_ai.models import ModelRequestContext
 from pydantic_ai.result import StreamedRunResult
 
 from .._adapter import calls, turns
+from .._adapter.arguments import normalized
 from .._adapter.run import Conversation, Waiting, odd_reason
 from .._base import BaseAttempt
 from .._core.turn import Member, Phase
@@ -72,8 +74,8 @@ class Protection(AbstractCapability[Any]):
     brief: bool = False
     rejected: Sequence[str] = ()
     """The ids of the resumed calls that a person has said no to."""
-    edited: Sequence[str] = ()
-    """Of those whose arguments a person has changed."""
+    overrides: dict[str, Any] = field(default_factory=dict)
+    """By a resumed call's id, any arguments that came with its yes."""
     stream: StreamedRunResult[Any, Any] | None = None
     """Set once `run_stream` has reached its last message, whose calls run before any hook or history shows it."""
     ended_on_a_preamble: bool = False
@@ -227,7 +229,18 @@ class Protection(AbstractCapability[Any]):
             return self._as_first_asked(call)
         if call.tool_name in self._tools and self._tools[call.tool_name].tool_def.kind == "external":
             return planned._replace(answered=True)
-        return planned._replace(refused=call.tool_call_id not in self._approved, edited=planned.id in self.edited)
+        return planned._replace(refused=call.tool_call_id not in self._approved, edited=self._was_edited(call))
+
+    def _was_edited(self, call: ToolCallPart) -> bool:
+        """A form may send the arguments back as they were, respelt, or with their defaults filled in."""
+        if (given := self.overrides.get(call.tool_call_id)) is None:
+            return False
+        asked, answered = self.planned(call), self.planned(replace(call, args=given))
+        with suppress(ValidationError, AttributeError):  # The framework refuses such a call.
+            then, now = asked.arguments(), answered.arguments()
+            differs = any(then.get(name) != now.get(name) for name in now if not isinstance(now[name], RunContext))
+            return differs and normalized(asked.written) != normalized(answered.written)
+        return False
 
     def planned(self, call: ToolCallPart) -> turns.Planned:
         tool: Any = self._tools.get(call.tool_name)

@@ -113,8 +113,8 @@ async def iter_agent(
 def _protection(conversation: Conversation, brief: bool, options: Mapping[str, Any]) -> Protection:
     answers = getattr(options.get("deferred_tool_results"), "approvals", {})
     rejected = [call_id for call_id, answer in answers.items() if answer is False or isinstance(answer, ToolDenied)]
-    edited = [call_id for call_id, answer in answers.items() if getattr(answer, "override_args", None) is not None]
-    return Protection(conversation.attempt, conversation, brief, rejected, edited)
+    overrides = {call_id: getattr(answer, "override_args", None) for call_id, answer in answers.items()}
+    return Protection(conversation.attempt, conversation, brief, rejected, overrides)
 
 
 def _with(protection: Protection, options: Mapping[str, Any]) -> dict[str, Any]:

@@ -16,7 +16,8 @@ def cancel(client: stripe.StripeClient, claim: Claim) -> Finding:
     for payment in payments:
         outcome = _try_undo(client, claim, payment).outcome
         if outcome == "kept" and payment != payments[0]:  # The earlier ones have gone back.
-            return Finding("kept", amount=sum(still_paid(client, name) for name in payments))
+            left = sum(still_paid(client, name) for name in payments) - _lost_in_disputes(claim)
+            return Finding("kept", amount=left) if left > 0 else Finding("cancelled")
         if outcome != "cancelled":
             return Finding(outcome)
     return Finding("cancelled" if payments or not claim.amount else "unknown")
@@ -27,6 +28,12 @@ def still_paid(client: stripe.StripeClient, name: str) -> int:
     payment = client.v1.payment_intents.retrieve(name)
     returned = sum(refund.amount for refund in refunds_of(client, name) if refund.status not in FAILED)
     return from_stripe(payment.amount_received - returned, payment.currency)
+
+
+def _lost_in_disputes(claim: Claim) -> int:
+    """Those that the ledger has on record. Stripe does not count them among a payment's refunds."""
+    parts = [each.part for each in (*claim.amended, claim)]
+    return sum(part.amount for part in parts if part.purpose == "refund" and part.key.startswith(("dp_", "du_")))
 
 
 def _try_undo(client: stripe.StripeClient, claim: Claim, name: str) -> Finding:

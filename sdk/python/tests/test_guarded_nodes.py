@@ -1,0 +1,116 @@
+"""A node's call interrupts in its guard, and the person edits the state or says no."""
+
+import asyncio
+from contextlib import suppress
+from typing import Annotated, TypedDict
+
+import pytest
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, StateGraph
+from langgraph.types import Command, interrupt
+
+import intentledger as il
+from intentledger.langgraph import arun_graph, run_graph
+
+CONFIG = {"configurable": {"thread_id": "1"}}
+YES = Command(resume=True)
+
+
+class State(TypedDict):
+    cents: int
+    note: Annotated[str, lambda _, newer: newer]
+
+
+def graph_of(node, saver=None):
+    return StateGraph(State).add_node("pay", node).add_edge(START, "pay").compile(saver)
+
+
+class Till:
+    """Asks about a charge of over 100. After a no it charges 50."""
+
+    def __init__(self, ledger, task, bank, form):
+        self.ledger, self.step, self.form, self.fee = ledger, {"task": task, "step": "pay"}, form, 0
+        protect = il.protect(
+            provider=bank.provider,
+            intent=il.Intent("payment"),
+            amount=lambda cents: cents + self.fee,
+            before=lambda cents: cents <= 100 or interrupt(cents + self.fee),
+        )
+
+        @protect
+        def charge(grant, cents):
+            return bank.charge(grant.token, grant.amount)
+
+        @protect
+        async def acharge(grant, cents):
+            return bank.charge(grant.token, grant.amount)
+
+        def node(state):
+            with suppress(il.NotPerformed):
+                return {"note": charge(state["cents"])}
+            return {"note": charge(50)}
+
+        async def anode(state):
+            with suppress(il.NotPerformed):
+                return {"note": await acharge(state["cents"])}
+            return {"note": await acharge(50)}
+
+        self.graph = graph_of({"blocking": node, "async": anode, "subgraph": graph_of(node)}[form], InMemorySaver())
+
+    def asks(self, given):
+        """The amounts that a run asks about."""
+
+        async def arun():
+            async with il.AsyncLedger() as ledger:
+                return await arun_graph(ledger, self.graph, given, CONFIG, **self.step)
+
+        if self.form == "async":
+            self.questions = asyncio.run(arun()).interrupts
+        else:
+            self.questions = run_graph(self.ledger, self.graph, given, CONFIG, **self.step).interrupts
+        return [question.value for question in self.questions]
+
+
+@pytest.fixture(params=["blocking", "async"])
+def till(request, ledger, task, bank):
+    till = Till(ledger, task, bank, request.param)
+    assert till.asks({"cents": 300}) == [300]
+    return till
+
+
+@pytest.mark.parametrize("second", ["yes", "no", "by id"])
+@pytest.mark.parametrize("cents", [250, 900])
+def test_an_edited_call_is_asked_about_again(till, bank, cents, second):
+    edit = Command(resume=True, update={"cents": cents})
+    assert till.asks(edit) == till.asks(None) == [cents] and bank.total() == 0
+    answers = {"yes": YES, "no": Command(resume=False), "by id": Command(resume={till.questions[0].id: True})}
+    assert till.asks(answers[second]) == []
+    assert bank.total() == (50 if second == "no" else cents)
+
+
+def test_a_second_edit_is_asked_about_too(till, bank):
+    assert till.asks(Command(resume=True, update={"cents": 250})) == [250]
+    till.graph.update_state(CONFIG, {"cents": 200})
+    assert till.asks(YES) == [200]
+    assert till.asks(YES) == [] and bank.total() == 200
+
+
+@pytest.mark.parametrize("till", ["blocking", "subgraph"], indirect=True)
+def test_an_edit_of_the_thread_is_asked_about_again(till, bank):
+    inner = till.graph.get_state(CONFIG, subgraphs=True).tasks[0].state
+    till.graph.update_state(inner.config if inner else CONFIG, {"cents": 250})
+    assert till.asks(YES) == [250] and bank.total() == 0
+    assert till.asks(YES) == [] and bank.total() == 250
+
+
+def test_an_edit_may_leave_nothing_to_ask(till, bank):
+    assert till.asks(Command(resume=True, update={"cents": 80})) == [] and bank.total() == 80
+
+
+def test_a_cheaper_call_that_needs_no_yes_follows_a_no(till, bank):
+    assert till.asks(Command(resume=False)) == [] and bank.total() == 50
+
+
+def test_a_yes_that_is_delivered_twice_does_not_answer_the_second_question(till, bank):
+    till.fee, yes = 600, Command(resume=True, update={"note": "fine by me"})
+    assert till.asks(yes) == till.asks(yes) == [900] and bank.total() == 0
