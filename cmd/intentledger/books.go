@@ -43,7 +43,7 @@ func eventsAfter(ctx context.Context, client *apiclient.Client, task string, aft
 	}
 }
 
-// movesClaim is false for the other events, which show their claims as they once were.
+// movesClaim is false for the other events, which change no claim.
 func movesClaim(e *v1.Event) bool {
 	return e.Kind == v1.EventKind_EVENT_KIND_GRANTED || e.Kind == v1.EventKind_EVENT_KIND_MOVED
 }

@@ -75,7 +75,8 @@ func runFind(ctx context.Context, args []string) error {
 		return client.Review.SearchClaims(ctx, &v1.SearchClaimsRequest{Text: text, Cursor: cursor})
 	}, func(page *v1.SearchClaimsResponse) { claims = append(claims, page.Claims...) })
 	if len(claims) == 0 {
-		return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or key, or as a reference; a part of a word is not enough, and a reference needs four letters or digits in a row", text))
+		return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or key, or as a reference; a part of a word is not enough, "+
+			"and a reference needs its hyphens and spaces, and four letters or digits in a row", text))
 	}
 	slices.SortFunc(claims, newestFirst)
 	claims = slices.CompactFunc(claims, func(a, b *v1.Claim) bool { return newestFirst(a, b) == 0 })

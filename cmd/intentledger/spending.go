@@ -16,11 +16,13 @@ import (
 
 const spendingHelp = `Usage: intentledger spending --from TIME [--to TIME] [--provider NAME] [--entries] [--csv]
 
-Adds up the entries of a period, by provider and currency, in minor units. With --entries it lists
+Adds up the entries of a period, by provider, kind and currency, in minor units. With --entries it lists
 them, in no useful order. The period includes --from, and not --to. A date is in UTC.
+A payment may be for a booking, so do not add two kinds up.
 
 It is quick, and counts erased tasks too, if the namespace's feed has kept the whole period.
-Otherwise it reads every task that is on record.
+Otherwise it reads every task that is on record. It warns of what the figures may lack, and a CSV
+of totals has that in its last columns, after the period.
 
 Examples:
   intentledger spending --from 1h
@@ -41,20 +43,34 @@ func runSpending(ctx context.Context, args []string) error {
 		return f.mistake("--from is needed, and must be before --to")
 	}
 	pages := func(take func(*v1.ListSpendingResponse)) error {
-		var erased uint64
+		var lacking leftOut
 		err := survey(ctx, node, func(ctx context.Context, client *apiclient.Client, cursor string) (*v1.ListSpendingResponse, error) {
 			r.Cursor = cursor
 			return client.Review.ListSpending(ctx, r)
-		}, func(page *v1.ListSpendingResponse) { erased += page.ErasedTasks; take(page) })
-		if erased > 0 {
-			fmt.Fprintf(os.Stderr, "Warning: no feed has kept the whole period, so this lacks the entries of erased tasks (at most %d).\n", erased)
-		}
+		}, func(page *v1.ListSpendingResponse) { lacking.add(page); take(page) })
+		lacking.warn()
 		return err
 	}
 	if r.WithEntries {
 		return printSpent(pages, *asCSV)
 	}
-	return printSpending(pages, *asCSV)
+	return printSpending(pages, r, *asCSV)
+}
+
+// leftOut counts what may have moved money that the entries lack.
+type leftOut struct{ erasedTasks, unsettledCalls uint64 }
+
+func (l *leftOut) add(page *v1.ListSpendingResponse) {
+	l.erasedTasks, l.unsettledCalls = l.erasedTasks+page.ErasedTasks, l.unsettledCalls+page.UnsettledCalls
+}
+
+func (l *leftOut) warn() {
+	if l.erasedTasks > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: no feed has kept the whole period, so this lacks the entries of erased tasks (at most %d).\n", l.erasedTasks)
+	}
+	if l.unsettledCalls > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: this may lack the money of calls that are IN_DOUBT or FOUND (%d). See intentledger claims.\n", l.unsettledCalls)
+	}
 }
 
 func pastTime(unixMs *int64) func(string) error {
@@ -74,9 +90,12 @@ func pastTime(unixMs *int64) func(string) error {
 	}
 }
 
-func printSpending(pages func(take func(*v1.ListSpendingResponse)) error, asCSV bool) error {
+func printSpending(pages func(take func(*v1.ListSpendingResponse)) error, period *v1.ListSpendingRequest, asCSV bool) error {
 	var totals []*v1.Spending
+	var lacking leftOut
+	readAt := time.Now()
 	err := pages(func(page *v1.ListSpendingResponse) {
+		lacking.add(page)
 		for _, more := range page.Totals {
 			totals = wire.AddSpending(totals, more)
 		}
@@ -84,9 +103,15 @@ func printSpending(pages func(take func(*v1.ListSpendingResponse)) error, asCSV 
 	if err != nil {
 		return err
 	}
-	out := newListing(asCSV, "provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented")
+	columns := []string{"provider", "currency", "paid", "held", "refunded", "entries", "kept_by_reruns", "kind"}
+	var coverage []any
+	if asCSV {
+		columns = append(columns, "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls")
+		coverage = []any{time.UnixMilli(period.FromMs), either(period.ToMs == 0, "", clock(period.ToMs)), readAt, lacking.erasedTasks, lacking.unsettledCalls}
+	}
+	out := newListing(asCSV, columns...)
 	for _, t := range totals {
-		out.row(t.Provider, t.Currency, t.Paid, t.Held, t.Refunded, t.Entries, t.DuplicatesPrevented)
+		out.row(append([]any{t.Provider, t.Currency, t.Paid, t.Held, t.Refunded, t.Entries, t.DuplicatesPrevented, t.Kind}, coverage...)...)
 	}
 	return out.flush()
 }

@@ -143,6 +143,9 @@ func amountWords(c *v1.Claim) string {
 		return "unknown"
 	}
 	p := c.Part
+	if p.GetStated() && p.Sale != c.Token && c.CommitSeq == 0 && c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED { // It never joined its sale.
+		return fmt.Sprintf("only the %s of %s", purposeWord(p.Purpose), moneyWords(p.Amount, 0, p.Currency))
+	}
 	text := moneyWords(c.Amount-p.GetHeld(), p.GetHeld(), p.GetCurrency())
 	if p.GetStated() && p.Sale != c.Token {
 		text += fmt.Sprintf(" after the %s of %d", purposeWord(p.Purpose), p.Amount)
@@ -161,8 +164,9 @@ func moneyWords(paid, held int64, currency string) string {
 // stateWords is a claim's state, and in brackets what else is known of it.
 func stateWords(c *v1.Claim) string {
 	var marks []string
+	ended := either(c.Part.GetFailed(), purposeWord(c.Part.GetPurpose())+" failed", "ended")
 	for mark, set := range map[string]bool{
-		"pending": c.Pending, "unfounded": c.Unfounded, "ended": c.Ended, "amount unknown": c.AmountUnknown, "written off": c.WrittenOff,
+		"pending": c.Pending, "unfounded": c.Unfounded, ended: c.Ended, "amount unknown": c.AmountUnknown, "written off": c.WrittenOff,
 	} {
 		if set {
 			marks = append(marks, mark)

@@ -47,8 +47,8 @@ func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
 		t.Errorf("the keys find %v", got)
 	}
 	a.root.call("Review/SearchClaims", `{"text":" "}`).fails("invalid_argument", "text")
-	a.want(0, "bank,eur,54719,0,0,2,0\n", "spending --from 1h --csv")
-	a.want(0, "bank,eur,10000,0,0,1,0\n", "spending --from %s --provider bank --csv", covered)
+	a.want(0, "bank,eur,54719,0,0,2,0,payment,", "spending --from 1h --csv")
+	a.want(0, "bank,eur,10000,0,0,1,0,payment,", "spending --from %s --provider bank --csv", covered)
 	a.want(0, "bank,payment,charge,eur,44719,0,0,payer\n", "spending --from 1h --to %s --entries --csv", covered)
 
 	a.want(0, "", "task close late --keep --retention 1ms")
@@ -56,9 +56,10 @@ func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
 	if claims := finds(a.root, "park") + finds(a.root, "ch_10000"); claims != 0 {
 		t.Errorf("the erased task is found %d times", claims)
 	}
-	a.want(0, "bank,eur,44719,0,0,1,0\n", "spending --from 1h --csv")
+	a.want(0, "bank,eur,44719,0,0,1,0,payment,", "spending --from 1h --csv")
+	a.want(0, "Z,1,0\n", "spending --from 1h --csv")
 	a.want(0, "erased tasks (at most 1)", "spending --from 1h")
-	a.want(0, "bank,eur,10000,0,0,1,0\n", "spending --from %s --csv", covered) // The feed still has its entry.
+	a.want(0, "bank,eur,10000,0,0,1,0,payment,", "spending --from %s --csv", covered) // The feed still has its entry.
 	a.want(0, "The index is off.", "index off")
 	a.want(0, "=early", "find neil")
 }
@@ -77,7 +78,7 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 			`"terms":{"purpose":"PURPOSE_CHARGE"},"request":%q}`, retry, cardInJSON).has("claim.token", token)
 	}
 	for _, from := range []string{covered, "1h"} {
-		a.want(0, "bank,,500,0,0,1,1\n", "spending --from %s --csv", from)
+		a.want(0, "bank,,500,0,0,1,1,payment,", "spending --from %s --csv", from)
 	}
 }
 
@@ -100,4 +101,27 @@ func TestAWebhooksRefundIsFoundByItsIDAndShownWithItsOwnAmount(t *testing.T) {
 			t.Errorf("%s finds %d claims", text, got)
 		}
 	}
+}
+
+func TestSpendingSaysThatACallIsUnsettled(t *testing.T) {
+	a := newAgency(t)
+	a.sell("paid", "Zoë Park", 300)
+	attempt, _ := a.charge("trip")
+	a.payer.ok("Ledger/Release", `{"attempt":%s}`, attempt)
+	a.want(0, "IN_DOUBT or FOUND (1)", "spending --from 1h")
+	a.want(0, "Z,0,1\n", "spending --from 1h --csv")
+	if said := a.want(0, "", "spending --from 1h --provider hotels"); strings.Contains(said, "Warning") {
+		t.Error(said)
+	}
+}
+
+func TestAFailedRefundDoesNotShowItsPaymentAsEnded(t *testing.T) {
+	a := newAgency(t)
+	a.sell("trip", "", 300)
+	attempt := a.root.begin("trip", "refund", "a1")
+	refund := a.root.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"r","provider":"bank","intent":{"kind":"payment"},"amount":80,`+
+		`"terms":{"purpose":"PURPOSE_REFUND","key":"k"}}`, attempt).get("claim.token")
+	a.root.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"finish":true}`, attempt, refund)
+	a.root.ok("Ledger/Report", `{"token":%q,"outcome":"REPORT_ENDED"}`, refund)
+	a.want(0, "COMMITTED (part failed, refund failed)", "task standing trip")
 }

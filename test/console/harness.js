@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { readFile } from "node:fs/promises";
 import { after } from "node:test";
 import { chromium } from "playwright-core";
 
@@ -61,6 +62,12 @@ export async function search(page, text) {
 /** @param {Page} page @param {string} section */
 export const rowsOf = async (page, section) => (await page.locator(`.${section} tbody tr`).allInnerTexts()).map((row) => row.replace(/\s+/g, " ").trim());
 
+/** @param {Page} page @param {string} name */
+export async function download(page, name) {
+  const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name }).click()]);
+  return readFile(await file.path(), "utf8");
+}
+
 /** @param {Page} page @param {string} title */
 export async function shoot(page, title) {
   if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${title}.png`, fullPage: true });
@@ -94,6 +101,16 @@ export class Caller {
       if (response.status !== 503 || tries === 10) throw new Error(`${method}: ${refusal}`);
       await new Promise((resolve) => setTimeout(resolve, 500));
     }
+  }
+
+  /** @param {string} method @param {object} body @param {(answer: any) => unknown} isDone */
+  async until(method, body, isDone) {
+    while (!isDone(await this.call(method, body))) await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+
+  /** The stores are about 10 s behind. @param {string} text */
+  untilFound(text) {
+    return this.until("Review/SearchClaims", { text }, ({ claims }) => claims);
   }
 
   /** @param {string} task @param {string} step @param {object} [more] @returns {Promise<Attempt>} */

@@ -26,7 +26,7 @@ for (const [reading, stored] of /** @type {const} */ ([["text", '"482913"'], ["t
     await page.getByLabel("What does the tool return?").selectOption(reading);
     await shoot(page, "receipt");
     await confirm();
-    await sees(page, "is now FOUND");
+    await sees(page, "became FOUND");
     assert.equal((await api.lastEvent(`digits-${reading}`)).payload, bytes(stored));
   });
 }
@@ -40,7 +40,7 @@ test("a receipt that is missing, or is broken JSON, is not sent", async (t) => {
   }
   await receipt.fill('{"id": 7}');
   await confirm();
-  await sees(page, "is now FOUND");
+  await sees(page, "became FOUND");
   assert.equal((await api.lastEvent("no-receipt")).payload, bytes('{"id": 7}'));
 });
 

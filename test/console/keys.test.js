@@ -69,13 +69,15 @@ test("an operator of * counts, searches and settles in every namespace", async (
   await page.getByLabel("It did not happen").check();
   await page.getByLabel("Note").fill("no such charge");
   await page.getByRole("button", { name: "Settle as BARRED" }).click();
-  await sees(page, "is now VOID");
+  await sees(page, "became VOID");
   await page.getByRole("link", { name: "Review queue" }).click();
   await sees(page, "No claim of billing waits");
   await page.getByLabel("Find a task").fill("trip");
   await page.keyboard.press("Enter");
   await page.getByRole("row", { name: "trip-1 travel" }).waitFor();
   await page.getByLabel("Namespace").selectOption("travel");
+  await sees(page, "Only the namespace travel was searched");
+  await page.getByRole("link", { name: "Review queue" }).click();
   await sees(page, "1 claim waiting in travel");
   await page.getByRole("link", { name: "trip-1" }).waitFor();
 });
@@ -91,7 +93,7 @@ test("an operator settles under the key's name", async (t) => {
   await page.getByLabel("Note").fill("the front desk confirms it");
   await shoot(page, "settle-dark");
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();
-  await sees(page, "is now FOUND");
+  await sees(page, "became FOUND");
   assert.equal((await operator.lastEvent("trip-1")).actor, "on-call");
 });
 

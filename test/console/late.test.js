@@ -58,7 +58,7 @@ test("an effect whose cancellation was refused is written off only by the choice
   assert.equal(await page.getByLabel("It is right as it is").count(), 0);
   await page.getByLabel("Note").fill("the guest stays");
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();
-  await sees(page, `${token} is now COMMITTED`);
+  await sees(page, `${token} became COMMITTED`);
   const [claim] = await openClaims("refused");
   assert.deepEqual([claim.writtenOff, claim.looseEnds], [undefined, ["LOOSE_END_STEP_DIED"]]);
 });

@@ -50,7 +50,7 @@ test("a task shows its parts, its entries, and what is paid, held and refunded i
   await page.getByLabel("Do without the call that failed").check();
   await page.getByLabel("Note").fill("paid out in cash");
   await page.getByRole("button", { name: "Settle as KEPT" }).click();
-  await sees(page, "is now COMMITTED");
+  await sees(page, "became COMMITTED");
   assert.equal((await api.call("Ledger/GetTask", { task })).open, undefined);
   await shoot(await open(t, taskHash(task), { viewport: { width: 375, height: 700 }, isMobile: true }), "money-phone");
 });
@@ -78,7 +78,7 @@ test("a refund in doubt is shown and settled by its own amount, and not by its s
   await page.getByLabel("Actual amount of this call alone").fill("75");
   await page.getByLabel("Note").fill("the statement has it");
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();
-  await sees(page, "is now FOUND");
+  await sees(page, "became FOUND");
   await sees(await open(t, "#/queue?state=FOUND"), "refund of 75 usd");
 });
 
@@ -94,5 +94,5 @@ test("a task that has missed its deadline says so, and its room can be kept", as
   await page.getByLabel("It is right as it is").check();
   await page.getByLabel("Note").fill("pays at the desk");
   await page.getByRole("button", { name: "Settle as KEPT" }).click();
-  await sees(page, "is now COMMITTED");
+  await sees(page, "became COMMITTED");
 });

@@ -147,3 +147,14 @@ test("a task's page says why its claim waits, which room went, and what each cal
   await sees(page.locator("tr", { hasText: "crossing" }), /no worker/i);
   await shoot(page, "swapped");
 });
+
+test("an operator of * is told which namespace was searched, and takes the search to another", async (t) => {
+  const inns = await operator("inns", "inns");
+  await inns.park("stay-1", "hotels", { intent: { kind: "lodging", subject: "Adeyemi" } });
+  await inns.untilFound("adeyemi");
+  const page = await openAs(t, root);
+  await search(page, "adeyemi");
+  await sees(page, "Only the namespace default was searched");
+  await page.getByLabel("Namespace").selectOption("inns");
+  await page.getByRole("link", { name: "stay-1" }).waitFor();
+});

@@ -42,7 +42,7 @@ test("a parked claim is found, understood and settled with the keyboard alone", 
   await page.keyboard.type("agent stopped; the front desk has no such booking");
   await shoot(page, "settle");
   for (const key of ["Tab", "Tab", "Enter"]) await page.keyboard.press(key);
-  await sees(page, `${token} is now VOID`);
+  await sees(page, `${token} became VOID`);
   await sees(page, "Nothing waits");
   await page.getByRole("link", { name: "See its timeline" }).click();
   await sees(page, "keyless stated BARRED by hand (agent stopped; the front desk has no such booking)");
@@ -61,7 +61,7 @@ test("a duplicate is settled with its fee and receipt", async (t) => {
   await page.getByLabel("Receipt").fill("R-ü");
   await page.getByLabel("Note").fill("refunded by phone");
   await page.getByRole("button", { name: "Settle as CANCELLED" }).click();
-  await sees(page, "is now COMPENSATED");
+  await sees(page, "became COMPENSATED");
   const { fee, payload, note } = await api.lastEvent("trip-2");
   assert.deepEqual([fee, payload, note], ["9007199254740993", bytes("R-ü"), "refunded by phone"]);
 });
@@ -109,7 +109,7 @@ test("a settling whose answer was lost is confirmed when it is sent again", asyn
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();
   await sees(page, "The ledger did not confirm this");
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();
-  await page.locator(".notice.good", { hasText: "is now FOUND" }).waitFor();
+  await page.locator(".notice.good", { hasText: "became FOUND" }).waitFor();
 });
 
 test("a mistyped provider is not an empty queue", async (t) => {

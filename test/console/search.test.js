@@ -1,9 +1,8 @@
 // Finding claims, and adding up what was spent.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { test } from "node:test";
-import { bytes, Caller, open, rowsOf, search, sees, shoot } from "./harness.js";
+import { bytes, Caller, download, open, rowsOf, search, sees, shoot } from "./harness.js";
 
 const api = new Caller();
 await api.call("Review/SetIndex", { on: true });
@@ -19,18 +18,7 @@ async function book(task, provider, subject, amount) {
 await book("trip-1", "hotels", "Zoë O'Neil", 44719);
 await book('=cmd("a,b")', "hotels", "<b>Zoë</b> Park", 10000);
 await book("trip-3", "flights", "Bo Park", 30000);
-for (const text of ["44719", "10000", "30000"]) await untilStored(text);
-
-/** The stores are about 10 s behind. @param {string} text */
-async function untilStored(text) {
-  while (!(await api.call("Review/SearchClaims", { text })).claims) await new Promise((resolve) => setTimeout(resolve, 200));
-}
-
-/** @param {import("playwright-core").Page} page @param {string} name */
-async function download(page, name) {
-  const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name }).click()]);
-  return readFile(await file.path(), "utf8");
-}
+for (const text of ["44719", "10000", "30000"]) await api.untilFound(text);
 
 test("a booking is found by its confirmation number and by a name", async (t) => {
   const page = await open(t, "");
@@ -51,12 +39,13 @@ test("finance downloads the last hour's spending at one provider", async (t) => 
   const page = await open(t, "");
   await page.getByRole("link", { name: "Spending" }).click();
   await sees(page, "Amounts are in minor units");
-  assert.deepEqual(await rowsOf(page, "spending"), ["flights eur 30,000 0 0 1 0", "hotels eur 54,719 0 0 2 0"]);
+  assert.deepEqual(await rowsOf(page, "spending"), ["flights lodging eur 30,000 0 0 1 0", "hotels lodging eur 54,719 0 0 2 0"]);
   await shoot(page, "spending");
   await page.getByLabel("Provider").fill("hotels");
   await page.keyboard.press("Enter");
   await page.getByText("flights").waitFor({ state: "detached" });
-  assert.equal(await download(page, "Download the totals"), "\ufeffprovider,currency,paid,held,refunded,entries,duplicates_prevented\nhotels,eur,54719,0,0,2,0\n");
+  assert.equal((await download(page, "Download the totals")).replaceAll(/[^,]+Z/g, "TIME"),
+    "\ufeffprovider,currency,paid,held,refunded,entries,kept_by_reruns,kind,from,to,read_at,erased_tasks_left_out,unsettled_calls\nhotels,eur,54719,0,0,2,0,lodging,TIME,TIME,TIME,0,0\n");
   const entries = (await download(page, "Download the entries")).trimEnd().split("\n");
   assert.equal(entries.length, 3);
   assert.match(entries[2], /Z,"'=cmd\(""a,b""\)",\w+,hotels,lodging,book,eur,10000,0,0,/);
@@ -72,7 +61,7 @@ test("no total is shown while a partition is silent", async (t) => {
 test("a webhook's refund is found by its id, and shown with its own amount", async (t) => {
   const token = await book("trip-4", "bank", "Cy Young", 300);
   await api.call("Ledger/Report", { token, outcome: "REPORT_CONFIRMED", amount: 80, terms: { purpose: "PURPOSE_REFUND", key: "re_17" } });
-  await untilStored("re_17");
+  await api.untilFound("re_17");
   const page = await open(t, "");
   await search(page, "re_17");
   await sees(page, "refund of 80 eur (re_17)");

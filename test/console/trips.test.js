@@ -41,7 +41,7 @@ test("what stands counts an amended effect once, and an unfounded charge is sett
   const queue = await open(t, "");
   await sees(queue, "The effects that it needs are no longer those that it was made for");
   await settle(queue, "It is right as it is", "KEPT");
-  await sees(queue, `${charge} is now COMMITTED`);
+  await sees(queue, `${charge} became COMMITTED`);
   await sees(queue, "Nothing waits");
 });
 
@@ -53,7 +53,7 @@ for (const [choice, outcome, state] of [["It has gone through", "EXISTS", "COMMI
     await page.getByRole("link", { name: "Show pending effects" }).click();
     await sees(page, "whose result is still to come");
     await settle(page, choice ?? "", outcome ?? "");
-    await sees(page, `${debit} is now ${state}`);
+    await sees(page, `${debit} became ${state}`);
     await sees(page, "No effect is pending");
   });
 }

@@ -161,10 +161,12 @@ func (x *SearchClaimsRequest) GetCursor() string {
 
 // It reads the stored tasks, which can be about 10 s behind.
 type SearchClaimsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"` // Without their payloads, in no useful order. Those of a large task may come twice.
-	NextCursor    string                 `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	Unreached     []uint32               `protobuf:"varint,3,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without their payloads, in no useful order. Those of a large task may come twice. If a sale is CANCELLING or
+	// COMPENSATED, its earlier parts have that state here in place of AMENDED, apart from refunds and releases.
+	Claims        []*Claim `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	NextCursor    string   `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	Unreached     []uint32 `protobuf:"varint,3,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,9 +306,11 @@ type ListSpendingResponse struct {
 	NextCursor string                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	Unreached  []uint32               `protobuf:"varint,4,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	// Erased tasks that may have had entries in the period, which are not counted. There are none if the feed has kept the period.
-	ErasedTasks   uint64 `protobuf:"varint,190,opt,name=erased_tasks,json=erasedTasks,proto3" json:"erased_tasks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ErasedTasks uint64 `protobuf:"varint,190,opt,name=erased_tasks,json=erasedTasks,proto3" json:"erased_tasks,omitempty"`
+	// On the last page: the provider's claims that are IN_DOUBT or FOUND now. Each may have moved money that has no entry yet.
+	UnsettledCalls uint64 `protobuf:"varint,191,opt,name=unsettled_calls,json=unsettledCalls,proto3" json:"unsettled_calls,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListSpendingResponse) Reset() {
@@ -374,15 +378,24 @@ func (x *ListSpendingResponse) GetErasedTasks() uint64 {
 	return 0
 }
 
+func (x *ListSpendingResponse) GetUnsettledCalls() uint64 {
+	if x != nil {
+		return x.UnsettledCalls
+	}
+	return 0
+}
+
 type Spending struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Provider string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Kind     string                 `protobuf:"bytes,8,opt,name=kind,proto3" json:"kind,omitempty"` // Of the intent. A payment may be for a booking, so two kinds are not to be added up.
 	Currency string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	Paid     int64                  `protobuf:"varint,3,opt,name=paid,proto3" json:"paid,omitempty"` // Less refunds and cancellations.
 	Held     int64                  `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	Refunded int64                  `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	Entries  uint64                 `protobuf:"varint,6,opt,name=entries,proto3" json:"entries,omitempty"`
-	// How often a retry kept an earlier attempt's effect, and made no new one. A redelivery of a finished step is not counted.
+	// How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
+	// that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
 	DuplicatesPrevented uint64 `protobuf:"varint,7,opt,name=duplicates_prevented,json=duplicatesPrevented,proto3" json:"duplicates_prevented,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -421,6 +434,13 @@ func (*Spending) Descriptor() ([]byte, []int) {
 func (x *Spending) GetProvider() string {
 	if x != nil {
 		return x.Provider
+	}
+	return ""
+}
+
+func (x *Spending) GetKind() string {
+	if x != nil {
+		return x.Kind
 	}
 	return ""
 }
@@ -488,16 +508,18 @@ const file_intentledger_v1_search_proto_rawDesc = "" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n" +
 	"\fwith_entries\x18\x04 \x01(\bR\vwithEntries\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\xe2\x01\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\x8c\x02\n" +
 	"\x14ListSpendingResponse\x121\n" +
 	"\x06totals\x18\x01 \x03(\v2\x19.intentledger.v1.SpendingR\x06totals\x124\n" +
 	"\aentries\x18\x02 \x03(\v2\x1a.intentledger.v1.FeedEventR\aentries\x12\x1f\n" +
 	"\vnext_cursor\x18\x03 \x01(\tR\n" +
 	"nextCursor\x12\x1c\n" +
 	"\tunreached\x18\x04 \x03(\rR\tunreached\x12\"\n" +
-	"\ferased_tasks\x18\xbe\x01 \x01(\x04R\verasedTasks\"\xd3\x01\n" +
+	"\ferased_tasks\x18\xbe\x01 \x01(\x04R\verasedTasks\x12(\n" +
+	"\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls\"\xe7\x01\n" +
 	"\bSpending\x12\x1a\n" +
-	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x12\n" +
+	"\x04kind\x18\b \x01(\tR\x04kind\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x12\n" +
 	"\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n" +

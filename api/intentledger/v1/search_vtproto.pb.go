@@ -128,6 +128,7 @@ func (m *ListSpendingResponse) CloneVT() *ListSpendingResponse {
 	r := new(ListSpendingResponse)
 	r.NextCursor = m.NextCursor
 	r.ErasedTasks = m.ErasedTasks
+	r.UnsettledCalls = m.UnsettledCalls
 	if rhs := m.Totals; rhs != nil {
 		tmpContainer := make([]*Spending, len(rhs))
 		for k, v := range rhs {
@@ -164,6 +165,7 @@ func (m *Spending) CloneVT() *Spending {
 	}
 	r := new(Spending)
 	r.Provider = m.Provider
+	r.Kind = m.Kind
 	r.Currency = m.Currency
 	r.Paid = m.Paid
 	r.Held = m.Held
@@ -369,6 +371,9 @@ func (this *ListSpendingResponse) EqualVT(that *ListSpendingResponse) bool {
 	if this.ErasedTasks != that.ErasedTasks {
 		return false
 	}
+	if this.UnsettledCalls != that.UnsettledCalls {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -404,6 +409,9 @@ func (this *Spending) EqualVT(that *Spending) bool {
 		return false
 	}
 	if this.DuplicatesPrevented != that.DuplicatesPrevented {
+		return false
+	}
+	if this.Kind != that.Kind {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -708,6 +716,13 @@ func (m *ListSpendingResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnsettledCalls != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsettledCalls))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ErasedTasks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedTasks))
 		i--
@@ -798,6 +813,13 @@ func (m *Spending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Kind) > 0 {
+		i -= len(m.Kind)
+		copy(dAtA[i:], m.Kind)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Kind)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.DuplicatesPrevented != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicatesPrevented))
@@ -968,6 +990,9 @@ func (m *ListSpendingResponse) SizeVT() (n int) {
 	if m.ErasedTasks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedTasks))
 	}
+	if m.UnsettledCalls != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsettledCalls))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1000,6 +1025,10 @@ func (m *Spending) SizeVT() (n int) {
 	}
 	if m.DuplicatesPrevented != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DuplicatesPrevented))
+	}
+	l = len(m.Kind)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1832,6 +1861,25 @@ func (m *ListSpendingResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledCalls", wireType)
+			}
+			m.UnsettledCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsettledCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2042,6 +2090,38 @@ func (m *Spending) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2915,6 +2995,25 @@ func (m *ListSpendingResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledCalls", wireType)
+			}
+			m.UnsettledCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsettledCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3133,6 +3232,42 @@ func (m *Spending) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Kind = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,7 @@
 // The parts of api/intentledger/v1 that the console reads, as JSON has them: 64-bit numbers are
 // strings, bytes are base64, and zero values are left out.
 
-type Identity = { name: string; role: "reader" | "agent" | "operator"; namespace: string; keyless: boolean; choosesNamespace: boolean };
+type Identity = { name: string; role: "reader" | "agent" | "operator"; namespace: string; keyless: boolean; choosesNamespace: boolean; nowMs: number };
 
 type Intent = { kind: string; subject?: string; span?: { from?: string; to?: string } };
 type Part = { purpose?: string; stated?: boolean; amount?: string; currency?: string; key?: string; paid?: string; held?: string; failed?: boolean };
@@ -116,7 +116,7 @@ type SlotHolder = { task: string; from?: string; to?: string };
 type AccountRule = { provider?: string; kind?: string; account?: string; exclusive?: boolean };
 
 type Moved = { provider: string; currency?: string; paid?: string; held?: string; refunded?: string };
-type Spending = Moved & { entries?: string; duplicatesPrevented?: string };
+type Spending = Moved & { kind?: string; entries?: string; duplicatesPrevented?: string };
 type SpentEntry = Moved & { atMs: string; task: string; token: string; part?: string; intentKind: string; purpose?: string; actor?: string };
 
 type Responses = {
@@ -136,7 +136,7 @@ type Responses = {
   "Review/GetHistory": { events?: TaskEvent[]; nextCursor?: string };
   "Review/ListAccounts": { accounts?: Account[]; nextAfter?: string; overlaps?: { holders: SlotHolder[] }[]; unreached?: number[] };
   "Review/SearchClaims": { claims?: Claim[]; nextCursor?: string; unreached?: number[] };
-  "Review/ListSpending": { totals?: Spending[]; entries?: SpentEntry[]; erasedTasks?: string; nextCursor?: string; unreached?: number[] };
+  "Review/ListSpending": { totals?: Spending[]; entries?: SpentEntry[]; erasedTasks?: string; unsettledCalls?: string; nextCursor?: string; unreached?: number[] };
   "Review/SetAccount": { account: Account };
   "Review/ListProviders": { providers?: Provider[]; accountRules?: AccountRule[] };
   "Review/ListWaiting": { claims?: WaitingClaim[]; nextCursor?: string; unreached?: number[]; total?: string; younger?: string };

@@ -19,15 +19,15 @@ func (s *Server) mountPages(mux *http.ServeMux) {
 		s.metrics.Scrape(w, r, who.key.Namespace, who.sees)
 	}))
 	console.Mount(mux)
-	mux.Handle("GET /console/whoami", s.keyed(whoami))
+	mux.Handle("GET /console/whoami", s.keyed(s.whoami))
 }
 
 // whoami lets the console offer only what the key may do. Each call is checked all the same.
-func whoami(w http.ResponseWriter, _ *http.Request, who *identity) {
+func (s *Server) whoami(w http.ResponseWriter, _ *http.Request, who *identity) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(map[string]any{ // It fails only if the client has gone.
 		"name": who.key.Name, "role": rights.RoleName(who.key.Role), "namespace": who.ledgerNamespace(), "keyless": who == keyless,
-		"choosesNamespace": who.choosesNamespace(),
+		"choosesNamespace": who.choosesNamespace(), "nowMs": s.host.Time().UnixMilli(),
 	})
 }
 

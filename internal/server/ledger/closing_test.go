@@ -74,8 +74,8 @@ func (w *witness) checkHistory() {
 		case v1.EventKind_EVENT_KIND_ENDED:
 			live--
 		case v1.EventKind_EVENT_KIND_ACCOUNTED:
-			committed := w.effects[e.Claim.CommitSeq-1].Claim
-			w.require(asInHistory(e.Claim).EqualVT(asInHistory(committed)), "%v, but the claim was %v", e, committed)
+			then := last[e.Claim.Token]
+			w.require(asInHistory(e.Claim).EqualVT(asInHistory(then)), "%v, but the claim was %v", e, then)
 			continue
 		}
 		if e.Claim != nil {

@@ -30,12 +30,13 @@ func (t *Task) History(r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, *v1.Res
 		return nil, wire.Errorf(connect.CodeInvalidArgument, "cursor %d is not from the history of %s", cursor, t.key.Name)
 	}
 	page, room, read := &v1.GetHistoryResponse{}, MaxHistoryBytes, 0
+	past := &hindsight{presenter: t.presenter()}
 	for at := range t.factsBeyond(cursor, r.NewestFirst) {
 		if len(page.Events) == int(r.Limit) || read == 2*MaxHistoryLimit || room <= 0 || read > 0 && t.env.chunks.FetchedBytes() > historyFetchBytes {
 			page.NextCursor = uint64(cursor)
 			break
 		}
-		if e := t.presenter().event(at); e != nil {
+		if e := past.event(at); e != nil {
 			page.Events = append(page.Events, e)
 			room -= e.SizeVT()
 		}
@@ -81,7 +82,7 @@ func (t *factLog) factsBeyond(at offset, backwards bool) func(yield func(offset)
 }
 
 // event is nil for a fact that is only bookkeeping.
-func (t presenter) event(at offset) *v1.Event {
+func (t *hindsight) event(at offset) *v1.Event {
 	var f fact
 	t.read(at, &f)
 	if f.cause == causeNoted {
@@ -114,7 +115,7 @@ func (t presenter) event(at offset) *v1.Event {
 		e.Kind, e.Key, e.Text = v1.EventKind_EVENT_KIND_DECIDED, f.name, "decided "+f.name
 	case factGranted:
 		c := t.claimAsOf(at)
-		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_GRANTED, t.showBare(c)
+		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_GRANTED, t.showAt(c, f.at)
 		e.Text = fmt.Sprintf("was granted %s: %s at %s", c.tokenText(), c.what(), c.provider) + c.statedInWords()
 		if e.Claim.TraceId != "" {
 			e.Text += ", in trace " + e.Claim.TraceId
@@ -122,10 +123,8 @@ func (t presenter) event(at offset) *v1.Event {
 	case factMoved:
 		t.showMove(&f, e)
 	case factAccounted:
-		// The fact does not hold the claim's status, so it is shown as at its commit. A correction
-		// must not change an event that has been read.
-		c := t.claimAsOf(t.effectsAfter(t.claimAt(f.claim).commitSeq-1, 1)[0])
-		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_ACCOUNTED, t.showBare(c)
+		c := t.claimOfFact(&f)
+		e.Kind, e.Claim = v1.EventKind_EVENT_KIND_ACCOUNTED, t.showAt(c, f.at)
 		e.Text = fmt.Sprintf("kept %s, which epoch %d had claimed", c.tokenText(), c.epoch)
 	case factClosed:
 		e.Kind, e.Text = v1.EventKind_EVENT_KIND_CLOSED, fmt.Sprintf("closed by %s, %s%s", f.actor, closingWords(f.cancel), noteWords(f.note))
@@ -158,9 +157,9 @@ var causeWords = map[cause]string{
 	causeNeedsGrew:     "an effect was added to those that it needs, or one has another amount",
 }
 
-func (t presenter) showMove(f *fact, e *v1.Event) {
+func (t *hindsight) showMove(f *fact, e *v1.Event) {
 	c := t.claimAsOf(f.at)
-	e.Kind, e.Cause, e.Claim = v1.EventKind_EVENT_KIND_MOVED, v1.Cause(f.cause), t.showBare(c)
+	e.Kind, e.Cause, e.Claim = v1.EventKind_EVENT_KIND_MOVED, v1.Cause(f.cause), t.showAt(c, f.at)
 	why := causeWords[f.cause]
 	e.Fee = f.fee // Below 0 if a cancellation has failed.
 	switch {
@@ -206,13 +205,13 @@ var flagWords = []struct {
 var relationWords = map[relation]string{relNeeds: "needs", relReplaces: "replaces", relSwaps: "swaps", relAmends: "amends"}
 
 // showRelation is nil for a relation that is only bookkeeping.
-func (t presenter) showRelation(f *fact, e *v1.Event) *v1.Event {
+func (t *hindsight) showRelation(f *fact, e *v1.Event) *v1.Event {
 	verb := relationWords[f.relation]
 	if verb == "" {
 		return nil
 	}
-	c := t.claimAsOf(f.claim)
-	e.Kind, e.Claim, e.Related = v1.EventKind_EVENT_KIND_RELATED, t.showBare(c), t.claimAsOf(f.other).tokenText()
+	c := t.claimOfFact(f)
+	e.Kind, e.Claim, e.Related = v1.EventKind_EVENT_KIND_RELATED, t.showAt(c, f.at), t.claimAsOf(f.other).tokenText()
 	e.Text = fmt.Sprintf("%s %s %s", c.tokenText(), verb, e.Related)
 	return e
 }

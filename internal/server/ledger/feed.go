@@ -39,7 +39,9 @@ func (x *call) tellFeedOfKeeping(accounted *fact) {
 
 func (t presenter) appendKeeping(batch []byte, accounted *fact) []byte {
 	c := t.claimAt(accounted.claim)
-	return wire.AppendFeedEvent(batch, &v1.FeedEvent{Kind: wire.FeedKindKept, AtMs: t.bornMs + accounted.ms, Provider: c.provider, Currency: c.currency()})
+	return wire.AppendFeedEvent(batch, &v1.FeedEvent{
+		Kind: wire.FeedKindKept, AtMs: t.bornMs + accounted.ms, Provider: c.provider, IntentKind: c.heldSlot().kind, Currency: c.currency(),
+	})
 }
 
 // tellOfErasure follows a command that has made the task a tombstone.

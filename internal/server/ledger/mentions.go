@@ -52,8 +52,19 @@ func (t *Task) Mentions(from uint64, size int, visit func(claim uint64, m Mentio
 }
 
 // Mentioned shows a claim without its payloads. It is only for the visit of Mentions.
+//
+// Only a sale's last part stores that the sale has gone, and a search may find any. So the others show that too,
+// except for refunds and releases, which a cancellation does not undo.
 func (t *Task) Mentioned(claim uint64) *v1.Claim {
-	return t.presenter().showBare(t.claimAt(offset(claim)))
+	part := t.claimAt(offset(claim))
+	shown, sale := t.presenter().showBare(part), part
+	for sale.state == amended && t.graph.amendmentOf(sale.at) != 0 {
+		sale = t.claimAt(t.graph.amendmentOf(sale.at))
+	}
+	if (sale.state == cancelling || sale.state == compensated) && part.purpose() != purposeRefund && part.purpose() != purposeRelease {
+		shown.State = v1.ClaimState(sale.state)
+	}
+	return shown
 }
 
 // eachFact returns where to go on, which is End after the last. An offset at which no fact begins counts as 0.

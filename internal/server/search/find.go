@@ -49,7 +49,11 @@ func (s Search) lookUp(store ledger.Store, from []byte) (tasks []ledger.Key, nex
 		return nil, nil, false
 	}
 	name := wire.IndexName(s.Namespace)
-	byWords, narrowedWords := candidates(store, name, termsOf(s.words))
+	byWords, narrowedWords := candidates(store, name, termsOf(s.subjectWords))
+	if !slices.Equal(s.keyWords, s.subjectWords) {
+		byKey, narrowedKeys := candidates(store, name, termsOf(s.keyWords))
+		byWords, narrowedWords = append(byWords, byKey...), narrowedWords && narrowedKeys
+	}
 	byReceipt, narrowedReferences := s.candidatesByReceipt(store, name)
 	if !narrowedWords || !narrowedReferences {
 		return nil, nil, false

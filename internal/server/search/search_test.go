@@ -261,3 +261,18 @@ func BenchmarkAnEntryOfOneEffect(b *testing.B) {
 		NextStep(l.feeds.Index(namespace), nil, true)
 	}
 }
+
+func TestANameOrAKeyIsFoundAsItWasTyped(t *testing.T) {
+	l := &leader{}
+	l.setIndex(1)
+	for i, text := range []string{"Ka\u02bbiulani Kealoha", "O\u02bcNeil", "علی\u200cرضا", "Wolf\u00adgang"} {
+		l.bookWith(2*i, text, nil)
+		l.bookWith(2*i+1, "somebody", nil, text)
+		l.tend(nil)
+		for _, indexed := range []bool{false, true} {
+			if found, _ := l.search(text, indexed); !slices.Equal(found, []string{trip(2 * i).Name, trip(2*i + 1).Name}) {
+				t.Errorf("%+q finds %v; with the index: %v", text, found, indexed)
+			}
+		}
+	}
+}

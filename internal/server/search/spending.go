@@ -46,7 +46,7 @@ func addUp(batch []byte, r *v1.ListSpendingRequest, page *wire.SurveyPage) {
 		if e.AtMs < r.FromMs || r.ToMs != 0 && e.AtMs >= r.ToMs || r.Provider != "" && e.Provider != r.Provider {
 			continue
 		}
-		more := v1.Spending{Provider: e.Provider, Currency: e.Currency, Paid: e.Paid, Held: e.Held, Refunded: e.Refunded}
+		more := v1.Spending{Provider: e.Provider, Kind: e.IntentKind, Currency: e.Currency, Paid: e.Paid, Held: e.Held, Refunded: e.Refunded}
 		switch {
 		case e.Kind == wire.FeedKindKept:
 			more.DuplicatesPrevented = 1

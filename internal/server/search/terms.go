@@ -17,6 +17,8 @@ import (
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
+
+	"intentledger/internal/server/ledger"
 )
 
 // Fold drops case and accents, so that "zurich" finds "Zürich".
@@ -121,7 +123,8 @@ func runs(text []byte) iter.Seq[[]byte] {
 // A Query is what somebody has typed. It may be words of a subject, a key, or a reference.
 type Query struct {
 	folded string
-	words  []string
+	// A key is stored as it was given, and a subject normalized.
+	keyWords, subjectWords []string
 	// A receipt that has the text has all the numbered references. A word such as ORDER is one only if the receipt has it in capitals.
 	numbered, lettered [][]byte
 	whole              []byte // In capitals.
@@ -130,7 +133,8 @@ type Query struct {
 // NewQuery takes any text.
 func NewQuery(text string) Query {
 	text = strings.TrimSpace(text)
-	q := Query{folded: Fold(text), words: slices.Collect(words(text)), whole: bytes.ToUpper([]byte(text))}
+	q := Query{folded: Fold(text), whole: bytes.ToUpper([]byte(text))}
+	q.keyWords, q.subjectWords = slices.Collect(words(text)), slices.Collect(words(ledger.Normalize(text)))
 	for reference := range plainReferences(q.whole) {
 		if hasDigit(reference) {
 			q.numbered = append(q.numbered, reference)
@@ -141,14 +145,16 @@ func NewQuery(text string) Query {
 	return q
 }
 
-func (q Query) isInSubject(subject string) bool {
-	has := slices.Collect(words(subject))
-	return len(q.words) > 0 && !slices.ContainsFunc(q.words, func(word string) bool { return !slices.Contains(has, word) })
+func (q Query) isInSubject(subject string) bool { return hasWords(subject, q.subjectWords) }
+
+func hasWords(text string, wanted []string) bool {
+	has := slices.Collect(words(text))
+	return len(wanted) > 0 && !slices.ContainsFunc(wanted, func(word string) bool { return !slices.Contains(has, word) })
 }
 
 // isInKey also wants the words in their order, so order-3-line-12 does not find order-12-line-3.
 func (q Query) isInKey(key string) bool {
-	return strings.Contains(Fold(key), q.folded) && q.isInSubject(key)
+	return strings.Contains(Fold(key), q.folded) && hasWords(key, q.keyWords)
 }
 
 // isInReceipt also compares the parts that are too short to be references, so HX-4471 does not find PO-4471.

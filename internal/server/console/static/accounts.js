@@ -24,7 +24,7 @@ export async function accountsPage(context) {
     prefix && h("p", {}, "Those whose names begin with ", name(prefix), ". ", link(href("accounts"), "Show all.")),
     accounts.length > 0
       ? h("div", { className: "accounts" }, table(["Account", "Limit, in minor units", "Used", "Left", "Starts again", ""], accounts.map((a) => row(a, context))))
-      : empty("No such account is set", "An operator opens one with ", h("code", {}, "intentledger account set"), "."),
+      : !page.unreached && empty("No such account is set", "An operator opens one with ", h("code", {}, "intentledger account set"), "."),
     pager(after && link(href("accounts", { prefix }), "← First page"), nextAfter && link(href("accounts", { prefix, after: nextAfter }), "Next page →")),
     accountRules.length > 0 && [h("h2", {}, "Compulsory"), h("div", { className: "rules" }, table(["At the provider", "Of the kind", "Account", "Exclusive"], accountRules.map(rule)))],
   ];

@@ -10,10 +10,10 @@ const mostHistoryPages = 10;
 
 /**
  * `claims` has each claim as it is now, `bases` all that a claim was ever made to need, and `fees` what its provider kept.
- * `receipts` has the last receipt that each claim was given, and `movedAt` the time at which it entered its state.
+ * `receipts` has the last receipt of each claim's call, `cancellations` that of its cancellation, and `movedAt` the time at which it entered its state.
  * All are by token. Unless `whole`, only the first of the effects that stand were read, and nothing else.
  * @typedef {{whole: boolean, standing: StandingEffect[], entries: MoneyEntry[] | undefined, claims: Map<string, Claim>, bases: Map<string, string[]>, fees: Map<string, bigint>,
- *   receipts: Map<string, string>, movedAt: Map<string, string>}} Books
+ *   receipts: Map<string, string>, cancellations: Map<string, string>, movedAt: Map<string, string>}} Books
  */
 
 /** @param {Call} call @param {string} task @param {TaskSummary} summary @returns {Promise<Books>} */
@@ -23,13 +23,13 @@ export async function readBooks(call, task, summary) {
   const events = small ? await readHistory(call, task) : undefined;
   const entries = events && (await readEntries(call, task).catch(unlessUpgrading));
   /** @type {Books} */
-  const books = { whole: events !== undefined, standing, entries, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map(), receipts: new Map(), movedAt: new Map() };
+  const books = { whole: events !== undefined, standing, entries, claims: claimsAfter(events ?? []), bases: new Map(), fees: new Map(), receipts: new Map(), cancellations: new Map(), movedAt: new Map() };
   /** @type {Map<string, string>} */
   const states = new Map();
-  for (const { kind, atMs, claim, payload, related, fee } of events ?? []) {
+  for (const { kind, atMs, claim, payload, related, fee, outcome } of events ?? []) {
     if (!claim) continue;
     if (kind === "EVENT_KIND_MOVED") {
-      if (payload) books.receipts.set(claim.token, payload);
+      if (payload) (outcome === "OUTCOME_CANCELLED" ? books.cancellations : books.receipts).set(claim.token, payload);
       if (states.get(claim.token) !== claim.state) books.movedAt.set(claim.token, atMs);
       states.set(claim.token, claim.state);
     }
@@ -42,7 +42,7 @@ export async function readBooks(call, task, summary) {
   return books;
 }
 
-/** Each claim as the events have left it, by token. An event that does not move a claim shows it as it once was.
+/** Each claim as the events have left it, by token.
  * @param {TaskEvent[]} events @returns {Map<string, Claim>} */
 export function claimsAfter(events) {
   const moves = events.filter(({ kind }) => kind === "EVENT_KIND_GRANTED" || kind === "EVENT_KIND_MOVED");

@@ -34,6 +34,12 @@ export function href(page, params = {}) {
   return `#/${page}${query.size ? "?" : ""}${query}`;
 }
 
+/** Goes to an address, and draws it anew if it is the present one. @param {string} to */
+export function visit(to) {
+  if (to === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));
+  else location.hash = to;
+}
+
 /** @param {string} to @param {Child[]} children */
 export const link = (to, ...children) => h("a", { href: to }, children);
 

@@ -11,14 +11,16 @@ const shownClaims = 100;
 const mostClaims = 10_000;
 const hintAfterMs = 1000;
 
-/** The section fills for as long as it stays in the window. `count` comes at the end. @param {Context} context @param {string} text */
+/** The section fills for as long as it stays in the window. `found` comes at the end, and is nothing if the search has failed.
+ * @param {Context} context @param {string} text */
 export function foundClaims({ call, who }, text) {
   const status = line();
   const list = line();
-  const section = h("section", { className: "found" }, status, list);
+  const scope = who.choosesNamespace && notice("info", `Only the namespace ${who.namespace} was searched for subjects, keys and references. Choose another at the top to search that.`);
+  const section = h("section", { className: "found" }, scope, status, list);
   /** @type {Map<string, Claim>} */
   const claims = new Map();
-  const summary = (/** @type {Child} */ end) => h("p", {}, `${counted(claims.size, "claim")} with `, name(text), ` in the subject, key or receipt${who.choosesNamespace ? `, in ${who.namespace}` : ""}. `, end);
+  const summary = (/** @type {Child} */ end) => h("p", {}, `${counted(claims.size, "claim")} with `, name(text), " in the subject, key or receipt. ", end);
 
   async function fill() {
     const [typedAt, began] = [location.hash, performance.now()];
@@ -35,11 +37,12 @@ export function foundClaims({ call, who }, text) {
     const rest = claims.size > shownClaims && `The first ${shownClaims} are shown. `;
     return status.replaceChildren(...nodes(claims.size > 0 && summary([rest, downloadButton("Download as CSV", "claims.csv", claimColumns, () => [...claims.values()].map(claimCells))])));
   }
-  const count = fill().catch((error) => {
+  const found = fill().then(() => [...claims.values()], (error) => {
     const cannotSearch = error instanceof ApiError && ["invalid_argument", "unimplemented"].includes(error.code);
     if (!cannotSearch) status.replaceChildren(notice("bad", "The search of subjects and receipts has stopped. ", error.message));
-  }).then(() => claims.size);
-  return { section, count };
+    return cannotSearch ? [] : undefined;
+  });
+  return { section, found };
 }
 
 /** @param {Claim} claim */

@@ -5,7 +5,7 @@ import { accountsPage } from "./accounts.js";
 import { ApiError, callEverywhere, callsIn, hasKey, keepKey, refusalOfKey, signOut, whoami } from "./api.js";
 import { auditPage } from "./audit.js";
 import { clusterPage } from "./cluster.js";
-import { chosenNamespace, empty, field, form, h, href, link, muted, name, nodes, notice, visible } from "./dom.js";
+import { chosenNamespace, empty, field, form, h, href, link, muted, name, nodes, notice, visible, visit } from "./dom.js";
 import { markDrawn, watchHealth } from "./health.js";
 import { providersPage } from "./providers.js";
 import { queuePage } from "./queue.js";
@@ -73,7 +73,7 @@ async function content() {
   const subject = params.get("name");
   const title = h("h1", {}, page.title, subject && [" ", name(subject)]);
   const body = await page.draw({ params, who: self, namespace, call: callsIn(namespace), settled });
-  return [h("div", { className: "title" }, title, muted(`as of ${new Date().toISOString().slice(11, 19)} UTC`), refreshButton), body];
+  return [h("div", { className: "title" }, title, muted(`as of ${new Date().toISOString().slice(11, 19)} UTC, with amounts in minor units`), refreshButton), body];
 }
 
 /** @param {boolean} [unasked] The user's focus then stays where it is. */
@@ -127,7 +127,10 @@ function identity() {
 
 /** @param {string} current */
 function namespaceChoice(current) {
-  const onchange = () => (location.hash = href(["providers", "accounts", "spending"].includes(address().id) ? address().id : "queue", { ns: choice.value }));
+  const onchange = () => {
+    const { id, params } = address();
+    location.hash = href(["providers", "accounts", "spending", "search"].includes(id) ? id : "queue", { ns: choice.value, q: params.get("q") ?? "" });
+  };
   const choice = h("select", { ariaLabel: "Namespace", onchange }, namespaces.map((value) => h("option", { value, selected: value === current }, value)));
   return choice;
 }
@@ -144,8 +147,7 @@ part("search").addEventListener("submit", (event) => {
   const to = href("search", { q: search.value });
   search.value = "";
   search.blur();
-  if (to === location.hash) void draw();
-  else location.hash = to;
+  visit(to);
 });
 
 addEventListener("keydown", (event) => {

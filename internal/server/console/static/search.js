@@ -1,4 +1,4 @@
-// The search box's page. A token or a whole name leads straight to its task, and other text to lists.
+// The search box's page. A token leads straight to its task, and so does a whole name that no other task's claim has. Other text leads to lists.
 
 import { callEverywhere } from "./api.js";
 import { findByToken } from "./claims.js";
@@ -12,24 +12,26 @@ const pageSize = 50;
 /** @param {Context} context */
 export async function searchPage(context) {
   const { params, who, call } = context;
+  const typedAt = location.hash;
   const typed = params.get("q") ?? "";
   const part = typed.trim();
   const cursor = params.get("cursor") ?? "";
-  const destination = !params.has("list") && ((await taskOfToken(part, who)) ?? (await taskNamed(call, typed)) ?? (await taskNamed(call, part)));
+  const destination = !params.has("list") && (await taskOfToken(part, who));
   if (destination) {
     if (location.hash.startsWith("#/search")) location.replace(destination); // Unless the user has moved on.
     return muted("Opening the task…");
   }
+  const named = !params.has("list") && ((await taskNamed(call, typed)) ?? (await taskNamed(call, part)));
   const results = line();
-  const typedAt = location.hash;
   const show = (/** @type {Found} */ found) => redraw(results, nodes(resultsOf(found, typed, who)));
   /** @type {Found} */
   const found = { tasks: [], silent: new Set(), percent: 0, cursor, noClaim: false };
   const claims = foundClaims(context, part);
   await searchOn(found, part);
   show(found);
-  void claims.count.then((count) => {
-    found.noClaim = count === 0;
+  void claims.found.then((all) => {
+    if (named && all?.every(({ task }) => task === named) && location.hash === typedAt) location.replace(href("task", { name: named }));
+    found.noClaim = all?.length === 0;
     show(found);
   });
 
@@ -42,7 +44,7 @@ export async function searchPage(context) {
     }
   }
   searchRest().catch((error) => results.append(notice("bad", "The search has stopped. ", error.message)));
-  return [claims.section, results];
+  return [named && notice("info", "A task has this very name: ", link(href("task", { name: named }), name(named))), claims.section, results];
 }
 
 /** @typedef {{tasks: TaskName[], silent: Set<number>, percent: number, cursor: string | undefined, noClaim: boolean}} Found */
@@ -66,7 +68,8 @@ function resultsOf(found, typed, who) {
   const part = name(typed.trim());
   const missing = line(unreached([...silent], "tasks"));
   if (tasks.length === 0 && !cursor && silent.size === 0) {
-    return found.noClaim && empty("Nothing was found", "No claim has ", part, " as its token, in its subject or key, or as a reference, and no task has it in its name. Subjects and references of the last 10 s may be missed.");
+    return found.noClaim && empty("Nothing was found", "No claim has ", part, " as its token, in its subject or key, or as a reference, and no task has it in its name. ",
+      "A reference needs its hyphens and spaces, so try its digits alone. Subjects and references of the last 10 s may be missed.");
   }
   const sofar = cursor ? `, in the ${percent}% that have been searched.${isUnderWay(found) ? " Searching…" : ""}` : ".";
   const namespaces = who.choosesNamespace ? ["Namespace"] : [];
@@ -88,5 +91,5 @@ async function taskOfToken(token, who) {
 /** @param {Call} call @param {string} task */
 async function taskNamed(call, task) {
   const known = task !== "" && (await call("Review/DescribeTask", { task })).known;
-  return known ? href("task", { name: task }) : undefined;
+  return known ? task : undefined;
 }

@@ -6,7 +6,7 @@ import { actions, field, form, h, line, link, muted, name, nodes, notice, openDi
 import { failedChange, noteBox } from "./note.js";
 import { receiptFields, storedAmount } from "./receipt.js";
 import { sendFinding } from "./record.js";
-import { count, effect, ownAmount, partWords, payload, stateBadge, stateMeaning, taskName, timelineOf, token } from "./words.js";
+import { count, effect, moment, ownAmount, partWords, payload, stateBadge, stateMeaning, taskName, timelineOf, token } from "./words.js";
 
 /** @typedef {import("./choices.js").Choice} Choice */
 
@@ -103,7 +103,7 @@ function facts(claim, context) {
   /** @type {[string, Child][]} */
   const rows = [
     ["Task", [taskName(claim.task, context.who), ", attempt ", name(claim.step), `/${claim.epoch}`]],
-    ["Effect", effect(claim)],
+    ["Effect", [effect(claim), ownAmount(claim) > 0n && ", in minor units such as cents"]],
     ["Token", token(claim)],
     ["Request", request],
     ["State", [stateBadge(claim), " ", stateMeaning(claim)]],
@@ -111,25 +111,28 @@ function facts(claim, context) {
   return h("dl", { className: "facts" }, rows.map(([label, value]) => [h("dt", {}, label), h("dd", {}, value)]));
 }
 
+/** A notice stays while its claim moves on. @param {Claim} claim */
+const datedState = (claim) => [stateBadge(claim), ` on ${moment(String(Date.now())).full}.`];
+
 /** @param {Claim} claim @param {Finding} earlier */
 function reportEarlierSend(claim, earlier) {
   return notice("warn", h("strong", {}, `Your earlier send was recorded, as ${earlier.outcome.replace("OUTCOME_", "")}. `),
-    "Its note is “", name(earlier.note), "”. What you changed since was not recorded. ", token(claim), " is ", stateBadge(claim), ".", onRecord(claim));
+    "Its note is “", name(earlier.note), "”. What you changed since was not recorded. ", token(claim), " was ", datedState(claim), onRecord(claim));
 }
 
 /** @param {Claim} claim @param {Choice} choice @param {boolean} recorded @param {string} namespace */
 function report(claim, choice, recorded, namespace) {
-  const state = [stateBadge(claim), " ", stateMeaning(claim), " ", link(timelineOf(claim, namespace), "See its timeline.")];
-  if (recorded) return notice("good", token(claim), " is now ", state);
+  const state = [datedState(claim), " ", link(timelineOf(claim, namespace), "See its timeline.")];
+  if (recorded) return notice("good", token(claim), " became ", state);
   const stands = (claim.receipt || ownAmount(claim) > 0n) && onRecord(claim);
   return notice("bad", h("strong", {}, `Not settled as ${choice.outcome}. `),
-    "Someone else settled or moved the claim first, so your note, receipt and amount were not recorded. ", token(claim), " is ", state, stands);
+    "Someone else settled or moved the claim first, so your note, receipt and amount were not recorded. ", token(claim), " was ", state, stands);
 }
 
 /** @param {Claim} claim @param {Finding} finding @param {boolean} recorded */
 function reportCorrection(claim, { receipt, amount }, recorded) {
   const otherAmount = amount !== undefined && (claim.amountUnknown === true || BigInt(amount) !== ownAmount(claim));
-  if (!recorded && (otherAmount || receipt && receipt !== claim.receipt)) return notice("bad", notCorrected, token(claim), " is ", stateBadge(claim), ".", onRecord(claim));
+  if (!recorded && (otherAmount || receipt && receipt !== claim.receipt)) return notice("bad", notCorrected, token(claim), " was ", datedState(claim), onRecord(claim));
   return notice(recorded ? "good" : "info", token(claim), recorded ? " is corrected." : " had that receipt and amount already, so your note was not recorded.", onRecord(claim));
 }
 

@@ -1,19 +1,22 @@
-// What a period's entries come to, by provider and currency.
+// What a period's entries come to, by provider, kind and currency.
 
-import { empty, field, form, h, href, line, muted, name, nodes, notice, table } from "./dom.js";
+import { whoami } from "./api.js";
+import { empty, field, form, h, href, line, link, muted, name, nodes, notice, table, visit } from "./dom.js";
 import { downloadButton } from "./download.js";
 import { surveyPages } from "./pages.js";
-import { count, moment } from "./words.js";
+import { count, counted, moment } from "./words.js";
 
 const hourMs = 3_600_000;
 const mostEntries = 500_000;
 const figures = /** @type {const} */ (["paid", "held", "refunded", "entries", "duplicatesPrevented"]);
 
 /** @typedef {{provider: string, fromMs: number, toMs: number}} Period */
-/** @typedef {{provider: string, currency: string, sums: bigint[]}} Total */
+/** @typedef {{provider: string, kind: string, currency: string, sums: bigint[]}} Total */
+/** @typedef {{period: Period, readAtMs: number, totals: Total[], entries: number, erased: number, unsettled: number}} Report */
 
 /** @param {Context} context */
-export function spendingPage({ params, call }) {
+export function spendingPage(context) {
+  const { params, call } = context;
   const [provider, to] = [params.get("provider") ?? "", params.get("to") ?? ""];
   const from = params.get("from") ?? new Date(Date.now() - hourMs).toISOString().slice(0, 16);
   const period = { provider, fromMs: Date.parse(`${from}Z`), toMs: to ? Date.parse(`${to}Z`) : 0 };
@@ -22,11 +25,11 @@ export function spendingPage({ params, call }) {
     from: h("input", { type: "datetime-local", value: from, required: true }),
     to: h("input", { type: "datetime-local", value: to }),
   };
-  const apply = () => (location.hash = href("spending", { provider: inputs.provider.value, from: inputs.from.value, to: inputs.to.value }));
+  const apply = () => visit(href("spending", { provider: inputs.provider.value, from: inputs.from.value, to: inputs.to.value }));
   const results = line(muted("Adding up… This reads every task, unless the namespace's feed has kept the whole period."));
   const show = (/** @type {Child} */ content) => results.replaceChildren(...nodes(content));
   if (period.fromMs >= 0 && (!to || period.toMs > period.fromMs)) {
-    totalsOf(call, period).then(({ totals, erased }) => show([missingOf(erased), resultsOf(totals, period, call)]), (error) => show(notice("bad", "No total is shown. ", error.message)));
+    addUp(context, period).then((report) => show([missingOf(report), resultsOf(report, call)]), (error) => show(notice("bad", "No total is shown. ", error.message)));
   } else show(notice("bad", "The period must end after it begins."));
   const filters = form(apply, field("Provider", inputs.provider), field("From (UTC)", inputs.from), field("Until (UTC)", inputs.to), h("button", {}, "Add up"));
   return Promise.resolve([h("div", { className: "filters" }, filters), h("div", { className: "spending" }, results)]);
@@ -41,46 +44,59 @@ async function* pagesWhileShown(call, query) {
   }
 }
 
-/** @param {Call} call @param {Period} period */
-async function totalsOf(call, period) {
+/** A period ends now at the latest, so that its entries are those of its totals whenever they are read.
+ * @param {Context} context @param {Period} asked @returns {Promise<Report>} */
+async function addUp({ call, namespace }, asked) {
+  const { nowMs } = await whoami(namespace);
+  const period = { ...asked, toMs: Math.max(Math.min(asked.toMs || Infinity, nowMs + 1), asked.fromMs + 1) };
   /** @type {Map<string, Total>} */
   const totals = new Map();
-  let erased = 0;
+  let [entries, erased, unsettled] = [0, 0, 0];
   for await (const page of pagesWhileShown(call, period)) {
     erased += Number(page.erasedTasks ?? 0);
-    for (const { provider, currency = "", ...more } of page.totals ?? []) {
-      const key = JSON.stringify([provider, currency]);
-      totals.set(key, { provider, currency, sums: figures.map((figure, i) => (totals.get(key)?.sums[i] ?? 0n) + BigInt(more[figure] ?? 0)) });
+    unsettled += Number(page.unsettledCalls ?? 0);
+    for (const { provider, kind = "", currency = "", ...more } of page.totals ?? []) {
+      const key = JSON.stringify([provider, kind, currency]);
+      totals.set(key, { provider, kind, currency, sums: figures.map((figure, i) => (totals.get(key)?.sums[i] ?? 0n) + BigInt(more[figure] ?? 0)) });
+      entries += Number(more.entries ?? 0);
     }
   }
-  return { totals: [...totals].sort(([a], [b]) => a.localeCompare(b)).map(([, total]) => total), erased };
+  return { period, readAtMs: nowMs, totals: [...totals].sort(([a], [b]) => a.localeCompare(b)).map(([, total]) => total), entries, erased, unsettled };
 }
 
-/** @param {number} erased */
-const missingOf = (erased) => erased > 0 && notice("bad", `No feed has kept the whole period, so this lacks the entries of erased tasks (at most ${count(erased)}).`);
+/** @param {Report} report */
+const missingOf = ({ erased, unsettled, period }) => [
+  erased > 0 && notice("bad", `No feed has kept the whole period, so this lacks the entries of erased tasks (at most ${count(erased)}).`),
+  unsettled > 0 && notice("warn", `This may lack the money of ${counted(unsettled, "call")}, IN_DOUBT or FOUND in the `, link(href("queue", { provider: period.provider }), "review queue"), "."),
+];
 
-/** @param {Total[]} totals @param {Period} period @param {Call} call */
-function resultsOf(totals, period, call) {
-  if (totals.length === 0) return empty("No money has moved", "The period has no entry", period.provider && [" at ", name(period.provider), ". Names must match exactly"], ".");
+/** @param {Report} report @param {Call} call */
+function resultsOf(report, call) {
+  const { totals, period, readAtMs, erased, unsettled } = report;
+  if (totals.length === 0) return empty("No entries", "None is on record for the period", period.provider && [" at ", name(period.provider), ". Names must match exactly"], ".");
   const { day } = moment(String(period.fromMs));
+  const coverage = [...[period.fromMs, period.toMs, readAtMs].map((ms) => new Date(ms).toISOString()), BigInt(erased), BigInt(unsettled)];
   return [
-    table(["Provider", "Currency", "Paid", "Held", "Refunded", "Entries", "Duplicates prevented"], totals.map((t) => [name(t.provider), name(t.currency), ...t.sums.map(count)])),
-    h("p", {}, muted("Amounts are in minor units. Refunds and cancellations have been taken off what is paid.")),
-    downloadButton("Download the totals", `spending-${day}.csv`, ["provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented"],
-      () => totals.map((t) => [t.provider, t.currency, ...t.sums])),
+    table(["Provider", "Kind", "Currency", "Paid", "Held", "Refunded", "Entries", "Kept by reruns"], totals.map((t) => [name(t.provider), name(t.kind), name(t.currency), ...t.sums.map(count)])),
+    h("p", {}, muted(`Until ${moment(String(period.toMs)).full}. Amounts are in minor units. Refunds and cancellations have been taken off what is paid. `,
+      "A rerun is a retry, or a resumption after a pause. Refusals, and other steps that were handed an effect, are not counted as kept.")),
+    downloadButton("Download the totals", `spending-${day}.csv`,
+      ["provider", "currency", "paid", "held", "refunded", "entries", "kept_by_reruns", "kind", "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls"],
+      () => totals.map((t) => [t.provider, t.currency, ...t.sums, t.kind, ...coverage])),
     downloadButton("Download the entries", `entries-${day}.csv`, ["time", "task", "token", "provider", "kind", "purpose", "currency", "paid", "held", "refunded", "by"],
-      () => entriesOf(call, period)),
+      () => entriesOf(call, report)),
   ];
 }
 
-/** @param {Call} call @param {Period} period */
-async function entriesOf(call, period) {
+/** @param {Call} call @param {Report} report */
+async function entriesOf(call, report) {
   /** @type {SpentEntry[]} */
   const entries = [];
-  for await (const page of pagesWhileShown(call, { ...period, withEntries: true })) {
+  for await (const page of pagesWhileShown(call, { ...report.period, withEntries: true })) {
     for (const entry of page.entries ?? []) entries.push(entry);
     if (entries.length > mostEntries) throw new Error(`there are more than ${count(mostEntries)}; use intentledger spending --entries --csv`);
   }
+  if (entries.length !== report.entries) throw new Error("the entries on record are no longer those of these totals. Add up again.");
   return entries.sort((a, b) => Number(a.atMs) - Number(b.atMs)).map((e) => [
     new Date(Number(e.atMs)).toISOString(), e.task, e.part ?? e.token, e.provider, e.intentKind, (e.purpose ?? "opening").replace("PURPOSE_", "").toLowerCase(),
     e.currency ?? "", BigInt(e.paid ?? 0), BigInt(e.held ?? 0), BigInt(e.refunded ?? 0), e.actor ?? "",

@@ -16,7 +16,8 @@ export function statement(books, budgets, task) {
   const needs = new Map(books.standing.map((effect) => [effect.claim.token, effect.needs ?? []]));
   const standing = claims.filter((claim) => needs.has(claim.token) || stateOf(claim) === "DUPLICATE");
   const effects = standing.filter((claim) => !countedBase(claim, books.claims)).length;
-  const cancelled = claims.filter((claim) => stateOf(claim) === "COMPENSATED");
+  const cancelled = claims.filter((claim) => stateOf(claim) === "COMPENSATED" && !isBesideSale(claim));
+  const undone = claims.filter((claim) => stateOf(claim) === "COMPENSATED" && isBesideSale(claim));
   const { entries } = books;
   const sums = entries ? sumsOf(books) : [];
   return [
@@ -24,12 +25,25 @@ export function statement(books, budgets, task) {
     !books.whole && notice("info", "This task is too large to add up here, so only its first effects are shown. ", h("code", {}, "intentledger task standing"), " lists all, with totals."),
     books.whole && !entries && notice("info", "Totals and entries come once every node is upgraded."),
     sums.length > 0 && section("sums", "Totals, in minor units", ["Kind", "Currency", "Budget", "Paid", "Held", "Refunded", "Of paid, fees", "Of paid, pending", "In doubt"], sums.map(sumsRow)),
+    claims.filter((claim) => isBesideSale(claim) && ["IN_DOUBT", "FOUND", "CANCELLING"].includes(stateOf(claim))).slice(0, shownEffects).map(uncounted),
     section("standing", `What stands: ${books.whole ? "" : "at least "}${counted(effects, "effect")}`, ["Effect", "Provider", "Amount", "Calls and receipts", "Depends on"],
       standing.map((claim) => [what(claim), name(claim.provider), saleWords(claim), receipts(claim, books), relations(claim, needs.get(claim.token) ?? [], books)])),
     cancelled.length > 0 && section("cancelled", `Cancelled or ended: ${counted(cancelled.length, "effect")}`, ["Effect", "Provider", "Amount", "Fee kept", "Calls and receipts", "Gone since"],
       cancelled.map((claim) => [what(claim), name(claim.provider), saleWords(claim), count(books.fees.get(claim.token)), receipts(claim, books), gone(claim, books)])),
+    undone.length > 0 && section("undone", `Undone, without their sales: ${counted(undone.length, "call")}`, ["Sale", "Provider", "Call", "Fee kept", "Undone since"],
+      undone.map((claim) => [what(claim), name(claim.provider), [callLine(claim, books, true), cancellation(claim, books)], count(books.fees.get(claim.token)), gone(claim, books)])),
     entries && entries.length > 0 && section("entries", "Entries", ["UTC", "Call", "Kind", "Provider", "Paid", "Held", "Told by"], entries.map((entry) => entryRow(entry, task))),
   ];
+}
+
+/** A follow-up joins its sale, and its money counts, only once it is committed. @param {Claim} claim */
+const isBesideSale = (claim) => claim.follows?.how === "SUCCESSION_AMEND" && !claim.commitSeq;
+
+/** @param {Claim} claim */
+function uncounted(claim) {
+  const call = claim.part?.stated ? partWords(claim.part) : ["new total of ", saleWords(claim)];
+  const why = stateOf(claim) === "IN_DOUBT" ? "Nobody knows yet whether it has happened." : "It has happened, and counts once a retry, a close or a person keeps it.";
+  return notice("warn", "Paid, Held and Refunded leave out the ", link(timelineOf(claim), call), " at ", name(claim.provider), ". ", why);
 }
 
 /** @param {string} className @param {string} title @param {string[]} headings @param {Child[][]} rows */
@@ -79,11 +93,20 @@ function receipts(claim, books) {
     return base ? [...partsUpTo(base), part] : [part];
   }
   const parts = partsUpTo(claim);
-  return parts.map((part) => {
-    const receipt = part.receipt ?? books.receipts.get(part.token);
-    const call = part.part?.stated ? partWords(part.part) : parts.length > 1 && ["total ", saleWords(part)];
-    return line(call && muted(call, " "), part.part?.failed && [badge("bad", "failed"), " "], receipt && payload(receipt));
-  });
+  return [parts.map((part) => callLine(part, books, parts.length > 1)), cancellation(claim, books)];
+}
+
+/** @param {Claim} part @param {Books} books @param {boolean} ofSeveral */
+function callLine(part, books, ofSeveral) {
+  const receipt = part.receipt ?? books.receipts.get(part.token);
+  const call = part.part?.stated ? partWords(part.part) : ofSeveral && ["total ", saleWords(part)];
+  return line(call && muted(call, " "), part.part?.failed && [badge("bad", "failed"), " "], receipt && payload(receipt));
+}
+
+/** @param {Claim} claim @param {Books} books */
+function cancellation(claim, books) {
+  const receipt = books.cancellations.get(claim.token);
+  return receipt && line(muted("cancellation "), payload(receipt));
 }
 
 /** When a cancelled effect went, and what took its place. @param {Claim} claim @param {Books} books */

@@ -51,8 +51,16 @@ const marks = [
   ["ended", "plain", "The provider says that it has failed, lapsed or been cancelled."],
 ];
 
-/** @param {Claim} claim */
-const marksOf = (claim) => marks.filter(([mark]) => claim[mark]);
+/** A sale's last call stands for the sale, but only that call has failed or is pending.
+ * @param {Claim} claim @returns {[string, Parameters<typeof badge>[0], string][]} */
+function marksOf(claim) {
+  const call = claim.part?.stated && claim.follows?.how === "SUCCESSION_AMEND" && purposeWord(claim.part.purpose);
+  return marks.filter(([mark]) => claim[mark]).map(([mark, tone, meaning]) => {
+    if (call && mark === "pending") return [`${call} pending`, tone, meaning];
+    if (call && mark === "ended" && claim.part?.failed) return [`${call} failed`, "bad", `The provider says that this ${call} has failed.`];
+    return [mark, tone, meaning];
+  });
+}
 
 /** @param {Claim} claim */
 export const stateWords = (claim) => [stateOf(claim), ...marksOf(claim).map(([mark]) => mark)].join(", ");

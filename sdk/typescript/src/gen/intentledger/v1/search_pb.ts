@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/search.proto.
  */
 export const file_intentledger_v1_search: GenFile = /*@__PURE__*/
-  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvc2VhcmNoLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiHQoPU2V0SW5kZXhSZXF1ZXN0EgoKAm9uGAEgASgIIhIKEFNldEluZGV4UmVzcG9uc2UiMwoTU2VhcmNoQ2xhaW1zUmVxdWVzdBIMCgR0ZXh0GAEgASgJEg4KBmN1cnNvchgCIAEoCSJmChRTZWFyY2hDbGFpbXNSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEwoLbmV4dF9jdXJzb3IYAiABKAkSEQoJdW5yZWFjaGVkGAMgAygNIm0KE0xpc3RTcGVuZGluZ1JlcXVlc3QSEAoIcHJvdmlkZXIYASABKAkSDwoHZnJvbV9tcxgCIAEoAxINCgV0b19tcxgDIAEoAxIUCgx3aXRoX2VudHJpZXMYBCABKAgSDgoGY3Vyc29yGAUgASgJIq0BChRMaXN0U3BlbmRpbmdSZXNwb25zZRIpCgZ0b3RhbHMYASADKAsyGS5pbnRlbnRsZWRnZXIudjEuU3BlbmRpbmcSKwoHZW50cmllcxgCIAMoCzIaLmludGVudGxlZGdlci52MS5GZWVkRXZlbnQSEwoLbmV4dF9jdXJzb3IYAyABKAkSEQoJdW5yZWFjaGVkGAQgAygNEhUKDGVyYXNlZF90YXNrcxi+ASABKAQiiwEKCFNwZW5kaW5nEhAKCHByb3ZpZGVyGAEgASgJEhAKCGN1cnJlbmN5GAIgASgJEgwKBHBhaWQYAyABKAMSDAoEaGVsZBgEIAEoAxIQCghyZWZ1bmRlZBgFIAEoAxIPCgdlbnRyaWVzGAYgASgEEhwKFGR1cGxpY2F0ZXNfcHJldmVudGVkGAcgASgEQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM", [file_intentledger_v1_feed, file_intentledger_v1_ledger]);
+  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvc2VhcmNoLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiHQoPU2V0SW5kZXhSZXF1ZXN0EgoKAm9uGAEgASgIIhIKEFNldEluZGV4UmVzcG9uc2UiMwoTU2VhcmNoQ2xhaW1zUmVxdWVzdBIMCgR0ZXh0GAEgASgJEg4KBmN1cnNvchgCIAEoCSJmChRTZWFyY2hDbGFpbXNSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEwoLbmV4dF9jdXJzb3IYAiABKAkSEQoJdW5yZWFjaGVkGAMgAygNIm0KE0xpc3RTcGVuZGluZ1JlcXVlc3QSEAoIcHJvdmlkZXIYASABKAkSDwoHZnJvbV9tcxgCIAEoAxINCgV0b19tcxgDIAEoAxIUCgx3aXRoX2VudHJpZXMYBCABKAgSDgoGY3Vyc29yGAUgASgJIscBChRMaXN0U3BlbmRpbmdSZXNwb25zZRIpCgZ0b3RhbHMYASADKAsyGS5pbnRlbnRsZWRnZXIudjEuU3BlbmRpbmcSKwoHZW50cmllcxgCIAMoCzIaLmludGVudGxlZGdlci52MS5GZWVkRXZlbnQSEwoLbmV4dF9jdXJzb3IYAyABKAkSEQoJdW5yZWFjaGVkGAQgAygNEhUKDGVyYXNlZF90YXNrcxi+ASABKAQSGAoPdW5zZXR0bGVkX2NhbGxzGL8BIAEoBCKZAQoIU3BlbmRpbmcSEAoIcHJvdmlkZXIYASABKAkSDAoEa2luZBgIIAEoCRIQCghjdXJyZW5jeRgCIAEoCRIMCgRwYWlkGAMgASgDEgwKBGhlbGQYBCABKAMSEAoIcmVmdW5kZWQYBSABKAMSDwoHZW50cmllcxgGIAEoBBIcChRkdXBsaWNhdGVzX3ByZXZlbnRlZBgHIAEoBEIrWilpbnRlbnRsZWRnZXIvYXBpL2ludGVudGxlZGdlci92MTtsZWRnZXJ2MWIGcHJvdG8z", [file_intentledger_v1_feed, file_intentledger_v1_ledger]);
 
 /**
  * @generated from message intentledger.v1.SetIndexRequest
@@ -82,7 +82,8 @@ export const SearchClaimsRequestSchema: GenMessage<SearchClaimsRequest> = /*@__P
  */
 export type SearchClaimsResponse = Message<"intentledger.v1.SearchClaimsResponse"> & {
   /**
-   * Without their payloads, in no useful order. Those of a large task may come twice.
+   * Without their payloads, in no useful order. Those of a large task may come twice. If a sale is CANCELLING or
+   * COMPENSATED, its earlier parts have that state here in place of AMENDED, apart from refunds and releases.
    *
    * @generated from field: repeated intentledger.v1.Claim claims = 1;
    */
@@ -185,6 +186,13 @@ export type ListSpendingResponse = Message<"intentledger.v1.ListSpendingResponse
    * @generated from field: uint64 erased_tasks = 190;
    */
   erasedTasks: bigint;
+
+  /**
+   * On the last page: the provider's claims that are IN_DOUBT or FOUND now. Each may have moved money that has no entry yet.
+   *
+   * @generated from field: uint64 unsettled_calls = 191;
+   */
+  unsettledCalls: bigint;
 };
 
 /**
@@ -202,6 +210,13 @@ export type Spending = Message<"intentledger.v1.Spending"> & {
    * @generated from field: string provider = 1;
    */
   provider: string;
+
+  /**
+   * Of the intent. A payment may be for a booking, so two kinds are not to be added up.
+   *
+   * @generated from field: string kind = 8;
+   */
+  kind: string;
 
   /**
    * @generated from field: string currency = 2;
@@ -231,7 +246,8 @@ export type Spending = Message<"intentledger.v1.Spending"> & {
   entries: bigint;
 
   /**
-   * How often a retry kept an earlier attempt's effect, and made no new one. A redelivery of a finished step is not counted.
+   * How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
+   * that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
    *
    * @generated from field: uint64 duplicates_prevented = 7;
    */

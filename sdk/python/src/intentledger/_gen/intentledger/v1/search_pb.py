@@ -117,7 +117,8 @@ class SearchClaimsResponse(Message[_SearchClaimsResponseFields]):
 
     Attributes:
         claims:
-            Without their payloads, in no useful order. Those of a large task may come twice.
+            Without their payloads, in no useful order. Those of a large task may come twice. If a sale is CANCELLING or
+            COMPENSATED, its earlier parts have that state here in place of AMENDED, apart from refunds and releases.
 
             ```proto
             repeated intentledger.v1.Claim claims = 1;
@@ -207,7 +208,7 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
         with_entries: bool
         cursor: str
 
-_ListSpendingResponseFields: TypeAlias = Literal["totals", "entries", "next_cursor", "unreached", "erased_tasks"]
+_ListSpendingResponseFields: TypeAlias = Literal["totals", "entries", "next_cursor", "unreached", "erased_tasks", "unsettled_calls"]
 
 class ListSpendingResponse(Message[_ListSpendingResponseFields]):
     """
@@ -244,9 +245,15 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
             ```proto
             uint64 erased_tasks = 190;
             ```
+        unsettled_calls:
+            On the last page: the provider's claims that are IN_DOUBT or FOUND now. Each may have moved money that has no entry yet.
+
+            ```proto
+            uint64 unsettled_calls = 191;
+            ```
     """
 
-    __slots__ = ("totals", "entries", "next_cursor", "unreached", "erased_tasks")
+    __slots__ = ("totals", "entries", "next_cursor", "unreached", "erased_tasks", "unsettled_calls")
 
     if TYPE_CHECKING:
 
@@ -258,6 +265,7 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
             next_cursor: str = "",
             unreached: list[int] | None = None,
             erased_tasks: int = 0,
+            unsettled_calls: int = 0,
         ) -> None:
             pass
 
@@ -266,8 +274,9 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
         next_cursor: str
         unreached: list[int]
         erased_tasks: int
+        unsettled_calls: int
 
-_SpendingFields: TypeAlias = Literal["provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented"]
+_SpendingFields: TypeAlias = Literal["provider", "kind", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented"]
 
 class Spending(Message[_SpendingFields]):
     """
@@ -279,6 +288,12 @@ class Spending(Message[_SpendingFields]):
         provider:
             ```proto
             string provider = 1;
+            ```
+        kind:
+            Of the intent. A payment may be for a booking, so two kinds are not to be added up.
+
+            ```proto
+            string kind = 8;
             ```
         currency:
             ```proto
@@ -303,14 +318,15 @@ class Spending(Message[_SpendingFields]):
             uint64 entries = 6;
             ```
         duplicates_prevented:
-            How often a retry kept an earlier attempt's effect, and made no new one. A redelivery of a finished step is not counted.
+            How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
+            that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
 
             ```proto
             uint64 duplicates_prevented = 7;
             ```
     """
 
-    __slots__ = ("provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented")
+    __slots__ = ("provider", "kind", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented")
 
     if TYPE_CHECKING:
 
@@ -318,6 +334,7 @@ class Spending(Message[_SpendingFields]):
             self,
             *,
             provider: str = "",
+            kind: str = "",
             currency: str = "",
             paid: int = 0,
             held: int = 0,
@@ -328,6 +345,7 @@ class Spending(Message[_SpendingFields]):
             pass
 
         provider: str
+        kind: str
         currency: str
         paid: int
         held: int
@@ -337,7 +355,7 @@ class Spending(Message[_SpendingFields]):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\x9a\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor"\xe2\x01\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12"\n\x0cerased_tasks\x18\xbe\x01 \x01(\x04R\x0berasedTasks"\xd3\x01\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\x9a\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor"\x8c\x02\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12"\n\x0cerased_tasks\x18\xbe\x01 \x01(\x04R\x0berasedTasks\x12(\n\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls"\xe7\x01\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\x08 \x01(\tR\x04kind\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         feed_pb.desc(),
         ledger_pb.desc(),
