@@ -83,7 +83,7 @@ func runNode(ctx context.Context, args []string) error {
 	if err != nil {
 		return errors.Join(err, stopHost(h, log))
 	}
-	api := frontend.New(frontend.Config{Host: h, Certs: o.certs, Memory: o.memory.Limit, Log: log})
+	api := frontend.New(frontend.Config{Host: h, Certs: o.certs, TrustKeysFor: o.trustKeysFor, Memory: o.memory.Limit, Log: log})
 	memory.AddSpareProcessor()
 	go func() { failed <- api.Serve(listener) }()
 	log.Info("listening", "name", o.host.Name, "clients", o.listen, "peers", o.host.PeerListen,

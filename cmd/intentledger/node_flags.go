@@ -26,6 +26,7 @@ type nodeOptions struct {
 	host          host.Config
 	listen, pprof string
 	certs         *certs.Node // Nil if keyless.
+	trustKeysFor  time.Duration
 	memory        memory.Budget
 	logLevel      slog.Level
 	logFormat     string
@@ -56,6 +57,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	f.IntVar(&o.host.Shards, "shards", 0, "serve requests on `N` loops (default: one for every two cores)")
 	// TLS and keys are off so that a node on loopback needs no setup. Any other node must have them. See journal/security.md.
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
+	f.DurationVar(&o.trustKeysFor, "trust-keys-for", frontend.DefaultTrustKeysFor, "take no API key after this `TIME` without the directory, which may have revoked it")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
 	f.StringVar(&o.logFormat, "log-format", "text", "`FORMAT` of the log: text or json")
@@ -114,8 +116,8 @@ func (o *nodeOptions) divideMemory(text string) error {
 // resolve checks the addresses and names, and fills in those that follow from others.
 func (o *nodeOptions) resolve(join, joinPeer []string) (err error) {
 	h := &o.host
-	if min(h.RepairAfter, h.ScrubEvery, h.EraseWithin) < time.Second {
-		return errors.New("--repair-after, --scrub-every and --erase-within: must be at least 1s")
+	if min(h.RepairAfter, h.ScrubEvery, h.EraseWithin, o.trustKeysFor) < time.Second {
+		return errors.New("--repair-after, --scrub-every, --trust-keys-for and --erase-within: must be at least 1s")
 	}
 	if h.Shards < 0 || h.Shards > node.MostShards {
 		return fmt.Errorf("--shards: must be from 1 to %d", node.MostShards)

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"strconv"
 	"strings"
 )
 
@@ -47,4 +48,14 @@ func HashOf(secret string) Hash {
 // follows from the hash, so a replacement never collides with a revoked first key.
 func FirstName(h Hash) string {
 	return FirstPrefix + hex.EncodeToString(h[:4])
+}
+
+// FirstID returns the id in a name from FirstName.
+func FirstID(name string) (id uint32, isFirst bool) {
+	digits, isFirst := strings.CutPrefix(name, FirstPrefix)
+	if !isFirst {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(digits, 16, 32)
+	return uint32(number), err == nil
 }

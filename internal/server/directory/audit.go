@@ -14,14 +14,13 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// The audit log is a list in the directory, so a change and its record are one write. Every node holds the directory,
-// so the log is bounded, in such a way that a flood of changes pushes out its own records first.
-const (
-	MaxAuditRecords = 10_000
-	// MaxRecordsOfKind bounds those of one namespace's keys, of its providers, and of its limits.
-	MaxRecordsOfKind    = 2_000
-	MaxRecordsOfSubject = 100
-)
+// The audit log is a list in the directory, so a change there and its record are one write.
+
+// AskedFor words the record that goes before a change elsewhere. The change's own record takes its place.
+func AskedFor(change string) string {
+	const asked = "asked for, and perhaps made: "
+	return asked + strings.TrimPrefix(change, asked)
+}
 
 // audit records a change that the present command has made. A restore has no actor, and brings its own records.
 func (d draft) audit(kind v1.AuditKind, namespace, subject, change string) {
@@ -36,39 +35,14 @@ func (d draft) addRecord(r *v1.AuditRecord) {
 	if r.Id == 0 && d.Level >= wire.StrictLevel {
 		r.Id = uint64(max(d.unixMs, 0))
 	}
-	var all, ofKind, ofSubject recordGroup
-	for place, other := range d.Audit {
+	for _, other := range d.Audit {
 		r.Id = max(r.Id, other.Id+1)
-		all.add(place, other)
-		if other.Kind != r.Kind || other.Namespace != r.Namespace {
-			continue
-		}
-		ofKind.add(place, other)
-		if other.Subject == r.Subject {
-			ofSubject.add(place, other)
-		}
 	}
 	r.Id = max(r.Id, 1)
-	switch {
-	case ofSubject.count >= MaxRecordsOfSubject:
-		d.Audit[ofSubject.oldestPlace] = r
-	case ofKind.count >= MaxRecordsOfKind:
-		d.Audit[ofKind.oldestPlace] = r
-	case all.count < MaxAuditRecords:
+	if place := d.placeFor(r); place < len(d.Audit) {
+		d.Audit[place] = r
+	} else {
 		d.Audit = append(d.Audit, r)
-	default:
-		d.Audit[all.oldestPlace] = r
-	}
-}
-
-type recordGroup struct {
-	count, oldestPlace int
-	oldestID           uint64
-}
-
-func (g *recordGroup) add(place int, r *v1.AuditRecord) {
-	if g.count++; g.count == 1 || r.Id < g.oldestID {
-		g.oldestPlace, g.oldestID = place, r.Id
 	}
 }
 
@@ -97,15 +71,24 @@ func AuditLog(d *wire.Directory) []*v1.AuditRecord {
 
 // setProviderOnRecord is setProvider, which may change some settings even as it refuses the request.
 func (d draft) setProviderOnRecord(namespace string, asked *v1.SetProviderRequest) *v1.Result {
-	settings := func() *v1.SetProviderRequest {
-		if place, known := d.ofProvider[chores.Provider{Namespace: namespace, Name: asked.Name}]; known {
-			return Heeded(d.Providers[place].Settings)
-		}
-		return nil
+	name := chores.Provider{Namespace: namespace, Name: asked.Name}
+	var was *wire.Provider
+	var before *v1.SetProviderRequest
+	if place, known := d.ofProvider[name]; known {
+		was, before = d.Providers[place], Heeded(d.Providers[place].Settings)
 	}
-	before := settings()
 	result := d.setProvider(namespace, asked)
-	d.audit(v1.AuditKind_AUDIT_KIND_PROVIDER, namespace, asked.Name, changeInWords(before, settings(), "name", "version"))
+	place, known := d.ofProvider[name]
+	if !known || d.Providers[place] == was {
+		return result
+	}
+	if was != nil {
+		if refusal := d.refuseFlood(v1.AuditKind_AUDIT_KIND_PROVIDER, namespace); refusal != nil {
+			d.Providers[place] = was
+			return refusal
+		}
+	}
+	d.audit(v1.AuditKind_AUDIT_KIND_PROVIDER, namespace, asked.Name, changeInWords(before, Heeded(d.Providers[place].Settings), "name", "version"))
 	return result
 }
 

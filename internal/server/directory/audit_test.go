@@ -92,3 +92,33 @@ func TestTheLogSaysWhichAccountRulesWereDropped(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestNoFloodPushesOutARecordOfTheLastDay(t *testing.T) {
+	d := auditedDraft(&wire.Directory{}, "flooder")
+	d.Level, d.unixMs = wire.StrictLevel, 1_800_000_000_000
+	d.putKey(&wire.StoredKey{Key: &v1.Key{Name: "k", Namespace: "travel"}})
+	flood := func(n uint32) (made int) {
+		for _, result := range []*v1.Result{
+			d.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: "hotels", BatchSize: n}),
+			d.narrowKey(&v1.NarrowKeyRequest{Name: "k", ExpiresAtMs: 1_900_000_000_000 - int64(n)}),
+		} {
+			if result.GetError() == nil {
+				made++
+			}
+		}
+		return made
+	}
+	made := 1
+	for n := range uint32(MaxRecordsOfKind + 100) {
+		made += flood(n)
+	}
+	if len(d.Audit) != made || made != 2+2*MaxRecordsOfKind || d.Providers[0].Settings.BatchSize != MaxRecordsOfKind {
+		t.Fatalf("%d changes have %d records, and left %v", made, len(d.Audit), d.Providers[0])
+	}
+	if d.revokeKey("k", false, "root") != nil || len(d.Audit) != made+1 {
+		t.Error("a full log stands in the way of a revocation")
+	}
+	if d.unixMs += 24 * 3_600_000; flood(5000) != 2 || len(d.Audit) != made+1 {
+		t.Errorf("a day later the log has grown to %d records, or still refuses", len(d.Audit))
+	}
+}

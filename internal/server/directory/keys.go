@@ -88,6 +88,9 @@ func (d draft) narrowKey(r *v1.NarrowKeyRequest) *v1.Result {
 	if refusal := CheckRevocation(Keys(d.Directory), r.Name); refusal != nil {
 		return wire.Failed(refusal)
 	}
+	if refusal := d.refuseFlood(v1.AuditKind_AUDIT_KIND_KEY, was.Namespace); refusal != nil {
+		return refusal
+	}
 	d.Keys[i] = &wire.StoredKey{Key: next, Hash: d.Keys[i].Hash}
 	d.auditKey(next, "narrowed; it may "+limitsInWords(next))
 	return nil
@@ -124,6 +127,9 @@ func (d draft) confirmKey(name string) *v1.Result {
 	case d.Keys[i].Key.Revoked:
 		return wire.Errorf(connect.CodeFailedPrecondition, "the key %q has been revoked, which cannot be undone", name)
 	case d.Keys[i].Key.Suspended:
+		if refusal := d.refuseFlood(v1.AuditKind_AUDIT_KIND_KEY, d.Keys[i].Key.Namespace); refusal != nil {
+			return refusal
+		}
 		d.editKey(i).Suspended = false
 		d.auditKey(d.Keys[i].Key, "confirmed")
 	}

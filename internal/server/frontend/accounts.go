@@ -9,13 +9,21 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
 func (v reviewService) SetAccount(ctx context.Context, r *v1.SetAccountRequest) (*v1.SetAccountResponse, error) {
 	ctx = context.WithoutCancel(ctx) // A caller who hangs up must not keep the change out of the audit log.
-	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_SetAccount{SetAccount: r}})
+	change := &wire.Review{Kind: &wire.Review_SetAccount{SetAccount: r}}
+	if refused := ledger.PrepareReview(change); refused != nil {
+		return nil, connectError(refused)
+	}
+	if err := v.auditAhead(ctx, r); err != nil {
+		return nil, err
+	}
+	reply, err := v.ask(ctx, change)
 	if err != nil {
 		return nil, err
 	}
@@ -26,12 +34,37 @@ func (v reviewService) SetAccount(ctx context.Context, r *v1.SetAccountRequest) 
 	return &v1.SetAccountResponse{Account: reply.Account.Account}, nil
 }
 
+// auditAhead records a request that may change a limit. The account and the log are in different groups, and this node may fail between them.
+func (v reviewService) auditAhead(ctx context.Context, r *v1.SetAccountRequest) error {
+	if v.s.host.Directory().GetLevel() < wire.StrictLevel {
+		return nil
+	}
+	found, err := v.GetAccount(ctx, &v1.GetAccountRequest{Name: r.Name})
+	change := fmt.Sprintf(limitCreated, r.Limit, r.Currency)
+	switch now := found.GetAccount(); {
+	case connect.CodeOf(err) == connect.CodeNotFound:
+	case err != nil:
+		return err
+	case r.Version < now.Version, r.Version == now.Version && r.Limit == now.Limit, r.Currency != now.Currency, r.Period != now.Period, r.TimeZone != now.TimeZone:
+		return nil // It can change nothing, whatever comes between.
+	default:
+		change = fmt.Sprintf(limitChanged, now.Limit, r.Limit)
+	}
+	who := requestOf(ctx).who
+	return v.s.audit(ctx, &v1.AuditRecord{
+		AtMs: v.s.host.Time().UnixMilli(), Actor: who.key.Name, Namespace: who.ledgerNamespace(),
+		Kind: v1.AuditKind_AUDIT_KIND_LIMIT, Subject: r.Name, Change: directory.AskedFor(change),
+	})
+}
+
+const limitCreated, limitChanged = "created with limit %d %s", "limit from %d to %d"
+
 // auditOfLimit words an account's latest changes, oldest first. The audit log skips those that it has.
 func auditOfLimit(namespace string, found *v1.GetAccountResponse) (records []*v1.AuditRecord) {
 	for i, c := range slices.Backward(found.Changes) {
-		change := fmt.Sprintf("created with limit %d %s", c.Limit, found.Account.Currency)
+		change := fmt.Sprintf(limitCreated, c.Limit, found.Account.Currency)
 		if i+1 < len(found.Changes) {
-			change = fmt.Sprintf("limit from %d to %d", found.Changes[i+1].Limit, c.Limit)
+			change = fmt.Sprintf(limitChanged, found.Changes[i+1].Limit, c.Limit)
 		} else if found.Account.Version > uint64(len(found.Changes)) {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/apikey"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -41,7 +42,24 @@ func (k *keyring) nameActors(events []*v1.Event) {
 	}
 }
 
-// nameOf falls back on the id, as for a first key that has been replaced, or after a restore without keys.
+// pastFirstKeys names, by id, the first keys that have made a key or a change. A backup has no other word of them.
+func pastFirstKeys(d *wire.Directory) map[uint32]string {
+	names := map[uint32]string{}
+	note := func(name string) {
+		if id, isFirst := apikey.FirstID(name); isFirst {
+			names[id] = name
+		}
+	}
+	for _, k := range d.GetKeys() {
+		note(k.Key.MadeBy)
+	}
+	for _, r := range d.GetAudit() {
+		note(r.Actor)
+	}
+	return names
+}
+
+// nameOf falls back on the id, as after a restore without keys.
 func (k *keyring) nameOf(id uint32) (name string) {
 	if k != nil {
 		name = k.indexed().names[id]

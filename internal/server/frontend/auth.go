@@ -35,6 +35,7 @@ type identity struct {
 	hash apikey.Hash
 	// chosen is the namespace that an operator of the whole cluster has asked to work in, or empty.
 	chosen string
+	needs  node.Freshness // For its request.
 }
 
 var keyless = &identity{key: &v1.Key{Name: "keyless", Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR}}
@@ -88,6 +89,9 @@ type keyring struct {
 	first *wire.StoredKey
 	index atomic.Pointer[keyIndex]
 
+	trustFor time.Duration
+	readAt   atomic.Pointer[time.Time] // When the last lookup that succeeded was sent. See trust.go.
+
 	waiting *budget.Budget
 	turn    sync.Mutex // Held for a lookup and the pause after it.
 	mu      sync.Mutex
@@ -114,11 +118,14 @@ var (
 )
 
 func newKeyring(host Host, first apikey.Hash) *keyring {
-	return &keyring{
-		host:    host,
-		first:   directory.FirstKey(first),
-		waiting: budget.NewCount("node", maxKeyLookups, "requests with keys that it has to look up"),
+	k := &keyring{
+		trustFor: DefaultTrustKeysFor,
+		host:     host,
+		first:    directory.FirstKey(first),
+		waiting:  budget.NewCount("node", maxKeyLookups, "requests with keys that it has to look up"),
 	}
+	k.readAt.Store(new(time.Now()))
+	return k
 }
 
 // listFirstKey tells the directory which first key this node honours, so that every node can list and
@@ -167,11 +174,11 @@ func (k *keyring) authenticate(r *http.Request) (*identity, error) {
 	if k.host.Directory() == nil && needed > node.Borrowed {
 		return nil, errNoCluster
 	}
-	who := &identity{hash: apikey.HashOf(secret)}
+	who := &identity{hash: apikey.HashOf(secret), needs: needed}
 	inDoubt := func() bool {
 		return k.host.Freshness() < needed || k.find(who.hash) == nil || k.find(who.hash).Suspended
 	}
-	if inDoubt() {
+	if inDoubt() || k.distrusts(who) {
 		// The key may have been made or confirmed a moment ago through another node, or revoked while this one was down.
 		if err := k.refresh(r.Context()); err != nil && inDoubt() {
 			return nil, err
@@ -200,6 +207,8 @@ func (k *keyring) check(who *identity) error {
 		return connect.Errorf(connect.CodeUnavailable, "the API key %q has just been narrowed; send the request again", key.Name)
 	case key.Suspended: // Agents wait that out, as they do a hold.
 		return connect.Errorf(connect.CodeUnavailable, "the API key %q is suspended until an operator runs intentledger key confirm", key.Name)
+	case k.distrusts(who):
+		return errDistrust
 	}
 	return nil
 }
@@ -212,7 +221,7 @@ func (k *keyring) indexed() *keyIndex {
 	if index != nil && index.of == d {
 		return index
 	}
-	index = &keyIndex{of: d, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}, names: map[uint32]string{}}
+	index = &keyIndex{of: d, byHash: map[apikey.Hash]*v1.Key{apikey.Hash(k.first.Hash): k.first.Key}, names: pastFirstKeys(d)}
 	for _, stored := range d.GetKeys() {
 		if !directory.IsFirstKey(stored.Key) || stored.Key.Revoked || bytes.Equal(stored.Hash, k.first.Hash) {
 			index.byHash[apikey.Hash(stored.Hash)] = stored.Key
@@ -255,8 +264,11 @@ func (k *keyring) look(l *lookup) {
 	k.mu.Lock()
 	k.next = nil
 	k.mu.Unlock()
+	sentAt := time.Now()
 	k.host.Submit(&node.Call{Command: readDirectory(), Done: func(reply *wire.Reply) {
-		l.failed = reply.GetResult().GetError()
+		if l.failed = reply.GetResult().GetError(); l.failed == nil {
+			k.readAt.Store(&sentAt)
+		}
 		close(l.done)
 		time.AfterFunc(keyLookupEvery, k.turn.Unlock)
 	}})

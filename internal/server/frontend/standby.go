@@ -70,7 +70,7 @@ func (b standbyService) CopyCatalog(ctx context.Context, r *v1.CopyCatalogReques
 	if _, err := b.enter(ctx, r.Cluster); err != nil {
 		return nil, err
 	}
-	const largest = directory.MaxProviders + directory.MaxKeys + directory.MaxAuditRecords + directory.MaxFeeds + directory.MaxRetentions
+	const largest = directory.MaxProviders + directory.MaxKeys + directory.LongestAuditLog + directory.MaxFeeds + directory.MaxRetentions
 	if err := checkCatalog(r.Catalog, largest); err != nil {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "catalog: %v", err)
 	}

@@ -77,7 +77,7 @@ func (x *call) upkeep(seen *wire.SeenTime) *v1.Result {
 		x.fenceSome()
 		x.unwind()
 		x.passDeadline(seen)
-		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && !x.env.Held && x.retentionHasPassed(seen) {
+		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && !x.env.Held && !x.holdsEndlessSlot() && x.retentionHasPassed(seen) {
 			x.shrink()
 			x.fitTombstone()
 		}
@@ -204,7 +204,7 @@ func (t *Task) Describe() *v1.DescribeTaskResponse {
 	r.Closure.Settled = cl.cursor == 0 && r.Closure.Waiting == 0 && !t.fencing()
 	if t.tomb != nil {
 		r.Closure.ShrunkAtMs = t.tomb.shrunkAtMs
-	} else {
+	} else if !t.holdsEndlessSlot() {
 		r.Closure.ShrinksAtMs = t.shrinksAtMs()
 	}
 	return r

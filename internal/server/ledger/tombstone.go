@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
+	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -51,6 +53,14 @@ func (t *taskState) shrinksAtMs() int64 {
 		return 0
 	}
 	return max(t.bornMs+cl.changedMs+int64(cl.retentionMs), 1)
+}
+
+// holdsEndlessSlot reports an exclusive slot that time will not free, and that a tombstone could never give back.
+// It has no span, or one that would end before 2000 in every unit of time, such as seats 3 to 5.
+func (t *taskState) holdsEndlessSlot() bool {
+	return t.env.Level >= wire.StrictLevel && slices.ContainsFunc(t.positions.inOrder(), func(p *position) bool {
+		return p.IsSlot() && (p.To == math.MaxInt64 || p.To < firstLikelyDay)
+	})
 }
 
 func (x *call) shrink() {
@@ -181,6 +191,8 @@ func (t *Task) PutOff(served *wire.SeenTime) (listedMs, leftMs int64) {
 	switch {
 	case t.rests() || t.tomb != nil:
 		return 0, 0
+	case t.closure != nil && t.holdsEndlessSlot(): // Whatever frees it also lists the task under another time.
+		return t.shrinksAtMs(), msPerUnit[v1.SpanUnit_SPAN_UNIT_DAYS]
 	case t.closure != nil:
 		listedMs, sinceMs = t.shrinksAtMs(), t.bornMs+t.closure.changedMs
 	default:
