@@ -1,6 +1,6 @@
 # J21: ways in which a revoked key, or its work, lives on
 
-Status: fixed for restores, descendants and disks that are put back. Open for a node that is cut off.
+Status: fixed, within the limits below.
 
 The project's own manual admitted these.
 
@@ -12,8 +12,11 @@ a leaked key working. The caller's own key is spared, and so by default are a fi
 
 **Disks that were put back, or a vouch, brought back a revoked key.** The directory's recovery now suspends the keys, from level 6. [The journal](../copied-settings.md) says which are spared, and why.
 
-**Open.** A running node that hears from nobody who knows, and has a partition's majority, honours the key until it reconnects. It cannot tell that from a directory that is down, in which known keys
-are promised to work.
+**A node that was cut off with a partition's majority honoured the key for ever.** It now takes keys only for `--trust-keys-for` after it last read the directory, or started. The default is an hour.
+The cost is that a secured cluster stops once its directory has had no majority for that long.
+
+**Limits.** Within that time the key works there. The node cannot tell a revocation behind a cut from a directory that is down, when tasks are promised to go on. For the same reason the key
+can still read that node's status and metrics, and vouch, since that is how a directory is brought back. The time is not stored, so each restart of the node grants it anew.
 A revoked first key also works again on disks from before the cluster had another operator, unless the nodes are given a new one.
 
-Tests: `TestANewFirstKeyConfirmsTheKeysOfAFolderThatWasPutBack`, `TestAVouchSuspendsEveryKeyButItsOwn`, `TestASecuredClusterKeepsItsNamespacesAndKeys` and `TestARevokedKeysDescendantsAreSuspended`.
+Tests: `TestANodeThatIsCutOffFromTheDirectoryStopsTakingKeys`, `test/finds/admitted/cut_off_node_honours_a_revoked_key.py`, `TestANewFirstKeyConfirmsTheKeysOfAFolderThatWasPutBack`, `TestAVouchSuspendsEveryKeyButItsOwn`, `TestASecuredClusterKeepsItsNamespacesAndKeys` and `TestARevokedKeysDescendantsAreSuspended`.

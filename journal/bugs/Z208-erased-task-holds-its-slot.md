@@ -6,6 +6,7 @@ A tester (a model) found it. The namespace's period erased a task that held a lo
 
 **Cause.** An exclusive slot did not keep a task, and a tombstone never changes.
 
-**Fix.** An exclusive slot that has no end in time keeps its task until the effect ends or the accounts are released. A task that is closed with a period of its own is still erased, as its closer asked, and needs `--release-accounts` before that.
+**Fix.** An exclusive slot that has no end in time keeps its task until the effect ends or the accounts are released. From level 6 that also holds for a task that is closed with a period of its own, and `task close` says so.
+Letting a tombstone release its slots was rejected: followers, mending, backups and standbys all rely on its never changing. So a tombstone that an earlier release made keeps its slot.
 
-**Test.** `TestWhenAPeriodOfThirtyDaysClosesATask`.
+**Test.** `TestWhenAPeriodOfThirtyDaysClosesATask` and `TestATaskWithItsOwnPeriodStaysUntilItCanGiveItsSlotBack`.
