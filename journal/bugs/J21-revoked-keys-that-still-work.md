@@ -13,7 +13,7 @@ a leaked key working. The caller's own key is spared, and so by default are a fi
 **Disks that were put back, or a vouch, brought back a revoked key.** The directory's recovery now suspends the keys, from level 6. [The journal](../copied-settings.md) says which are spared, and why.
 
 **A node that was cut off with a partition's majority honoured the key for ever.** It now takes keys only for `--trust-keys-for` after it last read the directory, or started. The default is an hour.
-The cost is that a secured cluster stops once its directory has had no majority for that long.
+The cost is that a secured cluster stops once its directory has had no majority for that long. Deadlines then stand still.
 
 **Limits.** Within that time the key works there. The node cannot tell a revocation behind a cut from a directory that is down, when tasks are promised to go on. For the same reason the key
 can still read that node's status and metrics, and vouch, since that is how a directory is brought back. The time is not stored, so each restart of the node grants it anew.

@@ -58,6 +58,20 @@ func (d draft) placeFor(r *v1.AuditRecord) int {
 	return len(d.Audit)
 }
 
+// mayHavePushedOut is false if a log has room for a record that it lacks. A part that was full stays so, or else a larger one is.
+func mayHavePushedOut(log []*v1.AuditRecord, r *v1.AuditRecord) bool {
+	var ofKind, ofSubject int
+	for _, other := range log {
+		if other.Kind != r.Kind || other.Namespace != r.Namespace {
+			continue
+		}
+		if ofKind++; other.Subject == r.Subject {
+			ofSubject++
+		}
+	}
+	return r.Change == AskedFor(r.Change) || ofSubject >= MaxRecordsOfSubject || ofKind >= MaxRecordsOfKind || len(log) >= MaxAuditRecords
+}
+
 type recordGroup struct {
 	room, oldestPlace int
 	oldest            *v1.AuditRecord // Of those that may go.

@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/rights"
 )
 
 // CheckContinues fails if a catalog lacks a change that an earlier one had. It goes by their contents, since a recovery
@@ -16,7 +17,7 @@ func CheckContinues(before, now *v1.Catalog) error {
 	return cmp.Or(checkKeysKept(before, now), checkProvidersKept(before, now), checkRetentionsKept(before, now), checkAuditKept(before, now))
 }
 
-// checkKeysKept rests on this: a key is never removed or replaced, and its revocation is never undone.
+// checkKeysKept rests on this: a key is never removed or replaced, and no revocation or narrowing is ever undone.
 func checkKeysKept(before, now *v1.Catalog) error {
 	keys := map[string]*v1.CatalogKey{}
 	for _, k := range now.GetKeys() {
@@ -28,9 +29,15 @@ func checkKeysKept(before, now *v1.Catalog) error {
 			return fmt.Errorf("the directory lacks the key %q", old.Key.GetName())
 		case old.Key.GetRevoked() && !k.GetKey().GetRevoked():
 			return fmt.Errorf("the directory lacks the revocation of the key %q", old.Key.GetName())
+		case isWider(k.GetKey(), old.Key):
+			return fmt.Errorf("the directory lacks a narrowing of the key %q", old.Key.GetName())
 		}
 	}
 	return nil
+}
+
+func isWider(key, was *v1.Key) bool {
+	return !rights.Intersect(was.GetScope(), key.GetScope()).EqualVT(key.GetScope()) || EarlierExpiry(key.GetExpiresAtMs(), was.GetExpiresAtMs()) != key.GetExpiresAtMs()
 }
 
 // checkProvidersKept rests on this: a provider is never removed, and each change raises its version.
@@ -76,7 +83,7 @@ func checkAuditKept(before, now *v1.Catalog) error {
 		return r.AtMs == newest.AtMs && r.Namespace == newest.Namespace && r.Subject == newest.Subject && r.Change == newest.Change
 	}
 	next := slices.IndexFunc(now.GetAudit(), func(r *v1.AuditRecord) bool { return r.Id >= newest.Id })
-	if next >= 0 && now.Audit[next].Id > newest.Id || slices.ContainsFunc(now.GetAudit(), isSame) {
+	if next >= 0 && now.Audit[next].Id > newest.Id && mayHavePushedOut(now.Audit, newest) || slices.ContainsFunc(now.GetAudit(), isSame) {
 		return nil
 	}
 	return fmt.Errorf("the directory lacks the change of %q at %s: %s", newest.Subject, TimeInWords(newest.AtMs), newest.Change)

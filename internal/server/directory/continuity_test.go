@@ -78,3 +78,23 @@ func TestCatalogsOfTwoHistoriesAreJoinedStrictly(t *testing.T) {
 		t.Errorf("two histories give %v", joined)
 	}
 }
+
+func TestALaterChangeDoesNotHideALostOne(t *testing.T) {
+	const copiedAt, laterAt = 1_800_000_000_000, 1_800_000_060_000
+	narrowing := &wire.Command{Kind: &wire.Command_NarrowKey{NarrowKey: &v1.NarrowKeyRequest{Name: "k", ExpiresAtMs: 5}}}
+	later := catalogOf(history(t, laterAt, keepFeed(30)))
+	if checkAuditKept(catalogOf(history(t, copiedAt, keepFeed(20))), later) == nil {
+		t.Error("a record passes for pushed out, from a log with room")
+	}
+	if checkKeysKept(catalogOf(history(t, copiedAt, narrowing)), later) == nil {
+		t.Error("a key passes that has widened")
+	}
+}
+
+func TestALossSuspendsTheKeysOfAnEarlierLevelToo(t *testing.T) {
+	d := newDraft(history(t, 0), newPlaces())
+	d.Level = wire.MoneyLevel
+	if d.suspendKeysAfterLoss([]uint64{1}); !d.Keys[0].Key.Suspended {
+		t.Error("the key still works")
+	}
+}

@@ -91,7 +91,7 @@ func (d draft) narrowKey(r *v1.NarrowKeyRequest) *v1.Result {
 	if refusal := d.refuseFlood(v1.AuditKind_AUDIT_KIND_KEY, was.Namespace); refusal != nil {
 		return refusal
 	}
-	d.Keys[i] = &wire.StoredKey{Key: next, Hash: d.Keys[i].Hash}
+	d.Keys[i] = &wire.StoredKey{Key: next, Hash: d.Keys[i].Hash, Doubted: d.Keys[i].Doubted}
 	d.auditKey(next, "narrowed; it may "+limitsInWords(next))
 	return nil
 }
@@ -131,6 +131,7 @@ func (d draft) confirmKey(name string) *v1.Result {
 			return refusal
 		}
 		d.editKey(i).Suspended = false
+		d.Keys[i].Doubted = false
 		d.auditKey(d.Keys[i].Key, "confirmed")
 	}
 	return nil

@@ -23,7 +23,7 @@ func (d draft) suspendKeys(spared func(*wire.StoredKey) bool) {
 			continue
 		}
 		k = k.CloneVT()
-		k.Key.Suspended = true
+		k.Doubted, k.Key.Suspended = k.Doubted || !k.Key.Suspended, true
 		d.Keys = put(d.Keys, d.ofKey, k.Key.Name, k)
 		d.extend(d.Directory)
 	}
@@ -34,7 +34,7 @@ func (d draft) suspendKeys(spared func(*wire.StoredKey) bool) {
 func (d draft) suspendKeysAfterLoss(causes []uint64) {
 	// Neither of these takes a confirmation, or shows a task. A standby's keys are copied again, or suspended, as it takes over.
 	idle := standby.Follows(d.Origin) || d.Departure.GetState() == standby.Moved
-	if len(causes) == 0 || idle || d.Level < wire.StrictLevel {
+	if len(causes) == 0 || idle {
 		return
 	}
 	hasOperator := slices.ContainsFunc(d.Keys, func(k *wire.StoredKey) bool { return Operates(k.Key) && !IsFirstKey(k.Key) })
@@ -43,5 +43,12 @@ func (d draft) suspendKeysAfterLoss(causes []uint64) {
 		copy(hash[:], k.Hash)
 		vouched := func(cause uint64) bool { return replica.VoucherOf(cause) == hash.ID() }
 		return slices.ContainsFunc(causes, vouched) || IsFirstKey(k.Key) && !hasOperator
+	})
+}
+
+// StopsWorkers reports whether some key that could pay still waits to be confirmed after a loss.
+func StopsWorkers(d *wire.Directory) bool {
+	return slices.ContainsFunc(d.GetKeys(), func(k *wire.StoredKey) bool {
+		return k.Doubted && k.Key.Suspended && k.Key.Role >= v1.Role_ROLE_AGENT && !IsFirstKey(k.Key)
 	})
 }

@@ -66,6 +66,8 @@ func (h *fakeHost) Sockets() []*socket.Set { return []*socket.Set{h.sockets} }
 
 func (h *fakeHost) WatchHandshakes(func() time.Duration) {}
 
+func (h *fakeHost) WatchDistrust(func() bool) {}
+
 func (h *fakeHost) LimitForwards(admit node.AdmitForward) { h.admitForward = admit }
 
 func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{Member: true}) }

@@ -75,7 +75,7 @@ func (b backupService) RestoreCatalog(ctx context.Context, r *v1.RestoreCatalogR
 			continue
 		}
 		commands.Go(func() error {
-			_, err := b.s.command(ctx, &wire.Command{Kind: &wire.Command_PutKey{PutKey: &wire.StoredKey{Key: k.Key, Hash: k.Hash}}})
+			_, err := b.s.command(ctx, &wire.Command{Kind: &wire.Command_PutKey{PutKey: &wire.StoredKey{Key: k.Key, Hash: k.Hash, Doubted: k.Key.Suspended}}})
 			return err
 		})
 	}

@@ -34,3 +34,8 @@ func (k *keyring) keepTrusted(ctx context.Context) {
 func (k *keyring) distrusts(who *identity) bool {
 	return who.needs == node.Current && time.Since(*k.readAt.Load()) > k.trustFor
 }
+
+// nearsDistrust is true early, since the other nodes may have made their last reads before this one did.
+func (k *keyring) nearsDistrust() bool {
+	return time.Since(*k.readAt.Load()) > k.trustFor-k.trustFor/readsPerTrust
+}

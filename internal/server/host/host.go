@@ -65,6 +65,7 @@ type Host struct {
 	sleepers     []*socket.Sleeper // One for each loop.
 	directory    atomic.Pointer[wire.Directory]
 	forwardLimit atomic.Pointer[node.AdmitForward]
+	distrust     atomic.Pointer[func() bool]
 	lineWait     atomic.Pointer[func() time.Duration]
 
 	// current is the run that takes calls and envelopes. While the folder is opened again, it has ended.
@@ -163,6 +164,14 @@ func (h *Host) handshakeWait() time.Duration {
 		return (*wait)()
 	}
 	return 0
+}
+
+// WatchDistrust has the node ask, in each tick, whether it is about to refuse all keys, or does.
+func (h *Host) WatchDistrust(distrusts func() bool) { h.distrust.Store(&distrusts) }
+
+func (h *Host) distrustsKeys() bool {
+	distrusts := h.distrust.Load()
+	return distrusts != nil && (*distrusts)()
 }
 
 func (h *Host) supervise(run *nodeRun) {

@@ -55,11 +55,10 @@ func (t *taskState) shrinksAtMs() int64 {
 	return max(t.bornMs+cl.changedMs+int64(cl.retentionMs), 1)
 }
 
-// holdsEndlessSlot reports an exclusive slot that time will not free, and that a tombstone could never give back.
-// It has no span, or one that would end before 2000 in every unit of time, such as seats 3 to 5.
+// holdsEndlessSlot reports an exclusive slot with no span, which a tombstone could never give back.
 func (t *taskState) holdsEndlessSlot() bool {
 	return t.env.Level >= wire.StrictLevel && slices.ContainsFunc(t.positions.inOrder(), func(p *position) bool {
-		return p.IsSlot() && (p.To == math.MaxInt64 || p.To < firstLikelyDay)
+		return p.IsSlot() && p.To == math.MaxInt64
 	})
 }
 

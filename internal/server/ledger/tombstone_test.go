@@ -7,31 +7,21 @@ import (
 	"intentledger/internal/server/ledger"
 )
 
-func TestATaskWithItsOwnPeriodStaysUntilItCanGiveItsSlotBack(t *testing.T) {
-	for kind, span := range map[string]*v1.Span{"locker": nil, "seats": {From: 3, To: 5}, "lodging": {From: 22_037, To: 22_040}} {
-		r := newReplica(t, nil)
-		claim := &v1.ClaimRequest{Attempt: r.begin("s", "a").Attempt, ClaimId: "c", Intent: &v1.Intent{Kind: kind, Subject: "7", Span: span}, Provider: "p", Exclusive: true}
-		r.env.Accounts.Answer = &ledger.AccountAnswer{Asks: r.Apply(command(t, claim), r.nowMs, true).Asks}
-		token := r.must(claim).GetClaim().Claim.Token
-		r.must(&v1.CommitRequest{Attempt: claim.Attempt, Token: token, Finish: true})
-		r.must(&v1.CloseTaskRequest{Task: key.Name, RetentionMs: 1000})
-		shrinks := func() bool {
-			announced := r.Describe().Closure.ShrinksAtMs != 0
-			r.nowMs += 1000
-			if r.must(upkeep); announced != r.Shrunk() {
-				t.Errorf("%s: the closure was wrong about its shrinking", kind)
-			}
-			return r.Shrunk()
-		}
-		if shrinks() != (kind == "lodging") {
-			t.Fatalf("%s: %v", kind, r.Describe())
-		}
-		if r.Shrunk() {
-			continue
-		}
-		r.must(&v1.CloseTaskRequest{Task: key.Name, RetentionMs: 1000, ReleaseAccounts: true})
-		if !shrinks() {
-			t.Errorf("%s stays after its slot is free: %v", kind, r.Describe())
+func TestATaskWithItsOwnPeriodStaysUntilItHasGivenItsLockerBack(t *testing.T) {
+	checkSlotIsGivenBack(t, &v1.Intent{Kind: "locker", Subject: "7"})
+}
+
+func checkSlotIsGivenBack(t *testing.T, intent *v1.Intent) {
+	r := newReplica(t, nil)
+	claim := &v1.ClaimRequest{Attempt: r.begin("s", "a").Attempt, ClaimId: "c", Intent: intent, Provider: "p", Exclusive: true}
+	r.env.Accounts.Answer = &ledger.AccountAnswer{Asks: r.Apply(command(t, claim), r.nowMs, true).Asks}
+	r.must(&v1.CommitRequest{Attempt: claim.Attempt, Token: r.must(claim).GetClaim().Claim.Token, Finish: true})
+	for _, released := range []bool{false, true} {
+		r.must(&v1.CloseTaskRequest{Task: key.Name, RetentionMs: 1000, ReleaseAccounts: released})
+		announced := r.Describe().Closure.ShrinksAtMs != 0
+		r.nowMs += 1000
+		if r.must(upkeep); announced != released || r.Shrunk() != released {
+			t.Fatalf("released: %v, announced: %v, and then %v", released, announced, r.Describe())
 		}
 	}
 }

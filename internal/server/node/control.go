@@ -108,10 +108,11 @@ func (n *control) tick() {
 
 func (n *control) publishCondition() {
 	condition := shard.Condition{
-		Health:      n.health(),
-		Resting:     n.rest.Resting(n.now),
-		Line:        n.lines.News(n.now),
-		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
+		Health:        n.health(),
+		Resting:       n.rest.Resting(n.now),
+		Line:          n.lines.News(n.now),
+		DistrustsKeys: n.config.DistrustsKeys != nil && n.config.DistrustsKeys(),
+		DiskStalled:   n.diskWatch.Stalled(n.Disk().Disk, n.now),
 	}
 	n.condition.Store(&condition)
 }

@@ -179,6 +179,9 @@ func (n *control) warnOfKeys(status *v1.StatusResponse) {
 	if slices.ContainsFunc(directory.Keys(n.dir.Directory), func(k *wire.StoredKey) bool { return k.Key.GetSuspended() }) {
 		status.Warnings = append(status.Warnings, "some API keys are suspended; see intentledger key list, and confirm or revoke each")
 	}
+	if directory.StopsWorkers(n.dir.Directory) {
+		status.Warnings = append(status.Warnings, "deadlines and retention periods stand still until each suspended key is confirmed or revoked")
+	}
 }
 
 // warnOfAwaitedNodes names the way out that needs no hold, for replicas that wait for the word of a node that is down.

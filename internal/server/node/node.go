@@ -97,6 +97,8 @@ type Config struct {
 	GrowthPerS  func() int
 	// HandshakeWait is how long the first client in line has waited for its TLS handshake. It may be nil.
 	HandshakeWait func() time.Duration
+	// DistrustsKeys is as in partition.Host. It may be nil.
+	DistrustsKeys func() bool
 	// AdmitForward may be nil, and then all are admitted.
 	AdmitForward AdmitForward
 	// Level is the highest that the node knows. Only a simulation sets it, or Probe.

@@ -8,12 +8,14 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/clock"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
 
 // Deadlines and retention periods count only the time in which the task's partition served: it had a leader that could
-// commit, and was neither held, sealed nor a standby. The leader logs a record of that time, so the record is replicated,
+// commit, was neither held, sealed nor a standby, and took its workers' keys.
+// The leader logs a record of that time, so the record is replicated,
 // copied and lost together with the tasks. Time that no leader has logged counts for nothing.
 
 const (
@@ -51,6 +53,9 @@ type servedTime struct {
 type service struct {
 	countedUntil time.Duration
 	stallsAt     time.Duration // Unless a record that is on its way has been committed by then. 0 if none is.
+
+	directory              *wire.Directory // The copy that keysSuspended is of.
+	keysSuspended, shutOut bool
 }
 
 func (p *Partition) loadServed(record []byte) {
@@ -76,7 +81,21 @@ func (p *Partition) foldServed(record []byte) error {
 	return p.served.UnmarshalVT(record)
 }
 
-func (l *leadership) serves() bool { return !l.dormant && !l.tasks.Env.Held && !l.holdChanging() }
+func (l *leadership) serves() bool {
+	return !l.dormant && !l.tasks.Env.Held && !l.holdChanging() && !l.service.shutOut
+}
+
+// watchKeys stops the count while workers wait for the ledger to trust their keys again.
+func (l *leadership) watchKeys() {
+	s := &l.service
+	if d := l.host.Directory(); d != s.directory {
+		s.directory, s.keysSuspended = d, directory.StopsWorkers(d)
+	}
+	if s.shutOut {
+		s.countedUntil = l.host.Now()
+	}
+	s.shutOut = s.keysSuspended || l.host.DistrustsKeys()
+}
 
 // uncounted is how long the partition has served since its record.
 func (l *leadership) uncounted() time.Duration {
@@ -141,6 +160,7 @@ func (s *service) committed(now time.Duration) {
 
 // tickService has an idle partition log its record, and often if anything waits for time to pass.
 func (l *leadership) tickService() {
+	l.watchKeys()
 	every := longestUnrecorded
 	if l.sweep.listsAny {
 		every = sweepEvery

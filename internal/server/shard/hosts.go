@@ -113,6 +113,8 @@ func (h partitionHost) IdleBytes(more int) int {
 	return h.s.IdleBytes/h.s.partitionShards()/max(len(h.s.replicas), 1) + more*min(ordinaryTaskBytes, h.s.IdleBytes/idleTasks)
 }
 
+func (h partitionHost) DistrustsKeys() bool { return h.s.Node.Condition().DistrustsKeys }
+
 func (h partitionHost) MemoryShort() bool { return h.s.Node.Condition().MemoryShort }
 
 func (h partitionHost) Logger() *slog.Logger { return h.s.Log }

@@ -56,6 +56,8 @@ type Condition struct {
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
 	Line        leases.LineNews
+	// DistrustsKeys is as in partition.Host.
+	DistrustsKeys bool
 }
 
 // AdmitForward finds room on the node for an operation that another has forwarded. Unless it refuses,

@@ -642,7 +642,8 @@ func (x *Provider) GetGeneration() uint64 {
 type StoredKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *v1.Key                `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret.
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`        // SHA-256 of the secret.
+	Doubted       bool                   `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"` // It was suspended by a restore, a promotion or a recovery, and not by a revocation.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +690,13 @@ func (x *StoredKey) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *StoredKey) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 var File_wire_directory_proto protoreflect.FileDescriptor
@@ -756,10 +764,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tspreading\x18\x04 \x01(\bR\tspreading\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
-	"generation\"G\n" +
+	"generation\"a\n" +
 	"\tStoredKey\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash*C\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted*C\n" +
 	"\aCancels\x12\x17\n" +
 	"\x13CANCELS_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -1,0 +1,29 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+func TestAPeriodStandsStillWhileWorkersKeysAreNotTaken(t *testing.T) {
+	suspended := &wire.Directory{Keys: []*wire.StoredKey{{Key: &v1.Key{Name: "workers", Role: v1.Role_ROLE_AGENT, Suspended: true}, Doubted: true}}}
+	for _, d := range []*wire.Directory{suspended, nil} {
+		g := newGroup(t)
+		leader := g.leader()
+		g.closeTask(&v1.CloseTaskRequest{Task: "trip", RetentionMs: 10_000})
+		shrunk := func() bool { return leader.tasks.Get(ledger.Key{Namespace: testNamespace, Name: "trip"}).Task.Shrunk() }
+		leader.directory, leader.distrustsKeys = d, d == nil
+		g.run(15 * time.Second)
+		leader.directory, leader.distrustsKeys = nil, false
+		if g.run(5 * time.Second); shrunk() {
+			t.Errorf("with the directory %v, 10 s have passed in 5", d)
+		}
+		if g.run(10 * time.Second); !shrunk() {
+			t.Error("the period does not go on")
+		}
+	}
+}
