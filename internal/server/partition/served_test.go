@@ -15,7 +15,9 @@ func TestAPeriodStandsStillWhileWorkersKeysAreNotTaken(t *testing.T) {
 		g := newGroup(t)
 		leader := g.leader()
 		g.closeTask(&v1.CloseTaskRequest{Task: "trip", RetentionMs: 10_000})
-		shrunk := func() bool { return leader.tasks.Get(ledger.Key{Namespace: testNamespace, Name: "trip"}).Task.Shrunk() }
+		shrunk := func() bool {
+			return leader.partition.tasks.Get(ledger.Key{Namespace: namespace, Name: "trip"}).Task.Shrunk()
+		}
 		leader.directory, leader.distrustsKeys = d, d == nil
 		g.run(15 * time.Second)
 		leader.directory, leader.distrustsKeys = nil, false
