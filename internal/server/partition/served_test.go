@@ -11,21 +11,23 @@ import (
 
 func TestAPeriodStandsStillWhileWorkersKeysAreNotTaken(t *testing.T) {
 	suspended := &wire.Directory{Keys: []*wire.StoredKey{{Key: &v1.Key{Name: "workers", Role: v1.Role_ROLE_AGENT, Suspended: true}, Doubted: true}}}
-	for _, d := range []*wire.Directory{suspended, nil} {
-		g := newGroup(t)
-		leader := g.leader()
-		g.closeTask(&v1.CloseTaskRequest{Task: "trip", RetentionMs: 10_000})
-		shrunk := func() bool {
-			return leader.partition.tasks.Get(ledger.Key{Namespace: namespace, Name: "trip"}).Task.Shrunk()
-		}
-		leader.directory, leader.distrustsKeys = d, d == nil
-		g.run(15 * time.Second)
-		leader.directory, leader.distrustsKeys = nil, false
-		if g.run(5 * time.Second); shrunk() {
-			t.Errorf("with the directory %v, 10 s have passed in 5", d)
-		}
-		if g.run(10 * time.Second); !shrunk() {
-			t.Error("the period does not go on")
-		}
+	for name, d := range map[string]*wire.Directory{"suspended": suspended, "distrusted": nil} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			leader := g.leader()
+			g.closeTask(&v1.CloseTaskRequest{Task: "trip", RetentionMs: 10_000})
+			shrunk := func() bool {
+				return leader.partition.tasks.Get(ledger.Key{Namespace: namespace, Name: "trip"}).Task.Shrunk()
+			}
+			leader.directory, leader.distrustsKeys = d, d == nil
+			g.run(15 * time.Second)
+			leader.directory, leader.distrustsKeys = nil, false
+			if g.run(5 * time.Second); shrunk() {
+				t.Error("10 s have passed in 5")
+			}
+			if g.run(10 * time.Second); !shrunk() {
+				t.Error("the period does not go on")
+			}
+		})
 	}
 }
