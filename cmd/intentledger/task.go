@@ -164,7 +164,7 @@ func moneyWords(paid, held int64, currency string) string {
 // stateWords is a claim's state, and in brackets what else is known of it.
 func stateWords(c *v1.Claim) string {
 	var marks []string
-	ended := either(c.Part.GetFailed(), purposeWord(c.Part.GetPurpose())+" failed", "ended")
+	ended := either(c.Part.GetFailed(), purposeWord(c.Part.GetPurpose())+" ended", "ended")
 	for mark, set := range map[string]bool{
 		"pending": c.Pending, "unfounded": c.Unfounded, ended: c.Ended, "amount unknown": c.AmountUnknown, "written off": c.WrittenOff,
 	} {

@@ -123,5 +123,5 @@ func TestAFailedRefundDoesNotShowItsPaymentAsEnded(t *testing.T) {
 		`"terms":{"purpose":"PURPOSE_REFUND","key":"k"}}`, attempt).get("claim.token")
 	a.root.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"finish":true}`, attempt, refund)
 	a.root.ok("Ledger/Report", `{"token":%q,"outcome":"REPORT_ENDED"}`, refund)
-	a.want(0, "COMMITTED (part failed, refund failed)", "task standing trip")
+	a.want(0, "COMMITTED (part failed, refund ended)", "task standing trip")
 }
