@@ -112,9 +112,10 @@ func (a *actor) administer() {
 		switch {
 		case a.healed:
 		case len(want) > 0 && a.chance(0.3):
-			key := pick(a.dice, want...).Key
+			stored := pick(a.dice, want...)
+			key := stored.Key
 			a.insist(&wire.Command{Kind: &wire.Command_RevokeKey{RevokeKey: key.Name}})
-			key.Revoked, key.Suspended = true, false
+			key.Revoked, key.Suspended, stored.Doubted = true, false, false
 		case a.chance(0.3):
 			a.try(pick(a.dice, a.machines...), statusCommand(), 3*patience)
 		default:
@@ -144,6 +145,7 @@ func expectSuspensions(want []*wire.StoredKey, before, now *wire.Directory) {
 	served := standby.WhyIdle(before) == "" && standby.WhyIdle(now) == ""
 	for i, k := range want[:min(len(want), len(now.GetKeys()))] {
 		must := sameCluster && served && before.GetLevel() >= wire.StrictLevel && i < len(before.GetKeys())
+		k.Doubted = !k.Key.Revoked && (must && !k.Key.Suspended || now.Keys[i].Doubted)
 		k.Key.Suspended = !k.Key.Revoked && (k.Key.Suspended || must || now.Keys[i].Key.Suspended)
 	}
 }

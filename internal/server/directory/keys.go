@@ -57,7 +57,7 @@ func (d draft) revokeKey(name string, suspendsDescendants bool, actor string) *v
 		return wire.Failed(refusal)
 	}
 	revoked := d.editKey(i)
-	revoked.Revoked, revoked.Suspended = true, false
+	revoked.Revoked, revoked.Suspended, d.Keys[i].Doubted = true, false, false
 	for place, was := range before {
 		switch key := d.Keys[place].Key; {
 		case key.GetRevoked() && !was.Key.GetRevoked():

@@ -76,6 +76,7 @@ func (d draft) mergeKey(key *wire.StoredKey) {
 	case !bytes.Equal(key.Hash, d.Keys[i].Hash) || d.Keys[i].Key.GetRevoked():
 	case !key.EqualVT(d.Keys[i]):
 		keepStricter(d.editKey(i), key.Key)
+		d.Keys[i].Doubted = d.Keys[i].Key.Suspended && (d.Keys[i].Doubted || key.Doubted)
 	}
 }
 
