@@ -10,7 +10,9 @@ from lib.moves import CONTROL, Cluster, Refused, main, new_id
 def story(lab):
     lab.secure()
     cluster = Cluster(lab, "n", nodes=6).init(12).shop().whole()
-    agent = cluster.cli("key", "create", "workers", "--role", "agent", "--namespace", "default").stdout
+    agent = cluster.cli(
+        "key", "create", "workers", "--role", "agent", "--allow", "claim", "--namespace", "default"
+    ).stdout
     status = cluster.call("Admin/Status")
     addr_of = {node["member"]["id"]: node["member"]["addr"] for node in status["nodes"]}
     put_back = range(6) if CONTROL else [cluster.addrs.index(addr_of[status["directory"]["replicas"][0]["node"]])]

@@ -11,7 +11,7 @@ from lib.moves import CONTROL, Cluster, Refused, main, new_id
 def story(lab):
     lab.secure()
     first = Cluster(lab, "a").init().shop()
-    key = first.cli("key", "create", "vendor", "--role", "agent", "--namespace", "default").stdout
+    key = first.cli("key", "create", "vendor", "--role", "agent", "--allow", "claim", "--namespace", "default").stdout
     follow = (second := Cluster(lab, "b").stand_by(first)).follow(first)
     first.stop()
     for i in range(3):

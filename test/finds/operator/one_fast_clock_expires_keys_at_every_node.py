@@ -18,6 +18,8 @@ def story(lab):
         "workers",
         "--role",
         "agent",
+        "--allow",
+        "claim",
         "--namespace",
         "default",
         "--expires",

@@ -14,7 +14,9 @@ def story(lab):
     cluster = Cluster(lab, "a").init().shop()
     zone = "UTC" if 1 < time.gmtime().tm_hour < 22 else "Asia/Tokyo"
     cluster.cli("account", "set", "card", "--limit", 300, "--currency", "usd", "--every", "day", "--zone", zone)
-    key = cluster.cli("key", "create", "guest", "--role", "agent", "--namespace", "default", "--expires", "1h").stdout
+    key = cluster.cli(
+        "key", "create", "guest", "--role", "agent", "--allow", "claim", "--namespace", "default", "--expires", "1h"
+    ).stdout
     time.sleep(3)
     cluster.stop()
     lab.clock("a1", 86400)
