@@ -125,6 +125,31 @@ def test_two_calls_of_one_attempt_with_no_request_do_not_count_as_one(ledger, ta
             attempt.perform(ROOM, lambda grant: hotel.book(grant, "Station"), provider=hotel.provider)
 
 
+@dataclasses.dataclass
+class Choice:
+    hotel: str
+
+
+@pytest.mark.parametrize("holding", [lambda name: {"stay": {"hotel": name}}, lambda name: [name], Choice])
+@pytest.mark.parametrize("as_tool", [False, True])
+def test_two_calls_of_one_attempt_whose_choice_is_in_a_container_are_not_one(ledger, task, hotel, holding, as_tool):
+    sent = []
+
+    def book(choice):
+        def send(grant):
+            sent.append(str(choice))
+            return hotel.book(grant, str(choice))
+
+        if as_tool:
+            return il.protect(provider=hotel.provider, intent=ROOM)(send)()
+        return attempt.perform(ROOM, send, provider=hotel.provider).receipt
+
+    with ledger.begin(task, "book") as attempt:
+        assert [book(holding("Harbour"))] == [book(holding("Harbour"))] == sent
+        with pytest.raises(il.Invalid, match="`choice`"):
+            book(holding("Station"))
+
+
 class Payer(pydantic.BaseModel):
     name: str = "Ada"
     _card: str = ""

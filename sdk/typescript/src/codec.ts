@@ -145,7 +145,13 @@ export function encode(codec: Codec, field: string, value: unknown): Uint8Array 
 
 /** A check sends a request again, and a retry's is compared with it. So it must hold the whole call. */
 export function encodeRequest(codec: Codec, value: unknown, field = "request"): Uint8Array {
-  return encode(codec === json ? { ...json, encode: (request) => toBytes(request, refuseHidden) } : codec, field, value);
+  return encode(codec === json ? { ...json, encode: (request) => toBytes(request, field === "request" ? refuseClosures : refuseHidden) } : codec, field, value);
+}
+
+/** A function in a request may hold a part of the call, such as a card's number. */
+function refuseClosures(key: string, value: unknown): unknown {
+  if (typeof value === "function") throw new TypeError(`${key} is a function, whose private fields JSON leaves out. Give its object a toJSON, or give the tool a request`);
+  return refuseHidden(key, value);
 }
 
 /** Refuses an object with no toJSON that keeps its data where JSON cannot see it. */

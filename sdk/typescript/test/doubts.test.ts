@@ -88,7 +88,7 @@ test("a request that keeps data in a WeakMap or a closure is refused", async () 
   const card = new Card();
   numbers.set(card, "4242");
   const { step, stay } = await trip();
-  for (const request of [card, { card: { number: () => "4242" } }]) {
+  for (const request of [card, { card: { number: () => "4242" } }, { card: { brand: "visa", number: () => "4242" } }]) {
     await assert.rejects(ledger.run(step, (attempt) => attempt.perform({ ...stay, request })), { code: "invalid", message: /private fields/ });
   }
 });

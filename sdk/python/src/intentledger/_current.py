@@ -5,9 +5,10 @@ entered, unless `isolated` has given the generator a context of its own.
 """
 
 import copy
+import itertools
 import sys
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from ._core.record import Entry
@@ -25,6 +26,7 @@ class Block:
 
     attempt: "BaseAttempt"
     """A copy, so that a block whose end was cut off does not keep the lease alive."""
+    order: int = field(default_factory=itertools.count().__next__)
 
     def leave(self) -> None:
         """It may be called twice, and in another context than the one that the block began in."""
@@ -60,7 +62,8 @@ def refuse_stray_call(attempt: "BaseAttempt") -> None:
     """Raises if it is the current attempt and its block has been left, and so was kept from an earlier step.
 
     A client that connected then runs its tools there. The call may be meant for a step that runs now, so it counts
-    as failed in each open block of its task, which could otherwise finish on a model's apology.
+    as failed in each open block of its task, which could otherwise finish on a model's apology. It may also be meant
+    for a later block of another task, if no call reaches that one.
     """
     blocks = _entered.get()
     if not blocks or blocks[-1] in _open or blocks[-1].attempt._state is not attempt._state:
@@ -74,4 +77,6 @@ def refuse_stray_call(attempt: "BaseAttempt") -> None:
         if block.attempt.task == over.task:
             block.attempt._state.calls.add(Entry(pb.CallOutcome(end=pb.CallEnd.FAILED), tool=over.step))
             block.attempt._state.calls.cause = stray
+        elif block.order > blocks[-1].order:
+            block.attempt._state.calls.stray = stray
     raise stray

@@ -14,7 +14,7 @@ from ._input import checked_intent, payload, text, whole
 from ._model import Claim, IfDiffers, Intent, Needs, Performed, intent_message
 from ._money import FollowUp, Purpose
 from ._provider import Provider, start_unread
-from ._sameness import definition_of, held_by, hidden_in, tool_name
+from ._sameness import data_of, definition_of, held_by, hidden_in, tool_name
 from ._tracing import trace_id
 from ._values import decimals_in, encode_if_plain
 from .errors import Invalid
@@ -92,7 +92,7 @@ def described(attempt: pb.Attempt, call: Callable[..., Any], options: EffectOpti
     """A call that states no `request` or `tool`, nor by its `needs` what it is for, repeats only its own step's."""
     if options.get("request") is not None or "tool" in options or options.get("purpose") in get_args(FollowUp):
         return options
-    maker = Maker(definition_of(call), (attempt.step, attempt.epoch))
+    maker = Maker(definition_of(call), (attempt.step, attempt.epoch), data_of(call))
     name = "" if options.get("needs") else _step_as_tool(attempt)
     return {**options, "tool": tool_name(name, held_by(call)), "_maker": maker}
 

@@ -17,10 +17,11 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
-from ._core.makers import Maker
+from ._core.makers import Data, Maker
 
 _CONTAINERS, _LEAVES = (dict, list, tuple, Mapping), {str, int, float, bool, type(None)}
 _PLAIN = str, bytes, int, float, enum.Enum, datetime.date, decimal.Decimal, uuid.UUID
+_MOST_PARTS, _DEEPEST = 32, 3
 
 
 class UnstatedTool:
@@ -34,7 +35,8 @@ class UnstatedTool:
 
     def options(self) -> dict[str, Any]:
         shown = [*self._held, self.offered_as] if self.offered_as else self._held
-        return {"tool": tool_name(self.name, shown), "_maker": Maker(definition_of(self.function), self.name)}
+        maker = Maker(definition_of(self.function), self.name, data_of(self.function))
+        return {"tool": tool_name(self.name, shown), "_maker": maker}
 
 
 def tool_name(name: str, unstored: list[str]) -> str:
@@ -47,6 +49,24 @@ def tool_name(name: str, unstored: list[str]) -> str:
 def held_by(function: Callable[..., Any]) -> list[str]:
     """The plain values that a function carries. Lists and objects are left out, since they change as a program runs."""
     return [f"{name}={text}" for name, value in _carried(function) if (text := _spelled(value)) is not None]
+
+
+def data_of(function: Callable[..., Any]) -> dict[str, Data]:
+    """The small dicts, lists and records that a function carries, if they hold nothing but plain values."""
+    carried = ((name, value) for name, value in _carried(function) if not isinstance(value, _PLAIN))
+    return {name: Data(value, text) for name, value in carried if (text := _contents(value, _DEEPEST)) is not None}
+
+
+def _contents(value: Any, depth: int) -> str | None:
+    if value is None or isinstance(value, _PLAIN):
+        return str(value)
+    if hasattr(type(value), "__dataclass_fields__") or hasattr(type(value), "model_fields"):
+        value = getattr(value, "__dict__", None)
+    if depth == 0 or not isinstance(value, dict | list | tuple) or len(value) > _MOST_PARTS:
+        return None
+    parts = value.copy().items() if isinstance(value, dict) else enumerate(value)
+    texts = {str(key): _contents(part, depth - 1) for key, part in parts}
+    return None if None in texts.values() else str(sorted(texts.items()))
 
 
 def hidden_in(value: Any) -> list[str]:

@@ -1,0 +1,40 @@
+"""A client that is kept from one job to the next runs its tools in the context of the first."""
+
+import contextvars
+
+import pytest
+
+import intentledger as il
+
+
+@pytest.fixture
+def refund(bank):
+    return il.protect(provider=bank.provider, intent=il.Intent("refund"))(lambda grant: bank.charge(grant.token, -80))
+
+
+@pytest.fixture
+def stray(ledger, task, refund):
+    with ledger.begin(f"{task}-first", "greet"):
+        kept = contextvars.copy_context()
+
+    def call():
+        with pytest.raises(il.Ended, match="whose attempt is over"):
+            kept.run(refund)
+        return "sorry"
+
+    return call
+
+
+def test_another_tasks_step_does_not_finish_on_the_apology(ledger, task, refund, stray):
+    with pytest.raises(il.Unmet) as refusal:
+        ledger.run(task, "return", lambda _: stray())
+    assert isinstance(refusal.value.__cause__, il.Ended)
+    assert ledger.run(task, "return", lambda _: refund()) == "charged"
+
+
+def test_a_straggler_does_not_stop_a_step_whose_own_calls_arrive(ledger, task, refund, stray):
+    assert ledger.run(task, "return", lambda _: [stray(), refund()]) == ["sorry", "charged"]
+
+
+def test_a_straggler_does_not_stop_the_step_that_ran_its_own(ledger, task, request):
+    assert ledger.run(task, "dispatch", lambda _: request.getfixturevalue("stray")()) == "sorry"
