@@ -8,7 +8,7 @@ The yardstick was 106 programs that outside testers (models) had written against
 | --- | --- | --- |
 | 0.6.0: a process lists the variants that it has made, by their source's literals | 0 | It missed numbers, data read at run time, and retries in another process. Nobody could predict it. |
 | Refuse a closure with no `name`, and a `perform` with no `request`, when it is declared | 66, by a count of their source | It refuses ordinary work. |
-| Refuse such a call only when it is handed an effect | Not run | It passes every test and fails at the first crash. |
+| Refuse such a call only when it is handed an effect | At least 3 | It passes every test and fails at the first crash. |
 | Refuse when two functions of one name exist in the process | Not run | Servers make their tools anew for each run, and a retry elsewhere is still missed. |
 | **Refuse when the two calls show a difference** | 0 | Chosen |
 

@@ -1,6 +1,6 @@
 # GT6: the Go SDK's forms of bugs that were found in Python
 
-Status: open in part, as the last paragraph says. Before that: fixed.
+Status: limit. Some of it is fixed, and the end of this file says why the rest cannot be.
 
 Testers (models) found these in Python. Each was then staged in Go.
 
@@ -19,4 +19,6 @@ and the successes that bear on no other (`aStepOfThousandsOfCallsIsJudgedByItsFa
 Go cannot see into a closure. Two closures of one function literal with no request, in one step, still count as one call.
 Nor can the kit stop a goroutine: a crashed agent's other goroutines run on until they call the SDK.
 
-**Still open.** A different call is handed the first one's receipt, and is told "done". The trigger: No `request`, and the choice is in a dict, list, object, global or closure. All three SDKs. It has no failing test yet.
+**Why the rest stays.** A retry's closure for another hotel looks like its closure for the same one. [KU10](KU10-two-calls-with-no-request-count-as-one.md) has the proof, and the attempt that failed in Python.
+
+`TestKnownGT6ARetryWithNoRequestIsHandedAnotherHotel` in client shows what is left.

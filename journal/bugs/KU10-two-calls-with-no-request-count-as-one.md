@@ -1,6 +1,6 @@
 # KU10: two different calls with no request count as one
 
-Status: open in part, as the last paragraph says. Before that: fixed, with a limit.
+Status: limit. Some of it is fixed, and the end of this file says why the rest cannot be.
 
 A reviewer (a model) found it in 0.6.0. A `perform` with no `request` was handed any effect in its slot with the same provider and amount.
 
@@ -10,4 +10,9 @@ A reviewer (a model) found it in 0.6.0. A `perform` with no `request` was handed
 
 Tests: those with `no_request` in their names, in `sdk/python/tests/test_sameness.py`.
 
-**Still open.** A different call is handed the first one's receipt, and is told "done". The trigger: No `request`, and the choice is in a dict, list, object, global or closure. All three SDKs. It has no failing test yet.
+**Why the rest stays.** A call reads `job["x"]`, which is 1 in the first attempt and 2 in the retry. If that is the room's number, the retry must be refused. If it counts deliveries, the retry must get the receipt.
+Both runs send the ledger the same bytes, and show the SDK the same data. Only making the call would tell them apart.
+
+Handing nothing to a Python call with no request, unless it asks to keep, was built and run. It broke at least three outside programs that hold without it, in which equal calls must share one effect. [sameness.md](../sameness.md) has the other options.
+
+`test/finds/clients/what_a_caller_leaves_unsaid.py KU10` shows what is left.

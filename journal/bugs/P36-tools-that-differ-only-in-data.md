@@ -1,6 +1,6 @@
 # P36: tools that differ only in data pass for each other
 
-Status: open in part, as the last paragraph says. Before that: fixed, with a limit.
+Status: limit. Some of it is fixed, and the end of this file says why the rest cannot be.
 
 Two tools with one name and equal arguments counted as one call if they differed only in numbers or in data that was read at run time, or if the retry's process had not made the first.
 
@@ -11,4 +11,10 @@ Two tools with one name and equal arguments counted as one call if they differed
 
 Tests: `test_two_tools_with_one_name_do_not_pass_for_each_other` and `test_two_definitions_with_one_name_do_not_pass_for_each_other` in `sdk/python/tests/test_sameness.py`.
 
-**Still open.** A different call is handed the first one's receipt, and is told "done". The trigger: No `request`, and the choice is in a dict, list, object, global or closure. All three SDKs. It has no failing test yet.
+**Narrowed.** Within one attempt, Python now also compares the small dicts, lists and records that two calls carry. The second is refused if one variable names another container, with other contents.
+One container that has changed shows nothing, since the first call may have written its log there.
+Test: `test_two_calls_of_one_attempt_whose_choice_is_in_a_container_are_not_one`.
+
+**Why the rest stays.** [KU10](KU10-two-calls-with-no-request-count-as-one.md) has the proof, and the attempt that failed.
+
+`test/finds/clients/what_a_caller_leaves_unsaid.py P36` shows what is left.

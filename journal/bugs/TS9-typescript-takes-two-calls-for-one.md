@@ -1,6 +1,6 @@
 # TS9: TypeScript takes two different calls for one
 
-Status: open in part, as the last paragraph says. Before that: fixed.
+Status: limit. Some of it is fixed, and the end of this file says why the rest cannot be.
 
 This is TypeScript's form of [P36](P36-tools-that-differ-only-in-data.md). `seat("window")` and `seat("aisle")` made tools with one source and equal arguments, and the second was
 handed the first one's receipt. So was any `perform` without a `request`.
@@ -21,4 +21,6 @@ A retry is still taken for a repeat if it differs only in data that is in neithe
 
 **Tests.** "two calls with no request" and "two tools that differ only in a closure" in `sdk/typescript/test/doubts.test.ts`.
 
-**Still open.** A different call is handed the first one's receipt, and is told "done". The trigger: No `request`, and the choice is in a dict, list, object, global or closure. All three SDKs. It has no failing test yet.
+**Why the rest stays.** JavaScript cannot read a closure, so a retry's function for another hotel looks like its function for the same one. [KU10](KU10-two-calls-with-no-request-count-as-one.md) has the proof, and the attempt that failed in Python.
+
+`test/finds/clients/what_a_caller_leaves_unsaid.py TS9` shows what is left.

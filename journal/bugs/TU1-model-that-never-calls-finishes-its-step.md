@@ -1,6 +1,6 @@
 # TU1: a model that never calls finishes its step
 
-Status: open in part, as the last paragraph says. Before that: fixed.
+Status: limit. Some of it is fixed, and the end of this file says why the rest cannot be.
 
 A reviewer (a model) found it in the manual. Without `requires`, a model that said "Your room is booked" and made no call finished its step, and every retry was handed those words.
 
@@ -15,4 +15,8 @@ No narrower rule was found, since that run looks just like one whose model forgo
 
 Test: `test_a_model_that_only_talks_finishes_a_step_only_if_it_may`.
 
-**Still open.** A step finishes for good with its room unpaid and unlisted. The trigger: A model books and skips the payment, and the step has no `requires`. It has no failing test yet.
+**Why the rest stays.** A model that books and forgets to pay makes the same calls as one whose customer will pay in the next message. The first step must not finish, and the second must.
+
+Having Python's adapters always ask for `requires` was built and run. It refused the fault-free paths of 2 of the 6 outside programs that were tried. A program that answers with `requires=[]` would keep the bug.
+
+`test/finds/clients/what_a_caller_leaves_unsaid.py TU1` shows what is left.

@@ -1,11 +1,16 @@
 # VB9: a lower total with no purpose may refund twice
 
-Status: open. No fix has been tried.
+Status: limit. It is fixed wherever the first refund's caller may not have had its answer.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. The ledger guesses whether a lower total is a refund. A second step's `{"cents": 80}` refunds again.
+A model reviewer found it by reading the manual and the journal of 0.7.0. A chat refunds 80 by an amendment with the request `{"cents": 80}`, and dies. The customer asks again in another chat, and gets 80 more.
 
-**Trigger.** Amendments with no `purpose` or key (the default, and all programs of 0.6.0).
+**Cause.** A request with nothing but the amount names no return, so another step's equal one always counted as new.
 
-**The reviewer's view.** Bug: list an equal second refund, or refuse a fall that has no purpose.
+**Fix.** It is CONFLICT, with the advice to state a purpose and a key, unless the first step had finished before the second began.
 
-It has no failing test yet.
+**Test.** `unstated.txt` among the ledger's scenarios.
+
+**Why the rest stays.** A customer who was told of the refund and asks again sends the same requests as one who returns a second item at the same price.
+Refusing both [was tried](../money-as-parts.md), and turned away 11 ordinary second refunds in 1,500 generated trips.
+
+`test/finds/clients/what_a_caller_leaves_unsaid.py VB9` shows what is left.
