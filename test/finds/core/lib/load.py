@@ -98,10 +98,13 @@ class Client:
         got, pages = page("GetTask"), [page("ListEntries")]
         while "nextCursor" in pages[-1]:
             pages.append(page("ListEntries", cursor=pages[-1]["nextCursor"]))
+        standing = [page("GetStanding")]
+        while "nextSeq" in standing[-1]:
+            standing.append(page("GetStanding", after_seq=standing[-1]["nextSeq"]))
         return dict(
             open=got.get("open", []),
             budget=got["budgets"][0],
-            standing=[e["claim"] for e in page("GetStanding").get("effects", ()) if e["claim"]["step"] != "seats"],
+            standing=[e["claim"] for one in standing for e in one.get("effects", ()) if e["claim"]["step"] != "seats"],
             entries=[entry for one in pages for entry in one.get("entries", ())],
         )
 

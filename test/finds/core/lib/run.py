@@ -113,7 +113,7 @@ def read_feed(client, cursor):
 
 def record(args, binary, folder):
     rand, struck, faults = random.Random(args.seed), [], args.faults.split(",") if args.faults else []
-    shape = dict(links=bool(faults), certs=bool(args.namespaces), disk_mb=900 * ("power" in faults))
+    shape = dict(links="cut" in args.faults, certs=bool(args.namespaces), disk_mb=900 * ("power" in faults))
     with Machines(binary, args.racks, args.flags.split(), **shape) as cluster:
         cluster.found(8, args.replicas)
         secrets = (str(cluster.certs / "ca.crt"), cluster.key) if cluster.certs else ()
