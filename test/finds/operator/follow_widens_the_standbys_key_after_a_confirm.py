@@ -17,7 +17,7 @@ def story(lab):
     for i in range(3):
         shutil.copytree(first.folder(i), lab.dir / f"copy{i}")
     first.start()
-    first.whole().cli("key", "narrow", "vendor", "--allow", "read")
+    first.whole().cli("key", "narrow", "vendor", "--allow", "claim:hotel")
     first.book("trip")
     second.await_copy()
     first.cut_power()
@@ -39,7 +39,9 @@ def story(lab):
     second.release()
     second.tool("audit")
     try:
-        second.call("Ledger/Begin", {"task": "other", "step": "pay", "attemptId": new_id()}, key=key)
+        begun = second.call("Ledger/Begin", {"task": "other", "step": "pay", "attemptId": new_id()}, key=key)
+        claim = {"attempt": begun["attempt"], "claimId": new_id(), "intent": {"kind": "payment"}, "provider": "bank"}
+        second.call("Ledger/Claim", claim, key=key)
         return "follow has undone a narrowing at the standby, from before the promotion's time, and dropped its audit record"
     except Refused as refusal:
         print(refusal)
