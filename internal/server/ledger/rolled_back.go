@@ -26,10 +26,16 @@ func (x *call) forgetRolledBack(s *step, why cause) {
 		refilled := slices.ContainsFunc(s.book.from(b.place+1), func(later *bookedCall) bool {
 			return later.overlaps(b.region) && x.claimAt(later.part).state != void
 		})
-		if !refilled && (gaveUp || s.failedBetween(max(sale, s.began), b.place)) {
+		wentOn := slices.ContainsFunc(s.book.from(b.place+1), x.putsAnotherInPlace)
+		if !refilled && (gaveUp && !wentOn || s.failedBetween(max(sale, s.began), b.place)) {
 			x.noteCall(s, sale, &wire.CallNote{Kind: wire.CallNote_KIND_ROLLED_BACK})
 		}
 	}
+}
+
+// putsAnotherInPlace is true of a replacement or a swap that has happened. No rollback makes one.
+func (t rulebook) putsAnotherInPlace(b *bookedCall) bool {
+	return b.base != 0 && !b.isCancel() && t.graph.amendedBy(b.part) == 0 && t.claimAt(b.part).commitSeq != 0
 }
 
 // failedBetween reports whether one of the last claims that a step made between two offsets is void.

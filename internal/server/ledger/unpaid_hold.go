@@ -1,0 +1,84 @@
+package ledger
+
+// A hold that has gone uncaptured excuses a failed capture only if nothing is left to pay for.
+
+// leavesUnpaid reports whether the bookings that a hold was for stand, and other payments do not cover their price.
+// A hold or a payment with no needs may be for any booking near it.
+func (u stepTurns) leavesUnpaid(hold *claim) bool {
+	needed := u.neededBy(hold)
+	if len(u.graph.at(hold.at).wants) > 0 && u.arePaid(needed, nil, hold) {
+		return false
+	}
+	bookings := u.standingNear(hold, func(c *claim) bool { return c.amount > 0 && u.isBooking(c) && !hasClaim(needed, c) })
+	forAnything := u.standingNear(hold, func(c *claim) bool { return len(u.graph.at(c.at).wants) == 0 })
+	return !u.arePaid(append(needed, bookings...), forAnything, hold)
+}
+
+// arePaid counts some payments, and all that need the bookings. What was refunded of them has been paid all the same.
+func (t rulebook) arePaid(bookings, payments []*claim, hold *claim) bool {
+	var due int64
+	for _, booking := range bookings {
+		due += booking.amount
+		for _, at := range t.dependentsOfChain(booking) {
+			payments = append(payments, t.heir(t.claimAt(at)))
+		}
+	}
+	counted := map[offset]bool{}
+	for _, c := range payments {
+		if counted[c.at] || c.state != committed || !t.isPayment(c) || t.onlyHeld(c) {
+			continue
+		}
+		counted[c.at] = true
+		if len(bookings) == 0 || sameCurrency(c.currency(), bookings[0].currency()) {
+			due -= t.paidBeforeRefunds(c)
+		} else if c.at > hold.at && c.heldSlot().kind == hold.heldSlot().kind { // No sum can be compared, but it has the hold's place.
+			return true
+		}
+	}
+	return len(bookings) == 0 || due <= 0 && len(counted) > 0
+}
+
+func (t rulebook) paidBeforeRefunds(sale *claim) int64 {
+	parts := t.partsOf(sale)
+	paid := sale.totals().paid + t.refundedOf(parts[0])
+	for _, part := range parts {
+		if part.purpose() == purposeRefund && !part.failed() {
+			paid += part.stated.asked
+		}
+	}
+	return paid
+}
+
+// neededBy returns what stands of a hold's needs.
+func (t rulebook) neededBy(hold *claim) (bookings []*claim) {
+	for _, wanted := range t.graph.at(hold.at).wants {
+		for _, c := range t.firstHolders(&wanted, MaxNeeds-len(bookings)) {
+			if c.state == committed && !hasClaim(bookings, c) {
+				bookings = append(bookings, c)
+			}
+		}
+	}
+	return bookings
+}
+
+// standingNear picks from the effects of this step, those of a hold's, and the next that came after the hold.
+func (u stepTurns) standingNear(hold *claim, fits func(*claim) bool) (effects []*claim) {
+	hold = u.firstPart(hold)
+	seen := map[offset]bool{}
+	consider := func(part *claim) {
+		if c := u.heir(part); c.state == committed && !seen[c.at] && fits(c) {
+			effects, seen[c.at] = append(effects, c), true
+		}
+	}
+	for i := range u.step.claims {
+		if e := &u.step.claims[i]; e.state == committed || e.state == amended {
+			consider(u.claimOf(e))
+		}
+	}
+	for _, at := range u.effectsAfter(max(hold.commitSeq, MaxNeeds)-MaxNeeds, 2*MaxNeeds) {
+		if c := u.claimAsOf(at); c.at > hold.at || c.stepName == hold.stepName {
+			consider(u.claimAt(c.at))
+		}
+	}
+	return effects
+}
