@@ -39,6 +39,9 @@ func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim,
 	if err := a.reach(BeforeCall, s.grant); err != nil {
 		return nil, err
 	}
+	if err := a.markStarted(&s); err != nil {
+		return nil, err
+	}
 	s.receipt, s.callErr = e.Call(f.ctx, s.grant)
 	if s.callErr == nil {
 		if err := a.reach(AfterCall, s.grant); err != nil {

@@ -37,6 +37,7 @@ type Grant struct {
 	provider     string
 	needed       bool // The provider takes no call without the token, so one that was not read was not used.
 	startsUnread bool // The ledger must be told of the read before the token is handed out.
+	searched     bool // The ledger must be told that Call has started, and should be told of the read.
 	state        atomic.Int32
 	asked        atomic.Bool // The ledger may have a read on record, even if the token was never handed out.
 	charging     sync.Mutex  // One amount is sent at a time, so that the last has the highest seq.
@@ -71,6 +72,7 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 	g.startsUnread = granted.Unread
 	g.needed = granted.Unread || a.standIn == nil && a.client.kindOf(e.Provider) != ready.Other
 	if !g.needed {
+		g.searched = granted.Searched && !e.SendsToken
 		return g
 	}
 	// A Call that ignores its context would otherwise hold the slot after its caller has given up.
@@ -125,7 +127,9 @@ func (g *Grant) read() error {
 			return fmt.Errorf("%w: %w", ErrSealed, err)
 		}
 	}
-	g.leaveUnread(tokenRead)
+	if g.leaveUnread(tokenRead) && g.searched {
+		g.vouch()
+	}
 	if g.state.Load() == tokenSealed {
 		return ErrSealed
 	}

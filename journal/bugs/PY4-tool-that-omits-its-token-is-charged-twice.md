@@ -1,6 +1,6 @@
 # PY4: a tool that omits its token is charged twice
 
-Status: open in part, as the last paragraph says. Before that: fixed, with a limit.
+Status: fixed at lookup providers. At a provider with `needs_token` it is a limit.
 
 A reviewer (a model) read it in observe-only.md. A tool that never sent its token timed out after its charge. The check searched for the token, found nothing, and voided the claim. The retry charged again.
 
@@ -9,8 +9,13 @@ Observe-only mode logs calls that return with their token unread as `no_token`, 
 
 **Rejected.** The same for every error. A tool that refuses a bad date before it reads its token would then need a person.
 
-**Limit.** A worker that is killed during such a call reports nothing. Knowing that the token was unread would cost a write before every call.
+**A killed worker.** At a provider with a late-call bound, each SDK now logs that a tool starts, and that it reads its token. If the attempt ends between the two, no miss voids the claim.
+A fenced worker's late read or Fail lifts that. It costs two writes for each call, and a person for a worker that dies between them. `needs_token`, or `SendsToken` in Go, saves the person.
 
-Tests: `token_unread.txt`, and `test_a_search_by_token_frees_no_call_that_timed_out_without_one` in `sdk/python/tests/test_unsent.py`.
+Marking the grant itself would save a write. But a worker that never got its grant's answer cannot say that it sent nothing, so each failover would leave claims for a person.
 
-**Still open.** A double charge, unlisted. The trigger: A tool leaves out its token, and its worker is killed during the call. It has no failing test yet.
+**Limit.** `needs_token`, and a check that answers BARRED, state that no call goes without the token. A tool that is killed while it waits, and one that is killed after a call with no token, send the same requests.
+The first must be freed with no person (P1), and the second must not be.
+
+Tests: `token_unread.txt`, `test_a_search_by_token_frees_no_call_that_timed_out_without_one` in `sdk/python/tests/test_unsent.py`, and
+"a search frees no call that may have gone without its token" with the next two scenarios in `test/conformance/scenarios/unsent.txt`.

@@ -1,13 +1,14 @@
 # SP2: reading a token holds up Python's event loop
 
-Status: open for code that does not await, which is only warned.
+Status: fixed, but for a stop of one write, or half a second at most.
 
 At an idempotent provider, `grant.token` waits until its read is on record ([P1](../unwanted-chores.md)). In a coroutine that stopped every other task of the loop
 for one write, or for a whole outage. Setting `grant.charged` before the call did the same.
 
 **Fix.** `await grant.read_token()` and `await grant.set_charged(amount)` suspend only their task. The plain forms still work, and give a `RuntimeWarning` when they hold up a loop.
 
-**Why the plain forms cannot be mended.** A property cannot await.
+**The plain forms.** A property cannot await, so they wait for half a second at most, and once for each loop in an outage. `grant.token` then unwinds the tool, which has had no token.
+The SDK awaits the write, and runs the tool again. So the lines before the read may run twice, as they may after any crash. A tool that calls without its token, and reads it afterwards, would call twice.
 
 | Option | Why not |
 | --- | --- |
@@ -16,4 +17,4 @@ for one write, or for a whole outage. Setting `grant.charged` before the call di
 | Raise, as TypeScript's `grant.token` does | Every async tool written for 0.6.0 at such a provider stops working. It was tried, since all 16 sample programs with async tools held. Then only 4,246 of 5,000 generated trips did, so it was taken back. That code was lost. |
 | Hand the token out, and hold the tool at its next `await` | A socket is written to before any `await`. A crash would then void a call that was made. |
 
-**Test.** `test_the_event_loop_runs_on_while_a_tool_awaits_its_marks` lets each Mark go only from the tool's own loop. `test/known/run.py SP2` shows what is left.
+**Test.** `test_the_event_loop_runs_on_while_a_tool_awaits_its_marks` lets each Mark go only from the tool's own loop. `sdk/python/tests/test_restart.py` does so for the plain forms.

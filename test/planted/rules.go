@@ -9,7 +9,7 @@ var ruleBugs = []bug{
 		{"ledger/mark.go", "case !c.flags.has(flagRead | flagConfirmed):", "default:"},
 	}},
 	{"a grant that hides its provider's need of the token", []edit{
-		{"partition/judge.go", "ClaimedAt()}).GetNeedsToken()", "ClaimedAt()}) == nil"},
+		{"partition/judge.go", "= settings.GetNeedsToken()", "= settings == nil"},
 	}},
 	{"a node that goes by its own wrong clock", []edit{
 		{"clock/clock.go", "return (uptime + time.Duration(o)).Milliseconds()", "return wallMs"},

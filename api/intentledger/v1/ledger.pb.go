@@ -3958,11 +3958,14 @@ type ClaimResponse struct {
 	Needs      []*Claim               `protobuf:"bytes,5,rep,name=needs,proto3" json:"needs,omitempty"`                              // With a grant, dry or not: the effects that it needs, oldest first.
 	NeedsToken bool                   `protobuf:"varint,4,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // With a grant: the provider's setting.
 	// If claim is AMENDED: the amendment that stands in its place. The call is a repeat of the one that made claim.
-	AmendedTo     *Claim `protobuf:"bytes,6,opt,name=amended_to,json=amendedTo,proto3" json:"amended_to,omitempty"`
-	Cancelled     *Claim `protobuf:"bytes,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // With a grant: the effect that was cancelled to make room for it.
-	Advice        string `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`       // With differs: what to tell a model.
-	Refunded      int64  `protobuf:"varint,9,opt,name=refunded,proto3" json:"refunded,omitempty"`  // With a dry run: the refunded that the claim would have.
-	Unread        bool   `protobuf:"varint,10,opt,name=unread,proto3" json:"unread,omitempty"`     // With a grant: it is marked unread, so send nothing until a Mark with read is acknowledged.
+	AmendedTo *Claim `protobuf:"bytes,6,opt,name=amended_to,json=amendedTo,proto3" json:"amended_to,omitempty"`
+	Cancelled *Claim `protobuf:"bytes,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // With a grant: the effect that was cancelled to make room for it.
+	Advice    string `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`       // With differs: what to tell a model.
+	Refunded  int64  `protobuf:"varint,9,opt,name=refunded,proto3" json:"refunded,omitempty"`  // With a dry run: the refunded that the claim would have.
+	Unread    bool   `protobuf:"varint,10,opt,name=unread,proto3" json:"unread,omitempty"`     // With a grant: it is marked unread, so send nothing until a Mark with read is acknowledged.
+	// With a grant: a search that misses would void it, and its provider takes calls without the token. Unless the call is
+	// sure to carry the token, have a Mark with started acknowledged before its tool runs, and send one with read as it reads the token.
+	Searched      bool `protobuf:"varint,11,opt,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4067,6 +4070,13 @@ func (x *ClaimResponse) GetUnread() bool {
 	return false
 }
 
+func (x *ClaimResponse) GetSearched() bool {
+	if x != nil {
+		return x.Searched
+	}
+	return false
+}
+
 // For a provider with needs_token, where no call can leave before its token is read. Fencing voids
 // a claim that is marked unread. So if it started so, or after sending unread, hand the token out
 // only once read has been acknowledged. Read is final, and a later unread changes nothing.
@@ -4081,6 +4091,7 @@ type MarkRequest struct {
 	// With an amount: higher than that of the claim's last Mark with one. From cluster level 3 on a lower one
 	// is CONFLICT, so a late copy cannot put an old amount back.
 	Seq           uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	Started       bool   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"` // The tool is about to run, and could call without its token. No miss voids the claim until a Mark says read, or a Fail comes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4148,6 +4159,13 @@ func (x *MarkRequest) GetSeq() uint64 {
 		return x.Seq
 	}
 	return 0
+}
+
+func (x *MarkRequest) GetStarted() bool {
+	if x != nil {
+		return x.Started
+	}
+	return false
 }
 
 type MarkResponse struct {
@@ -6807,7 +6825,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fPlannedClaim\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xf9\x02\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x95\x03\n" +
 	"\rClaimResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n" +
@@ -6821,13 +6839,15 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06advice\x18\b \x01(\tR\x06advice\x12\x1a\n" +
 	"\brefunded\x18\t \x01(\x03R\brefunded\x12\x16\n" +
 	"\x06unread\x18\n" +
-	" \x01(\bR\x06unread\"\xa5\x01\n" +
+	" \x01(\bR\x06unread\x12\x1a\n" +
+	"\bsearched\x18\v \x01(\bR\bsearched\"\xbf\x01\n" +
 	"\vMarkRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x1b\n" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seqB\t\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12\x18\n" +
+	"\astarted\x18\x06 \x01(\bR\astartedB\t\n" +
 	"\a_amount\"\x0e\n" +
 	"\fMarkResponse\"\xae\x02\n" +
 	"\rCommitRequest\x122\n" +

@@ -1058,6 +1058,7 @@ func (m *ClaimResponse) CloneVT() *ClaimResponse {
 	r.Advice = m.Advice
 	r.Refunded = m.Refunded
 	r.Unread = m.Unread
+	r.Searched = m.Searched
 	if rhs := m.Needs; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
 		for k, v := range rhs {
@@ -1085,6 +1086,7 @@ func (m *MarkRequest) CloneVT() *MarkRequest {
 	r.Token = m.Token
 	r.Read = m.Read
 	r.Seq = m.Seq
+	r.Started = m.Started
 	if rhs := m.Amount; rhs != nil {
 		tmpVal := *rhs
 		r.Amount = &tmpVal
@@ -3579,6 +3581,9 @@ func (this *ClaimResponse) EqualVT(that *ClaimResponse) bool {
 	if this.Unread != that.Unread {
 		return false
 	}
+	if this.Searched != that.Searched {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3608,6 +3613,9 @@ func (this *MarkRequest) EqualVT(that *MarkRequest) bool {
 		return false
 	}
 	if this.Seq != that.Seq {
+		return false
+	}
+	if this.Started != that.Started {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7958,6 +7966,16 @@ func (m *ClaimResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Searched {
+		i--
+		if m.Searched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Unread {
 		i--
 		if m.Unread {
@@ -8084,6 +8102,16 @@ func (m *MarkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Started {
+		i--
+		if m.Started {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Seq != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Seq))
@@ -11636,6 +11664,9 @@ func (m *ClaimResponse) SizeVT() (n int) {
 	if m.Unread {
 		n += 2
 	}
+	if m.Searched {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11662,6 +11693,9 @@ func (m *MarkRequest) SizeVT() (n int) {
 	}
 	if m.Seq != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Seq))
+	}
+	if m.Started {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20679,6 +20713,26 @@ func (m *ClaimResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unread = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Searched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20857,6 +20911,26 @@ func (m *MarkRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Started", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Started = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35065,6 +35139,26 @@ func (m *ClaimResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unread = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Searched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35247,6 +35341,26 @@ func (m *MarkRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Started", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Started = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,9 +61,9 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		return v1.Wait_WAIT_HELD,
 			"The ledger is held after a restore, so no cancellation goes out.",
 			"Reconcile with the providers and run intentledger release-hold, or " + byHand + "."
-	case c.TokenUnread && last == v1.Outcome_OUTCOME_ABSENT:
+	case c.TokenUnread && (last == v1.Outcome_OUTCOME_ABSENT || last == v1.Outcome_OUTCOME_BARRED):
 		return v1.Wait_WAIT_SEARCH_ONLY,
-			"Its tool timed out without reading its token, so a search at " + p + " may miss a call that was made.",
+			"Its tool timed out or died without reading its token, so a search at " + p + " may miss a call that was made.",
 			"Look the request up at " + p + ", and settle it as EXISTS or BARRED. Then have the tool send its token."
 	case c.AmountUnknown && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
 		return v1.Wait_WAIT_SEARCH_ONLY,
@@ -71,7 +71,7 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 			"To free it, " + byHand + ". With EXISTS, give its amount."
 	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_UNKNOWN:
 		return v1.Wait_WAIT_SEARCH_ONLY,
-			"Its task is being cancelled, or it was open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
+			"Its task is being cancelled, or it was made in observe-only mode, or open at a restore, or stamped by a wrong clock. Its call is never repeated, and no search at " + p + " has found it.",
 			"To free it, " + byHand + "."
 	case (w.Restored || c.SearchOnly) && doubt && last == v1.Outcome_OUTCOME_ABSENT && w.BoundMs != nil && w.BoundLeftMs == 0:
 		return v1.Wait_WAIT_SEARCH_ONLY,

@@ -12,9 +12,9 @@ import (
 
 type observedCall = *v1.ImportRequest
 
-func observed(letter, kind string, purpose v1.Purpose, amount int64, changes ...func(observedCall)) observedCall {
+func observed(letter string, purpose v1.Purpose, amount int64, changes ...func(observedCall)) observedCall {
 	call := &v1.ImportRequest{
-		Task: key.Name, Step: "book", Token: strings.Repeat(letter, 20), Intent: &v1.Intent{Kind: kind}, Provider: "p", Receipt: []byte(letter),
+		Task: key.Name, Step: "book", Token: strings.Repeat(letter, 20), Intent: &v1.Intent{Kind: "room"}, Provider: "p", Receipt: []byte(letter),
 		Amount: amount, ClaimedAmount: &amount, Observed: true, Terms: &v1.Terms{Purpose: purpose, Currency: "usd"},
 	}
 	for _, change := range changes {
@@ -36,10 +36,10 @@ func TestNoObservedCallIsForgottenOrTakenAsMade(t *testing.T) {
 	noToken := func(c observedCall) { c.TokenRead = false }
 	swapping := func(c observedCall) { c.IfDiffers = v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP }
 	room := func(letter string, amount int64, changes ...func(observedCall)) observedCall {
-		return observed(letter, "room", v1.Purpose_PURPOSE_BOOK, amount, changes...)
+		return observed(letter, v1.Purpose_PURPOSE_BOOK, amount, changes...)
 	}
 	refund := func(letter, refundKey string, amount int64, changes ...func(observedCall)) observedCall {
-		return observed(letter, "room", v1.Purpose_PURPOSE_REFUND, amount, append(changes, func(c observedCall) { c.Terms.Key = refundKey })...)
+		return observed(letter, v1.Purpose_PURPOSE_REFUND, amount, append(changes, func(c observedCall) { c.Terms.Key = refundKey })...)
 	}
 	check := func(letter string, outcome v1.Outcome) *wire.Settlement {
 		return &wire.Settlement{Finding: &v1.Finding{Task: key.Name, Token: strings.Repeat(letter, 20), Outcome: outcome}}
@@ -65,7 +65,7 @@ func TestNoObservedCallIsForgottenOrTakenAsMade(t *testing.T) {
 			[]any{room("A", 300), refund("B", "1", 80, func(c observedCall) { c.Pending = true }), check("B", v1.Outcome_OUTCOME_ENDED)}, "B COMMITTED [PART_FAILED]", 300,
 		},
 		"a release went out with no amount": {
-			[]any{observed("A", "room", v1.Purpose_PURPOSE_HOLD, 500), observed("B", "room", v1.Purpose_PURPOSE_RELEASE, 0)}, "B COMPENSATED [CANCEL_UNPROVEN]", 0,
+			[]any{observed("A", v1.Purpose_PURPOSE_HOLD, 500), observed("B", v1.Purpose_PURPOSE_RELEASE, 0)}, "B COMPENSATED [CANCEL_UNPROVEN]", 0,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -87,7 +87,7 @@ func TestAnObservedCallOutlastsAProtectedOneThatFails(t *testing.T) {
 	r := newReplica(t, nil)
 	claim := &v1.ClaimRequest{Attempt: r.begin("book", "a").Attempt, ClaimId: "1", Intent: &v1.Intent{Kind: "room"}, Provider: "p"}
 	token := r.must(claim).GetClaim().Claim.Token
-	r.must(observed("A", "room", v1.Purpose_PURPOSE_BOOK, 300))
+	r.must(observed("A", v1.Purpose_PURPOSE_BOOK, 300))
 	r.must(&v1.FailRequest{Attempt: claim.Attempt, Token: token, Declined: true})
 	if claim.ClaimId = "2"; r.run(claim).GetClaim().GetGranted() {
 		t.Errorf("the room is granted again, and the list has %q", r.openInWords())
@@ -104,7 +104,7 @@ func TestAnObservedCallIsJudgedByItsAccounts(t *testing.T) {
 		{wire.NoBecause_NO_BECAUSE_RECOUNTING, "unjudged", "[card firm]"},
 	} {
 		r := newReplica(t, nil)
-		call := command(t, observed("A", "room", v1.Purpose_PURPOSE_BOOK, 300, func(c observedCall) { c.Accounts = []string{"card", "firm"} }))
+		call := command(t, observed("A", v1.Purpose_PURPOSE_BOOK, 300, func(c observedCall) { c.Accounts = []string{"card", "firm"} }))
 		got := r.Apply(call, r.nowMs, true)
 		for ; got.Asks != nil; got = r.Apply(call, r.nowMs, true) {
 			r.env.Accounts.Answer = &ledger.AccountAnswer{Asks: got.Asks}

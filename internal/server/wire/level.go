@@ -24,6 +24,8 @@ func (x *Command) Level() uint32 {
 		return UnknownLevel
 	case x.GetReview().GetImport().GetTerms().GetPurpose() >= v1.Purpose_PURPOSE_CAPTURE:
 		return StrictLevel
+	case x.GetOp().GetMark().GetStarted():
+		return StrictLevel
 	case x.GetSetRetention() != nil, x.GetBackup().GetPreview() != nil, x.GetBackup().GetCalls() != nil:
 		return MoneyLevel
 	case newInRecovery(x), limitsRights(x), changesFeed(x):

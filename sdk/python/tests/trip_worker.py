@@ -6,7 +6,7 @@ each starts its story from the top, and the second one of a trip prefers other h
 
 import http.client
 import json
-import os
+import signal
 import threading
 import time
 from collections import Counter
@@ -220,7 +220,8 @@ def work(story, task, port, second, stop_at, stop_signal, points):
                 seen.add(name)
                 points.send(name)
                 if name == stop_at:
-                    os.kill(os.getpid(), stop_signal)
+                    # Sent to the process, it may reach this thread only after that has gone past the point.
+                    signal.pthread_kill(threading.get_ident(), stop_signal)
 
     with il.Ledger() as ledger:
         trip = Trip(ledger, task, port, second, on_point)

@@ -28,6 +28,8 @@ export interface Answer {
   needsToken: boolean;
   /** The ledger voids the claim unless it is told that the token has been read. */
   unread: boolean;
+  /** A search that misses would void it, and its provider takes calls without the token. */
+  searched: boolean;
   claim: Claim;
   needs: Claim[];
   /** What stands in the claim's place, if that has since been amended. */
@@ -38,7 +40,7 @@ export interface Answer {
   payloads: Pick<WireClaim, "request" | "amended">;
 }
 
-export type Granted = Pick<Answer, "needsToken" | "unread" | "claim" | "needs" | "payloads">;
+export type Granted = Pick<Answer, "needsToken" | "unread" | "searched" | "claim" | "needs" | "payloads">;
 
 /**
  * Gets an attempt's grants, and clears what stands in their way.
@@ -154,11 +156,11 @@ export class Claimer {
     }
   }
 
-  #answerOf({ granted, differs, needsToken, unread, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot | undefined): Answer {
+  #answerOf({ granted, differs, needsToken, unread, searched, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot | undefined): Answer {
     const { codec } = this.life.bridge;
     const payloads = { request: slot?.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
     const read = (wire?: WireClaim) => claimOf(codec, wire);
-    return { granted, differs, needsToken, unread, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
+    return { granted, differs, needsToken, unread, searched, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
   }
 
   /**

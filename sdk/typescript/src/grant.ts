@@ -8,7 +8,7 @@ import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
 import { type Basis, basisOf } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
-import { abortable, GRACE_MS, ignore, onAbort, Stop } from "./signals.js";
+import { abortable, GRACE_MS, ignore, onAbort, Stop, within } from "./signals.js";
 
 /**
  * Asks for a grant that no check completes until its token has been read. A fencing provider's check makes no
@@ -18,6 +18,9 @@ export function startUnread(kind: ProviderKind | undefined): StartUnread {
   if (kind === undefined) return StartUnread.IF_NEEDED;
   return kind === "idempotent" ? StartUnread.ALWAYS : StartUnread.UNSPECIFIED;
 }
+
+/** Short, since the call is safe without the write, and its provider's late-call bound is running. */
+const VOUCH_WAIT_MS = 500;
 
 export function orderOf(claim: Claim, request?: unknown): Order {
   return { request, fence: claim.fence, ...termsOf(claim) };
@@ -59,6 +62,7 @@ export class GrantState {
   #fenceRead = false;
   #amountsSent = 0n;
   #markingRead: Promise<void> | undefined;
+  #vouching: Promise<unknown> | undefined;
   #markingUnread: Promise<void> | undefined;
 
   constructor(
@@ -79,7 +83,7 @@ export class GrantState {
     const { codec } = this.life.bridge;
     const reads: Reads = {
       request: () => codec.decode(payloads.request),
-      fence: () => ((this.#fenceRead = true), fence),
+      fence: () => ((this.#fenceRead = true), this.vouch(), fence),
       token: () => {
         // `call(args, { token })` reads it before the tool's first line, so the check would make a call that the tool refused.
         if (this.#kind === "idempotent") throw invalid("at this provider, use `await grant.readToken()` just before sending, in place of grant.token");
@@ -94,6 +98,22 @@ export class GrantState {
       charged: (amount) => this.#charge(token, integer("the amount charged", amount, 0n)),
     };
     return withReads(reads, Object.assign(termsOf(claim), methods));
+  }
+
+  /** Whether the ledger must know when the call starts, and when it reads its token. A search proves nothing of a death between the two. */
+  get searched(): boolean {
+    return this.#kind === undefined && this.group.some(({ searched }) => searched);
+  }
+
+  async markStarted(): Promise<void> {
+    await Promise.all(this.group.map(async ({ claim: { token } }) => must(await this.life.send("mark", { token, started: true }, this.flight))));
+  }
+
+  /** Tells the ledger that no call goes without the token. That counts even after a fence, so it outlasts the attempt. */
+  vouch(): void {
+    if (!this.searched) return;
+    const { bridge, ref: attempt } = this.life;
+    this.#vouching ??= Promise.allSettled(this.group.map(({ claim: { token } }) => bridge.send("mark", { attempt, token, read: true }, { idle: true })));
   }
 
   chargedFor(token: string): bigint | undefined {
@@ -175,12 +195,16 @@ export class GrantState {
     } catch (cause) {
       if (this.sealIfUnused()) throw sealed(cause);
     }
-    return this.#take(token);
+    this.#take(token);
+    const vouching = this.#vouching;
+    if (vouching) await within(VOUCH_WAIT_MS, this.flight, (signal) => abortable(vouching, signal)).catch(ignore);
+    return token;
   }
 
   #take(token: string): string {
     if (this.#state === "sealed") throw sealed();
     this.#state = "read";
+    this.vouch();
     return token;
   }
 

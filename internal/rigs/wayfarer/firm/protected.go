@@ -251,6 +251,7 @@ func (a *attempt) effect(w order, at *spot, sample *report.Sample) client.Effect
 	request := a.f.request(a.step, &w)
 	e := client.Effect{
 		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, Purpose: w.purpose, IfDiffers: client.Keep,
+		SendsToken: true,
 		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 			token, err := g.ReadToken()
 			if err != nil {

@@ -12,6 +12,7 @@ from ._input import whole
 from ._lazy import lazy
 from ._model import Amended, Claim
 from ._money import FollowUp, HasPart, Part, part_from
+from ._restart import Restarts
 from .errors import Ended, Invalid, OverBudget
 
 _NO_PART = part_from(None, "", 0)
@@ -36,6 +37,8 @@ class Grant(HasPart):
         self._amount_write: Write | None = None
         self._bad_amount: Exception | None = None
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
+        self._read_write: Write | None = None
+        self._restarts = Restarts()
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._granted: pb.Claim | None = None
@@ -59,6 +62,7 @@ class Grant(HasPart):
             grant._granted, grant._needs = claim, [Claim(c) for c in answer.needs]
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
+                grant._restarts = grants[0]._restarts
             grants.append(grant)
         return grants
 
@@ -113,24 +117,28 @@ class Grant(HasPart):
     @charged.setter
     def charged(self, amount: int | None) -> None:
         with self._charging(amount) as write:
-            if write is not None:
-                write.block("grant.charged", "await grant.set_charged(amount)")
+            if write is not None and write.needed:
+                self._restarts.wait(write, "grant.charged", "await grant.set_charged(amount)")
+            elif write is not None:
+                write.block_outside_loop()
 
     async def set_charged(self, amount: int | None) -> None:
         """Sets `charged`, and leaves the event loop free meanwhile."""
         with self._charging(amount) as write:
             if write is not None:
-                await write.done()
+                await write.done(briefly=not write.needed)
 
     @contextmanager
     def _charging(self, amount: int | None) -> Iterator[Write | None]:
         # A provider that takes no token may have been called already, unless the claim was left to be priced here.
         unpriced = self._claim is None or self._claim._amount == 0
         try:
-            self._charged = None if amount is None else whole("grant.charged", amount)
+            before, self._charged = self._charged, None if amount is None else whole("grant.charged", amount)
             before_call = not self._exposed and (self._needs_token or unpriced)
-            is_sent = amount is not None and self._pid == os.getpid()
-            self._amount_write = self._record_amount(amount or 0, before_call) if is_sent else None
+            if amount is None or self._pid != os.getpid():
+                self._amount_write = None
+            elif amount != before or not self._restarts.is_rerun:
+                self._amount_write = self._record_amount(amount, before_call)
             yield self._amount_write
         except (Invalid, OverBudget) as error:
             self._bad_amount = error
@@ -140,15 +148,19 @@ class Grant(HasPart):
     def token(self) -> str:
         """Raises if the claim was given up or fenced while the token was unread.
 
-        The first read may wait for a write to the ledger, so a coroutine awaits `read_token` in its place.
+        The first read may wait for a write to the ledger, so a coroutine awaits `read_token` in its place. One that
+        does not is started again from its first line, if the ledger takes over half a second.
         """
         self._read()
         return self._token
 
     async def read_token(self) -> str:
         """Gives `token`, and leaves the event loop free meanwhile. After this, `token` and `fence` never wait."""
+        if (write := self._unjudged_amount()) is not None:
+            with self._judging(write):
+                await write.done()
         if (write := self._start_read()) is not None:
-            await write.done()
+            await write.done(briefly=not write.needed)
         self._end_read()
         return self._token
 
@@ -171,18 +183,43 @@ class Grant(HasPart):
         self._stop.listen(lambda _: stop())
 
     def _read(self) -> None:
-        if (write := self._start_read()) is not None:
-            write.block("grant.token", "await grant.read_token()")
+        if (write := self._unjudged_amount()) is not None:
+            with self._judging(write):
+                self._wait_for(write)
+        if (write := self._start_read()) is not None and write.needed:
+            self._wait_for(write)
+        elif write is not None:
+            write.block(briefly=True)
         self._end_read()
+
+    def _wait_for(self, write: Write) -> None:
+        self._restarts.wait(write, "grant.token", "await grant.read_token()")
+        if not write.ended:
+            self._exposed.clear()
+            self._restarts.unwind(write)
+        write.heed()
+
+    def _unjudged_amount(self) -> Write | None:
+        """The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider."""
+        return None if self._exposed or "was" in self._first or self._pid != os.getpid() else self._amount_write
+
+    @contextmanager
+    def _judging(self, amount: Write) -> Iterator[None]:
+        try:
+            yield
+            if amount.failure is not None:
+                raise amount.failure
+        except (Invalid, OverBudget) as error:
+            self._bad_amount = error
+            raise
 
     def _start_read(self) -> Write | None:
         """Returns what to wait for. Until the ledger knows of the read, it would void a call that went out."""
-        # The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider.
-        if not self._exposed and self._amount_write and isinstance(refusal := self._amount_write.failure, OverBudget):
-            self._bad_amount = refusal
-            raise refusal
+        is_first = not self._exposed
         self._exposed.add(self._token)
-        if not self._needs_token or self._first.get("was") == "read":
+        if not self._needs_token:
+            return self._record_read() if is_first and self._pid == os.getpid() else None
+        if self._first.get("was") == "read":
             return None
         # The parent would not see this read, and could decline a call that was made.
         if self._pid != os.getpid():
@@ -190,9 +227,12 @@ class Grant(HasPart):
         if "was" in self._first:
             return None
         self._first["asked"] = "yes"
-        return self._record_read()
+        if self._read_write is None or not self._restarts.is_rerun:
+            self._read_write = self._record_read()
+        return self._read_write
 
     def _end_read(self) -> None:
+        self._restarts.awaited = None
         if self._needs_token and self._decide("read") != "read":
             raise Ended("the claim was given up before its token was read, so no call may be made under it")
 

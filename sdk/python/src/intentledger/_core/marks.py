@@ -2,6 +2,8 @@
 
 - A tool reads its token. Until then the claim is unread, and is voided if its attempt ends. So an idempotent
   provider's check makes no call that the tool had never sent.
+- At a lookup provider, a tool starts, and reads its token. Between the two it may call without the token, so a search
+  that misses frees nothing.
 - A tool has set `grant.charged`.
 """
 
@@ -14,14 +16,17 @@ from .._grant import Grant
 from ..errors import Ended, OverBudget
 from .attempt import AttemptState
 from .call import Call
-from .scope import GRACE, Scope
+from .scope import GRACE, Scope, spawn
 from .write import Write
+
+_ROUNDS_TO_SOCKET = 4
+"""Of the core's loop, from a new task to the write of its request. Too few would cost a person's look, and no money."""
 
 
 class Marks:
     """Made on the core's thread as a call is offered, and closed once the call has ended."""
 
-    def __init__(self, a: AttemptState, call: Call, *, starts_unread: bool) -> None:
+    def __init__(self, a: AttemptState, call: Call, *, starts_unread: bool, searched: bool) -> None:
         self._a, self._tokens = a, [grant._token for grant in call.grants]
         self._loop = asyncio.get_running_loop()
         self._scopes: list[Scope] = []
@@ -30,7 +35,18 @@ class Marks:
         for grant in call.grants:
             if starts_unread:
                 grant._record_read = partial(Write, self._loop, self._mark_tokens, needed=True)
+            elif searched:
+                grant._record_read = self._record_vouch
             grant._record_amount = partial(self._record_amount, grant)
+
+    async def start(self, scope: Scope) -> None:
+        requests = [pb.MarkRequest(attempt=self._a.ref, token=token, started=True) for token in self._tokens]
+        await scope.each([partial(self._a.do, request=request, response=pb.MarkResponse) for request in requests])
+
+    async def vouch(self) -> None:
+        """Says that no call goes without the token. That counts even after a fence, so it outlasts the attempt."""
+        requests = [pb.MarkRequest(attempt=self._a.ref, token=token, read=True) for token in self._tokens]
+        await asyncio.gather(*(self._a.cluster.do(r, pb.MarkResponse) for r in requests), return_exceptions=True)
 
     async def close(self) -> None:
         """Gives the amounts that are on their way a moment to land, since a Fail carries none."""
@@ -41,6 +57,15 @@ class Marks:
         self._over = Ended("the call has ended")
         for scope in self._scopes:
             scope.cancel(self._over)
+
+    def _record_vouch(self) -> Write:
+        """On the tool's thread. An event loop waits only for the request to leave, and never for the ledger."""
+        return Write(self._loop, self.vouch if asyncio._get_running_loop() is None else self._post_vouch, needed=False)
+
+    async def _post_vouch(self) -> None:
+        spawn(self.vouch())
+        for _ in range(_ROUNDS_TO_SOCKET):
+            await asyncio.sleep(0)
 
     def _record_amount(self, grant: Grant, amount: int, before_call: bool) -> Write:
         """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""

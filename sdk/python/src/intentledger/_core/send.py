@@ -31,7 +31,7 @@ from .effect import Effect
 from .link import TICK
 from .marks import Marks
 from .resolve import resolve
-from .scope import Scope
+from .scope import Scope, spawn
 from .wait import Wait
 
 _log = logging.getLogger("intentledger")
@@ -76,6 +76,7 @@ async def _decline(a: AttemptState, scope: Scope, answers: Sequence[pb.ClaimResp
 async def _call(
     a: AttemptState, scope: Scope, offer: Offer, effect: Effect, answers: Sequence[pb.ClaimResponse], *, batch: bool
 ) -> tuple[Call, list[Outcome]]:
+    started: Marks | None = None
     while scope.cause is None:
         if not a.lease.holds():
             await _await_renewal(a, scope)
@@ -85,7 +86,14 @@ async def _call(
         grants = Grant._of(answers, needs_token=needed and not a.observed)
         call = Call(grants, lambda: scope.cause is None and a.lease.holds(), batch=batch, observed=a.observed)
         starts_unread = any(answer.unread for answer in answers)
-        marks = Marks(a, call, starts_unread=starts_unread)
+        searched = not needed and any(answer.searched for answer in answers)
+        marks = Marks(a, call, starts_unread=starts_unread, searched=searched)
+        if searched and started is None:
+            try:
+                await (started := marks).start(scope)
+            except Exception as failure:
+                scope.cancel(failure)
+            continue
         try:
             ends = await _offer(scope, offer, call)
         finally:
@@ -94,6 +102,8 @@ async def _call(
             if call.grant._needs_token and not (starts_unread or call.grant._exposed):
                 await _mark_unread(a, scope, call, ends)
             return call, ends
+    if started is not None:
+        spawn(started.vouch())
     await _decline(a, scope, answers)
     raise scope.cause
 

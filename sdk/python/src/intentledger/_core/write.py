@@ -1,8 +1,7 @@
-"""A write that a tool has asked the core for, and the two ways of waiting for it."""
+"""A write that a tool has asked the core for, and the ways of waiting for it."""
 
 import asyncio
 import queue
-import warnings
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
@@ -10,57 +9,73 @@ from ..errors import Ended
 from .inbox import soon
 from .scope import GRACE, spawn
 
+BRIEFLY = 0.5
+"""The longest that a tool waits for a write that it can do without, or holds up its event loop for any."""
+
 
 class Write:
-    """Made on the tool's thread. It has no lock, since a signal handler that raises could leave that held."""
+    """Sent as the tool's thread makes it. It has no lock, which a signal handler that raises could leave held."""
 
     def __init__(self, core: asyncio.AbstractEventLoop, send: Callable[[], Awaitable[None]], *, needed: bool) -> None:
-        """A write that is not `needed` is waited for only briefly, and its failure is ignored."""
-        self._core, self._send, self._needed = core, send, needed
-        self.failure: Exception | None = None
+        """The failure of a write that is not `needed` is ignored."""
+        self._core, self.needed = core, needed
+        if needed:
+            self._refuse_on_core()
+        self._ended = False
+        self._waiting: list[Callable[[], object]] = []
+        self.failure: Exception | None = Ended("the client is closed")
+        soon(core, lambda: spawn(self._run(send)))
 
-    def block(self, name: str, instead: str) -> None:
-        """Sends it, and blocks this thread. The arguments name the caller's code, for a warning."""
-        running = asyncio._get_running_loop()
-        if running is self._core and self._needed:
-            raise Ended("an on_cancel function cannot set the amount, or read the token for the first time")
-        if running is not None and self._needed:
-            warnings.warn(f"{name} holds up the event loop at this provider: use `{instead}`", RuntimeWarning, 2)
-        ended: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
-        self._start(ended.put)
-        while not self._core.is_closed() and (self._needed or running is None):
+    @property
+    def ended(self) -> bool:
+        return self._ended or self._core.is_closed()
+
+    async def _run(self, send: Callable[[], Awaitable[None]]) -> None:
+        try:
+            await send()
+            self.failure = None
+        except Exception as error:
+            self.failure = error
+        finally:
+            self._ended = True
+            for wake in self._waiting:
+                wake()
+
+    def block(self, *, briefly: bool = False) -> None:
+        """Blocks this thread."""
+        if self.ended or (briefly and asyncio._get_running_loop() is self._core):
+            return self.heed()
+        self._refuse_on_core()
+        woken: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._waiting.append(lambda: woken.put(None))
+        while not self.ended:
             with suppress(queue.Empty):
-                return self._heed(ended.get(timeout=GRACE))
-            if not self._needed:
+                woken.get(timeout=BRIEFLY if briefly else GRACE)
+            if briefly:
                 break
-        self._heed(Ended("the client is closed"))
+        return self.heed()
 
-    async def done(self) -> None:
-        """Sends it, and suspends only this task."""
-        loop = asyncio.get_running_loop()
-        ended: asyncio.Future[Exception | None] = loop.create_future()
-        self._start(lambda failure: soon(loop, ended.set_result, failure))
-        while not self._core.is_closed():
-            if (await asyncio.wait([ended], timeout=GRACE))[0]:
-                return self._heed(ended.result())
-            if not self._needed:
+    def block_outside_loop(self) -> None:
+        """For a write that the tool can do without."""
+        if asyncio._get_running_loop() is None:
+            self.block(briefly=True)
+
+    async def done(self, *, briefly: bool = False) -> None:
+        """Suspends only this task."""
+        loop, woken = asyncio.get_running_loop(), asyncio.Event()
+        self._waiting.append(lambda: soon(loop, woken.set))
+        while not self.ended:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(BRIEFLY if briefly else GRACE):
+                    await woken.wait()
+            if briefly:
                 break
-        self._heed(Ended("the client is closed"))
+        self.heed()
 
-    def _start(self, tell: Callable[[Exception | None], object]) -> None:
-        async def run() -> None:
-            failure: Exception | None = Ended("the client is closed")
-            try:
-                await self._send()
-                failure = None
-            except Exception as error:
-                failure = error
-            finally:
-                tell(failure)
+    def heed(self) -> None:
+        if self.needed and self.ended and self.failure is not None:
+            raise self.failure
 
-        soon(self._core, lambda: spawn(run()))
-
-    def _heed(self, failure: Exception | None) -> None:
-        self.failure = failure
-        if failure is not None and self._needed:
-            raise failure
+    def _refuse_on_core(self) -> None:
+        if asyncio._get_running_loop() is self._core:
+            raise Ended("an on_cancel function cannot set the amount, or read the token for the first time")

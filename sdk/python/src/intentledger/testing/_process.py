@@ -72,7 +72,10 @@ class Halt:
             self.passes += point == self.point
             if point == self.point and self.passes == self.call:
                 if grant is not None:
-                    grant._read()  # The worst case: nothing that the SDK does can hold this call back any more.
+                    # The worst case: nothing that the SDK does can hold this call back any more.
+                    if (write := grant._start_read()) is not None:
+                        write.block()
+                    grant._end_read()
                 self._halt_event_loop()
                 self.reached.set_result(None)
         self._wait()
