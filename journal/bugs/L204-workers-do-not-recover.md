@@ -8,4 +8,5 @@ A model tester found it on real nodes. Workers on half a core made 1,523 commits
 
 **Test.** `TestABusyProcessFinishesItsAttemptsBeforeItBeginsMore` and `TestFailedDialsWakeNoCaller`.
 
-**What is left.** The Python and TypeScript SDKs have no turnstile, and still poll while they wait for a renewal. Nobody has run this case on them.
+**Python and TypeScript** had the same bug. With 10,000 jobs waiting at the end of an outage, a Python worker on one core finished 49 in 90 s. A TypeScript worker retried 3,892 of 20,000.
+Each now has a turnstile, of eight Begins for each round of its event loop. They finish those jobs in 34 and 33 s, with no retry: `test/finds/clients/workers_recover_from_an_outage.py`.

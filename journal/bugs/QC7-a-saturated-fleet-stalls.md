@@ -1,6 +1,6 @@
 # QC7: a saturated fleet with short leases stalls
 
-Status: reproduced, traced and fixed for Go as [L204](L204-workers-do-not-recover.md). The first case has not been run again.
+Status: reproduced, traced and fixed in all three SDKs as [L204](L204-workers-do-not-recover.md). The first case has not been run again.
 
 [The last independent check](../independent-check-0.7.md#what-failed-in-the-last-check) saw it once. A fleet offered 1,500 effects a second with leases of 2 s, under a fault about every 11 s.
 It shared four cores with the nodes and their disks. It committed almost nothing for three minutes, and had not recovered 90 s after the last fault.

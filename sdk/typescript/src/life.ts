@@ -9,6 +9,7 @@ import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, t
 import type { StepSettings } from "./step.js";
 import type { Halfway } from "./succession.js";
 import { freshPartOf } from "./thread/messages.js";
+import { turnstile } from "./turnstile.js";
 import { Wait } from "./wait.js";
 
 /** Names one call of a turn that the ledger has stored. */
@@ -128,6 +129,8 @@ export class Life {
     let lost = 0;
     this.signal.throwIfAborted();
     for (const wait = this.wait(this.signal); ; ) {
+      const turn = turnstile();
+      if (turn) await abortable(turn, this.signal);
       const sentAt = new Moment();
       this.#fresh = { since: sentAt, ms: freshPartOf(leaseMs) };
       const lease = { id: this.#lease, until: this.#deadline };

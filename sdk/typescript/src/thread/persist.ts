@@ -1,6 +1,7 @@
 import { invalid, LedgerError } from "../errors.js";
 import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
 import { now, type Signal, sleep, within } from "../signals.js";
+import { turnstile } from "../turnstile.js";
 import type { Cluster } from "./cluster.js";
 import { CODES, type Settings } from "./messages.js";
 
@@ -32,6 +33,7 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
   const task = taskOf(op);
   const waitUntil = now() + waitMsOf(op);
   let last: LedgerError | undefined;
+  let piledUp = false;
   while (!signal.aborted) {
     if (last && cluster.crowded && op.request.case === "pollChores" && waitMsOf(op) > 0) await sleep(Math.random() * POLL_SPREAD_MS, signal);
     const link = cluster.pick(task, Number(elsewhere && !last));
@@ -39,8 +41,15 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
       last = cluster.trouble() ?? last;
       if (last?.code === "denied") break;
       await cluster.changed(signal);
+      piledUp = true;
       continue;
     }
+    if (piledUp && op.request.case === "begin") {
+      await turnstile();
+      piledUp = false;
+      continue;
+    }
+    piledUp = true;
     // Several nodes in a row are seldom dead. More likely the request takes longer to
     // upload than the silence limit, and would go round them for ever.
     if (failures.links > 1) link.excusedUntil = now() + (settings.silenceMs << Math.min(failures.links - 2, 6));

@@ -17,7 +17,9 @@ from .._gen.intentledger.v1 import stream_pb as wire
 from .._model import Claim, intent_from
 from .._settings import Settings
 from .._values import decode
+from .link import Link
 from .nodes import Nodes
+from .turnstile import turnstile
 
 R = TypeVar("R", bound=Message[Any])
 
@@ -126,7 +128,8 @@ class Cluster:
         last: errors.LedgerError | None = None
         for failures in itertools.count():
             tries = elsewhere and not failures
-            if not (link := self.nodes.pick(task, tries) or await self.nodes.await_link(task, deadline)):
+            link = self.nodes.pick(task, tries)
+            if (link is None or failures) and not (link := await self._link_after_outage(request, task, deadline)):
                 break
             answer, served_by = await link.exchange(request, response, size, deadline, failures)
             if isinstance(answer, response):
@@ -155,6 +158,14 @@ class Cluster:
                 request = copy.copy(request)
                 request.wait_ms = max(wait_ms - math.ceil((time.monotonic() - start) * 1000), 0)
         raise self._timed_out(last)
+
+    async def _link_after_outage(self, request: Message[Any], task: str, deadline: float) -> Link | None:
+        """The Begins that have piled up meanwhile take their turns again."""
+        link = await self.nodes.await_link(task, deadline)
+        if link is None or not isinstance(request, pb.BeginRequest):
+            return link
+        await turnstile.enter()
+        return await self.nodes.await_link(task, deadline) if time.monotonic() < deadline else None
 
     def _timed_out(self, last: errors.LedgerError | None) -> errors.LedgerError:
         last = last or self.nodes.trouble()
