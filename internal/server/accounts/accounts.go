@@ -54,6 +54,8 @@ type Host interface {
 	Held() bool
 	// Send takes mail to a partition's leader. done is never called at once, and is given nil if that failed.
 	Send(to uint32, mail *wire.AccountMail, done func(*wire.AccountMailReply))
+	// ReadAccount is answered like Send, and also during a hold. The account is nil if nobody has set it.
+	ReadAccount(namespace, name string, done func(account *v1.Account, answered bool))
 	// Fetch runs read beside the loop, and then done on it.
 	Fetch(read, done func())
 	// WantEntry has an entry judged soon, and WantCheckpoint has a checkpoint written.

@@ -94,10 +94,6 @@ func (b *book) take(s *wire.Statement, recounting bool, refuse func(ask int, no 
 	counted = b.recountLine(name, counted, count{plus(s.Held, s.Kept), s.Kept})
 	for i, ask := range s.Asks {
 		no := b.objection(name, ask)
-		if no.GetBecause() == wire.NoBecause_NO_BECAUSE_CURRENCY { // An import must hear this during a recount too.
-			refuse(i, no)
-			continue
-		}
 		if recounting {
 			no = &wire.AccountNo{Because: wire.NoBecause_NO_BECAUSE_RECOUNTING}
 		}

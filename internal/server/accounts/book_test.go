@@ -67,6 +67,14 @@ func (p *lone) Send(_ uint32, mail *wire.AccountMail, done func(*wire.AccountMai
 	})
 }
 
+func (p *lone) ReadAccount(namespace, name string, done func(*v1.Account, bool)) {
+	p.mail = append(p.mail, func() {
+		if !p.down {
+			done(p.Account(namespace, name, p.unixMs), true)
+		}
+	})
+}
+
 // run lets time pass, and then saves.
 func (p *lone) run(d time.Duration) {
 	for end := p.now + d; p.now < end; p.now += 10 * time.Millisecond {

@@ -21,6 +21,7 @@ import (
 //	    'p' | partition: uint                  a source
 //	    'r' | line                             a row
 //	    'm' | namespace: text | account: text | start of a period: int     a total
+//	    'b' | namespace: text | account: text | number of a period: int    its start: int
 //	    'u' | namespace: text | account        what is counted for a limit that nobody has set
 //	    'o' | namespace: text | account        1, if the limit has been passed
 //	    'l' | namespace: text | account: text | [from: int]                a page of slots
@@ -42,6 +43,7 @@ const (
 	familySource   family = 'p'
 	familyRow      family = 'r'
 	familyTotal    family = 'm'
+	familyStart    family = 'b'
 	familyUnsorted family = 'u'
 	familyOver     family = 'o'
 	familySlots    family = 'l'

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/accounts/calendar"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/ledger/history"
@@ -15,8 +14,10 @@ import (
 // A limit is an account's settings, decoded.
 type limit struct {
 	*v1.SetAccountRequest
-	namespace      string
-	startMs, endMs int64 // Of the period that was last looked up.
+	namespace string
+	// The rest is of the period that was last looked up. See periods.go.
+	number, startMs, endMs int64
+	logged                 bool
 }
 
 // mostDecodedLimits bounds the book's memory, since each customer may have an account.
@@ -43,14 +44,6 @@ func (b *book) limit(namespace, account string) *limit {
 	return l
 }
 
-// periodAt returns the period's start.
-func (l *limit) periodAt(unixMs int64) int64 {
-	if unixMs < l.startMs || unixMs >= l.endMs {
-		l.startMs, l.endMs = calendar.Period(l.SetAccountRequest, unixMs)
-	}
-	return l.startMs
-}
-
 // A total is the sum of one period's lines.
 type total struct{ all, asked budgets.Sum }
 
@@ -67,10 +60,14 @@ func (t *total) add(other total) {
 }
 
 func (b *book) totalKey(l *limit, unixMs int64) []byte {
-	c, start := b.beginCount(familyTotal), l.periodAt(unixMs)
+	return b.limitKey(familyTotal, l, b.periodAt(l, unixMs))
+}
+
+func (b *book) limitKey(f family, l *limit, period int64) []byte {
+	c := b.beginCount(f)
 	c.Alias(&l.namespace)
 	c.Alias(&l.Name)
-	c.Int(&start)
+	c.Int(&period)
 	return c.Buf
 }
 
@@ -88,6 +85,7 @@ func (b *book) addToLimit(namespace string, place ledger.Place, change total) {
 		return
 	}
 	t := b.total(l, unixMs)
+	b.logPeriod(l)
 	wasOver := t.all.Shown() > l.Limit
 	var c codec
 	if t.add(change); t != (total{}) {

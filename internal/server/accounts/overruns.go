@@ -29,7 +29,7 @@ func (list *overruns) code(c *codec) {
 // overrunsOf returns those that still trouble an account.
 func (b *book) overrunsOf(l *limit) (list overruns) {
 	decode(b.table.Get(b.namedKey(familyOver, l.namespace, l.Name)), list.code)
-	since := l.periodAt(l.periodAt(b.host.UnixMs()) - 1)
+	since := b.periodAt(l, b.periodAt(l, b.host.UnixMs())-1)
 	return slices.DeleteFunc(list, func(o overrun) bool { return o.noticedMs < since || !b.isOver(l, o.startMs) })
 }
 
@@ -38,7 +38,7 @@ func (b *book) isOver(l *limit, unixMs int64) bool { return b.total(l, unixMs).a
 // listIfOver looks at the period of a time, and at the present one.
 func (b *book) listIfOver(l *limit, unixMs int64) {
 	list, now := b.overrunsOf(l), b.host.UnixMs()
-	for _, start := range [...]int64{l.periodAt(unixMs), l.periodAt(now)} {
+	for _, start := range [...]int64{b.periodAt(l, unixMs), b.periodAt(l, now)} {
 		if b.isOver(l, start) && !slices.ContainsFunc(list, func(o overrun) bool { return o.startMs == start }) {
 			list = append(list, overrun{start, now})
 		}

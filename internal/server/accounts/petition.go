@@ -65,6 +65,9 @@ type petitions struct {
 
 // Ask starts a petition. held gives what the task holds at a place. End must follow.
 func (d *Desk) Ask(task ledger.Key, asks []ledger.Ask, held func(ledger.Place) int64, waitUntil time.Duration) *Petition {
+	if asks[0].OfImport {
+		return d.askCurrencies(task, asks)
+	}
 	p := &Petition{teller: &d.teller, task: task, asks: make([]ask, len(asks)), since: d.host.Now(), waitUntil: waitUntil, pause: firstPause}
 	p.Asks, p.deadline = asks, max(waitUntil, d.host.Now()+patience)
 	for i := range asks {

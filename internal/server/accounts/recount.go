@@ -24,6 +24,7 @@ func (d *Desk) Recount(number uint64) {
 	}
 	d.setState(number, false)
 	clear(d.book.rows)
+	clear(d.book.limits)
 	d.petitions.voidAll()
 	for _, key := range slices.Sorted(maps.Keys(d.teller.lines)) {
 		l := d.teller.lines[key]

@@ -18,9 +18,10 @@ type activeClaims struct {
 	loose *looseIndex      // Nil for most tasks.
 	money uncommittedMoney // Likewise.
 
-	count       int
-	unresolved  int
-	uncommitted int // Open, and never committed.
+	count          int
+	unresolved     int
+	uncommitted    int // Open, and never committed.
+	pendingEffects int // Committed, with a result still to come.
 }
 
 type activeIndex struct {
@@ -97,6 +98,7 @@ func (t folder) track(c *claim, sign int) {
 	a := &t.active
 	pending, unresolved := sign*count(c.state.pending()), sign*count(c.state.unresolved())
 	a.count += sign
+	a.pendingEffects += sign * count(c.flags.has(flagPending) && c.commitSeq != 0)
 	a.unresolved += unresolved
 	a.uncommitted += sign * count(c.open() && c.commitSeq == 0)
 	for _, s := range [...]*step{c.step, c.canceller} {

@@ -164,7 +164,7 @@ func (t *taskState) claimAsOf(at offset) *claim {
 
 // archivedHolders appends the archive's claims that overlap s and are not resident, from an
 // entry to the end of its bucket, until there are limit.
-func (t *taskState) archivedHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
+func (t *taskState) archivedHolders(holders []*claim, s *slot, first slotEntry, limit int, passes func(offset) bool) []*claim {
 	if t.archive == nil || s.from >= t.archive.horizon[first.bucket%spanClasses] || !t.mayHave(markOf(first.bucket)) {
 		return holders
 	}
@@ -179,7 +179,7 @@ func (t *taskState) archivedHolders(holders []*claim, s *slot, first slotEntry, 
 			if more {
 				return false
 			}
-			if c := history.Decoder(value); next.from+int64(codeLength(&c, 0)) > from {
+			if c := history.Decoder(value); next.from+int64(codeLength(&c, 0)) > from && !passes(next.at) {
 				hits = append(hits, next.at)
 			}
 			return true

@@ -111,7 +111,9 @@ func (t rulebook) repricedSince(effect, since offset) bool {
 // isOutgrown reports whether a claim's wants name an effect that it was not made for.
 func (t rulebook) isOutgrown(c *claim) bool {
 	for effect := range t.namedByNeeds(c) {
-		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) {
+		// A room that is back because its cancellation failed is listed itself, and is not to be paid for.
+		isBack := effect.state == duplicate && effect.flags.has(flagUndoFailed) && t.atStrictLevel()
+		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) && !isBack {
 			return true
 		}
 	}
@@ -163,7 +165,7 @@ func (x *call) goOnWatching(c *claim, watched []*claim) ends {
 // watchUnpaid gives a charge a basis with the lineages of those bookings that it leaves unpaid, if there are any.
 func (x *call) watchUnpaid(c *claim, bookings []*claim, b basis) ends {
 	for _, booking := range bookings {
-		if len(b.lineages) < MaxRefusalClaims && x.leftUnpaidBy(c)(booking) {
+		if len(b.lineages) < MaxRefusalClaims && (booking.state != duplicate || !x.atStrictLevel()) && x.leftUnpaidBy(c)(booking) {
 			b.lineages = withOffset(b.lineages, x.graph.lineageOf(booking.at))
 		}
 	}
@@ -357,7 +359,10 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 			near = t.holders(&scope)
 		}
 		if len(near) == MaxRefusalClaims {
-			near = t.firstHolders(&scope, MaxNeeds)
+			near = t.holdersBut(&scope, MaxNeeds, func(at offset) bool {
+				n := t.graph.at(at)
+				return len(n.needs)+len(n.wants) > 0
+			})
 		}
 		charges = append(charges, slices.DeleteFunc(near, unrelated)...)
 	}

@@ -53,7 +53,7 @@ func (trip *cardTrip) answer(asks []ledger.Ask) *ledger.AccountAnswer {
 		trip.asked++
 		if used[trip.dayOf(ask.Place)] += ask.Amount; ask.Currency != "" && ask.Currency != "usd" {
 			answer.No = &wire.AccountNo{Ask: uint32(i), Because: wire.NoBecause_NO_BECAUSE_CURRENCY, Account: &v1.Account{}}
-		} else if used[trip.dayOf(ask.Place)] > cardLimit {
+		} else if used[trip.dayOf(ask.Place)] > cardLimit && !ask.OfImport {
 			answer.No = &wire.AccountNo{Ask: uint32(i), Because: wire.NoBecause_NO_BECAUSE_FULL, Account: &v1.Account{}}
 		}
 	}
@@ -78,6 +78,11 @@ func (trip *cardTrip) do(format string, args ...any) (result *v1.Result) {
 			request := trip.request(w)
 			if r, isClaim := request.(*v1.ClaimRequest); isClaim {
 				r.Accounts, r.Exclusive = w.list("accounts"), w.has("exclusive")
+			}
+			if r, isGroup := request.(*v1.ClaimAllRequest); isGroup {
+				for i, member := range w.members() {
+					r.Claims[i].Accounts = member.list("accounts")
+				}
 			}
 			outcome := trip.Apply(command(trip.tb, request), trip.nowMs, true)
 			if result = outcome.Result; outcome.Asks == nil {
@@ -217,11 +222,11 @@ func TestAnImportedAmendmentStaysAtItsSalesLimit(t *testing.T) {
 	}
 }
 
-func TestAnImportDuringAHoldAsksNoLimit(t *testing.T) {
+func TestAnImportDuringAHoldCountsOnlyInItsOwnCurrency(t *testing.T) {
 	t.Parallel()
 	trip := newCardTrip(t)
 	trip.env.Held = true
-	if trip.do("require; import P payment for=charge cur=usd amount=300"); trip.asked > 0 || trip.used[0] != 300 {
+	if trip.do("require; import P payment span=1:2 for=charge cur=usd amount=300; import Y payment span=2:3 for=charge cur=jpy amount=60000"); trip.used[0] != 300 {
 		t.Errorf("after %d asks the card counts %d", trip.asked, trip.used[0])
 	}
 }

@@ -42,10 +42,10 @@ func TestEveryShareOfARebookedHallIsListedAsUnpaid(t *testing.T) {
 func TestAChargeWithNoNeedsIsFoundBehindManyOthers(t *testing.T) {
 	t.Parallel()
 	const bare = "claim s/1 B payment subject=bare span=900:901 for=charge amount=300; commit s/1 B"
-	for _, place := range []int{0, 40} {
+	for _, place := range []int{0, 40, 1100} {
 		s := newScript(newReplica(t, nil))
 		s.lastAnswer("begin s a; claim s/1 R room amount=300; commit s/1 R; claim s/1 F flight amount=200; commit s/1 F")
-		for n := range 41 {
+		for n := range max(place, 40) + 1 {
 			if n == place {
 				s.lastAnswer(bare)
 			}

@@ -29,6 +29,7 @@ type troubles struct {
 	basis       basis
 	corrections []recount // Of its amount, while something needed it. Oldest first.
 	stoppedStep string    // See stoppedStepOf.
+	stoppedOnIt []offset  // The orders of steps. See stopped_on_others.go.
 	chargeKind  string    // See wire.Note.
 	stop        stop      // Only in the node of a step's order.
 }
@@ -104,7 +105,7 @@ func (t rulebook) placeFor(c *claim) *claim {
 		return lost[0]
 	}
 	inItsSlot := func(ch *change) bool { return ch.from < held.to && held.from < ch.to }
-	byItsStep := func(ch *change) bool { return ch.order == c.step.order() }
+	byItsStep := func(ch *change) bool { return ch.order == c.step.order() && !t.endedByFailure(t.claimAt(ch.claim)) }
 	anyTime := held.atAnyTime()
 	for _, fits := range []func(*change) bool{inItsSlot, byItsStep} {
 		for _, changes := range t.changeLog.byTopic.about(&held) {
@@ -145,7 +146,7 @@ func (t presenter) showLineage(c *claim) string {
 
 // foldLineageNote is the part of foldNoted for what a node's lineal keeps.
 func (t folder) foldLineageNote(f *fact, note *wire.Note) {
-	if note.Continues == 0 && note.Basis == nil && note.AmountWas == nil && note.StoppedStep == "" && note.Stop == nil && !note.RefusedAsUndone && !note.ChargeKind {
+	if note.Continues == 0 && note.Basis == nil && note.AmountWas == nil && note.StoppedStep == "" && note.Stop == nil && !note.RefusedAsUndone && !note.ChargeKind && note.StoppedOnIt == 0 {
 		return
 	}
 	if t.graph == nil {
@@ -161,6 +162,9 @@ func (t folder) foldLineageNote(f *fact, note *wire.Note) {
 	case note.AmountWas != nil:
 		n := g.editTroubles(f.claim)
 		n.corrections = append(n.corrections, recount{f.at, *note.AmountWas})
+	case note.StoppedOnIt != 0:
+		n := g.editTroubles(f.claim)
+		n.stoppedOnIt = withOffset(n.stoppedOnIt, offset(note.StoppedOnIt))
 	case note.ChargeKind:
 		kind := strings.Clone(t.claimAt(f.claim).kind)
 		g.editTroubles(f.claim).chargeKind, g.chargeKinds = kind, append(g.chargeKinds, kind)
@@ -185,12 +189,12 @@ func (g *graph) loadLineage(at offset) {
 }
 
 // These bits of a node's stored relation say that more follows it.
-const storesContinues, storesTroubles = 0x80, 0x40
+const storesContinues, storesTroubles, storesStopped = 0x80, 0x40, 0x20
 
 func (n *node) codeHowAndLineal(c *codec) {
-	stored := uint8(n.how) | uint8(storesContinues*count(n.continues != 0)|storesTroubles*count(n.troubles != nil))
+	stored := uint8(n.how) | uint8(storesContinues*count(n.continues != 0)|storesTroubles*count(n.troubles != nil)|storesStopped*count(len(n.trouble().stoppedOnIt) > 0))
 	c.Byte(&stored)
-	n.how = relation(stored &^ (storesContinues | storesTroubles))
+	n.how = relation(stored &^ (storesContinues | storesTroubles | storesStopped))
 	if stored&storesContinues != 0 {
 		history.Number(c, &n.continues)
 	}
@@ -208,6 +212,9 @@ func (n *node) codeHowAndLineal(c *codec) {
 	c.Text(&n.stoppedStep)
 	c.Text(&n.chargeKind)
 	n.stop.code(c)
+	if stored&storesStopped != 0 {
+		codeOffsets(c, &n.stoppedOnIt)
+	}
 }
 
 // latelyGoneFrom returns the latest effects that have left a slot.

@@ -121,6 +121,7 @@ func (x *call) followMove(c *claim, was *status) {
 	switch {
 	case c.state == committed && was.state != committed:
 		x.clearIfMadeAnew(c)
+		x.keepSlotOfBase(c)
 		x.relistAll(x.placesTakenBy(c))
 		x.relistDependents(c)
 		if was.state != cancelling {
@@ -128,12 +129,17 @@ func (x *call) followMove(c *claim, was *status) {
 		}
 		x.unlistStepsThatRequired(c)
 		x.listIfOverdue(c)
+	case c.state == duplicate && (was.state != duplicate || c.holdsSlot() != was.holdsSlot()) && x.atStrictLevel():
+		x.relistAll(x.troubledDependents(c))
 	case !c.state.holds():
 		x.relist(c.at)
 		x.relistDependents(c)
 	}
 	if c.state == committed && (was.state != committed || was.amount != c.amount) {
 		x.relistAll(x.graph.followersOf(c.at))
+	}
+	if c.state == compensated && was.state != compensated {
+		x.listStoppedIfChangedByHand(c)
 	}
 	if was.ends.has(endStopped) && !c.ends.has(endStopped) {
 		x.listMoreOfStoppedSteps(c, was)

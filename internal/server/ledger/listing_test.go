@@ -22,7 +22,11 @@ func TestStoredListingsAreThoseThatTheRulesWorkOut(t *testing.T) {
 	t.Parallel()
 	failures := 0
 	for seed := *firstListing; seed < *firstListing+*listingSeeds && failures < 8; seed++ {
-		events := randomEvents(rand.New(rand.NewPCG(seed, 43)))
+		dice := rand.New(rand.NewPCG(seed, 43))
+		events := randomEvents(dice)
+		if playEvents(t, events) == "" {
+			events = withFailedUndos(dice, events)
+		}
 		if playEvents(t, events) == "" {
 			continue
 		}
@@ -62,6 +66,15 @@ func randomEvents(dice *rand.Rand) (events []string) {
 				"finding "+either+" KEPT manual note="+id, "finding "+recent(bookings)+" EXISTS manual note=n corrects=r receipt=r amount="+price)}
 		}
 		events = append(events, strings.Join(words, " "))
+	}
+	return events
+}
+
+// withFailedUndos adds two reports that a cancellation has failed.
+func withFailedUndos(dice *rand.Rand, events []string) []string {
+	for range 2 {
+		i := dice.IntN(len(events))
+		events = slices.Insert(events, i, fmt.Sprintf("report c%d UNDO_FAILED", dice.IntN(i+1)))
 	}
 	return events
 }

@@ -45,6 +45,7 @@ func (t folder) foldNoted(f *fact) {
 	if n.Call != nil {
 		t.foldCall(f, n.Call)
 	}
+	t.foldCopiesNote(f, &n)
 	t.foldNodeNote(f, &n)
 	t.foldLineageNote(f, &n)
 	t.foldDue(n.Due)

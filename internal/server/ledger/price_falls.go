@@ -44,11 +44,34 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 			return fall.is(t.refundOf(refund)) || fall.is(t.refundedOf(sale)) || !sameCurrency(fall.currency, sale.currency())
 		}
 		followsIt := func(fall priceFall) bool { return refund.at > first && t.settlesUp(refund, fall, payer) }
-		if refund.at > first && refund.mayPassOnFall() || isIt(all) || slices.ContainsFunc(falls, isIt) || slices.ContainsFunc(falls, followsIt) {
+		// A step that keeps the charge, and passes nothing on, may hold that an earlier refund has settled the fall.
+		leftToIt := func(fall priceFall) bool {
+			passesItOn := func(other *claim) bool { return fall.is(t.refundOf(other)) }
+			return refund.at < fall.at && t.graph.basisOf(sale.at).since > fall.at && !slices.ContainsFunc(refunds, passesItOn) &&
+				t.givenBackBeside(sale) < fall.amount-fall.fee
+		}
+		mayBeFor := func(fall priceFall) bool { return isIt(fall) || followsIt(fall) || leftToIt(fall) }
+		if refund.at > first && refund.mayPassOnFall() || isIt(all) || slices.ContainsFunc(falls, mayBeFor) {
 			sum = plus(sum, t.refundOf(refund))
 		}
 	}
 	return min(sum, t.refundedOf(sale))
+}
+
+// givenBackBeside adds up the additions below 0 that the payer's other sales have had since a sale was made.
+func (t rulebook) givenBackBeside(sale *claim) (sum int64) {
+	first := t.graph.original(sale.at)
+	for _, changes := range t.changeLog.byTopic.about(new(sale.heldSlot())) {
+		for _, ch := range since(changes[max(len(changes)-changesSearched, 0):], first) {
+			if !ch.amends || t.graph.original(ch.claim) == first {
+				continue
+			}
+			if part := t.claimAt(t.graph.amendmentOf(ch.claim)); part.purpose() == purposeAdd && !part.failed() {
+				sum = plus(sum, max(-part.details().own, 0))
+			}
+		}
+	}
+	return sum
 }
 
 // settlesUp reports whether a refund of any amount may be for a fall: the charge had been kept after the fall, or the

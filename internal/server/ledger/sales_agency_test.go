@@ -20,6 +20,7 @@ type agency struct {
 	attempt, view       string // attempt is empty once the step has given up.
 	nets                bool
 	takenOff            int64 // Of this step's charges.
+	salesBefore         int   // How many the bank had when this step began.
 	names               int
 }
 
@@ -32,6 +33,7 @@ func (a *agency) step(calls func()) {
 	name := a.newName("s")
 	a.do("begin %s a", name)
 	a.attempt, a.view, a.nets, a.takenOff = name+"/1", "", !a.statesNeeds, 0
+	a.salesBefore = len(a.bank.sales)
 	calls()
 	a.ask("finish %s", "")
 }
@@ -122,9 +124,10 @@ func (a *agency) needs() string {
 }
 
 // refunded is what the agency's own books have of goodwill, with what support has refunded by hand, in dollars.
+// It leaves out the sales of this step: those stay, so their refunds are not taken back.
 func (a *agency) refunded() (sum int64) {
 	for _, call := range a.bank.calls {
-		if !call.failed && (call.byHand || a.promised[call.key] > 0) {
+		if !call.failed && (call.byHand || a.promised[call.key] > 0) && !slices.Contains(a.bank.sales[a.salesBefore:], call.sale) {
 			sum += call.amount / rates[call.sale.currency]
 		}
 	}
@@ -279,7 +282,10 @@ func (a *agency) makeFailuresGood() {
 		case a.promised[call.key] > 0:
 			a.followUp("3:5", "refund", call.key, a.promised[call.key])
 		case !call.sale.gone:
-			a.call("payment span=%s for=%s of=%s key=%s amount=%d net", call.sale.nights(), call.purpose, call.sale.id, call.key, call.amount)
+			answer := a.call("payment span=%s for=%s of=%s key=%s amount=%d net", call.sale.nights(), call.purpose, call.sale.id, call.key, call.amount)
+			if answer.GetClaim() != nil && strings.HasPrefix(call.key, "return-") { // It had failed before the agency was told that it was done.
+				a.promised[call.key] = call.amount / rates[a.currency]
+			}
 		}
 	}
 }

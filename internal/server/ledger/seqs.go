@@ -8,7 +8,7 @@ import (
 // An attempt numbers the requests whose late copies could undo a later one. A highestSeq is the highest
 // number that it has sent in one series: a claim's Resolve requests, or its Mark requests.
 type highestSeq struct {
-	series offset // The claim, or marksOf it.
+	series offset // The claim, marksOf it, or refusalsOf a claim id.
 	seq    uint64
 }
 

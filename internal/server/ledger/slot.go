@@ -161,19 +161,29 @@ func (t *taskState) holders(s *slot) []*claim { return t.firstHolders(s, MaxRefu
 
 // firstHolders is holders with another limit.
 func (t *taskState) firstHolders(s *slot, limit int) []*claim {
+	return t.holdersBut(s, limit, passesNone)
+}
+
+func passesNone(offset) bool { return false }
+
+// holdersBut is firstHolders, less the claims that it is to pass. It does not read those.
+func (t *taskState) holdersBut(s *slot, limit int, passes func(offset) bool) []*claim {
 	var resident, archived []*claim
 	for first := range t.searches(s) {
-		resident = t.residentHolders(resident, s, first, limit)
-		archived = t.archivedHolders(archived, s, first, limit)
+		resident = t.residentHolders(resident, s, first, limit, passes)
+		archived = t.archivedHolders(archived, s, first, limit, passes)
 	}
 	return firstInSearchOrder(append(resident, archived...), limit)
 }
 
 // residentHolders is archivedHolders for the claims that are in memory.
-func (t *taskState) residentHolders(holders []*claim, s *slot, first slotEntry, limit int) []*claim {
+func (t *taskState) residentHolders(holders []*claim, s *slot, first slotEntry, limit int, passes func(offset) bool) []*claim {
 	for at := range t.slots.reaching(first, s.from, s.to) {
 		if len(holders) == limit {
 			break
+		}
+		if passes(at) {
+			continue
 		}
 		if c := t.claimAt(at); c.overlaps(s) {
 			holders = append(holders, c)
@@ -199,7 +209,7 @@ func (t *taskState) effectsFilling(s *slot) []*claim {
 	}
 	first, start := slotEntry{bucket: bucket(group, s.class()), from: s.from}, *s
 	start.to = s.from + 1
-	resident := t.residentHolders(nil, &start, first, MaxRefusalClaims)
-	archived := t.archivedHolders(nil, &start, first, MaxRefusalClaims)
+	resident := t.residentHolders(nil, &start, first, MaxRefusalClaims, passesNone)
+	archived := t.archivedHolders(nil, &start, first, MaxRefusalClaims, passesNone)
 	return effectsIn(s, firstInSearchOrder(append(resident, archived...), MaxRefusalClaims))
 }

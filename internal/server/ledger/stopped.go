@@ -74,6 +74,7 @@ func (t *taskState) cancellationsOf(s *step) []*change {
 func (x *call) listStoppedStep(s *step, attempt offset, why cause, stuck bool) {
 	if x.closure == nil && x.changeLog != nil {
 		x.listUndoneBy(s, why)
+		x.listStoppedOnChangesOf(s)
 	}
 	if why == causeFinished { // An attempt that was refused may go on, and make that good.
 		x.unlistNoted(s)
@@ -91,6 +92,9 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause, stuck bool) {
 		if s.unresolved == 0 { // Otherwise its caller has not heard all, and only a retry takes it off the list.
 			requires = x.requiredBy(attempt)
 		}
+	}
+	if !left.died {
+		x.noteStopOnHanded(s)
 	}
 	switch {
 	case left.died:
@@ -215,19 +219,6 @@ func (x *call) listUndoneBy(s *step, why cause) {
 		}
 		undone = append(undone, maker.name)
 		x.listAsStopped(maker, append(x.takenFrom(maker), x.unaccompaniedOf(maker)...)...)
-	}
-}
-
-// listRefusedRetry is for the stopped steps that listUndoneBy does not find: those that were only handed the effect that has
-// changed, and those whose effect a person has changed. It lists a step once, so that what a person has settled stays so.
-func (x *call) listRefusedRetry(s *step, o *objection) {
-	takenByStep := func(c *claim) bool { return c.stepName == s.name && x.lastChangeOf(c).by == wire.Change_CHANGE_BY_STEP }
-	if x.env.Level < wire.MoneyLevel || o.kind != stepUndone || s.live() || x.stopOf(s).refusedAsUndone != 0 || slices.ContainsFunc(o.claims, takenByStep) {
-		return
-	}
-	if unlisted := slices.DeleteFunc(x.unaccompaniedOf(s), func(c *claim) bool { return c.ends.has(endStopped) }); len(unlisted) > 0 {
-		x.noteRefusedAsUndone(s)
-		x.droppedStep, x.droppedFor = s, unlisted
 	}
 }
 

@@ -186,7 +186,7 @@ func (t rulebook) whyUnfit(base *claim, how relation, r *v1.ClaimRequest) string
 		return "it does not stand"
 	case how != relAmends:
 		return ""
-	case base.flags.has(flagPending):
+	case base.flags.has(flagPending) && (!followsUp(r) || !t.onlyGivesBack(base)):
 		return "its provider has yet to confirm it"
 	case base.provider != r.Provider || base.budget != r.Budget || base.heldSlot().kind != r.Intent.Kind:
 		return "an amendment must have its provider, its budget and its kind"

@@ -152,8 +152,9 @@ func (x *call) confirmLate(c *claim, r *v1.ReportRequest) {
 	f := x.move(c, c.state, causeReport)
 	f.status.flags |= confirmed
 	x.hearLate(f, c, reported(r))
-	// A stray is never marked as pending, so this may be news. A copy that comes after its end must list nothing.
-	if c = x.claimAt(c.at); c.state == stray && !c.flags.has(flagConfirmed) {
+	// A copy that comes after the effect's end must list nothing.
+	c = x.claimAt(c.at)
+	if remembers := c.state == stray || c.state.holds() && !c.failed() && x.atStrictLevel(); remembers && !c.flags.has(flagConfirmed) {
 		x.setFlags(c, c.flags|flagConfirmed)
 	}
 }

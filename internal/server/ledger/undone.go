@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // A finished step stands only while its effects do. Otherwise a retried job would be handed a
@@ -100,7 +101,11 @@ func (x *call) beginAtFinishedStep(s *step, r *v1.BeginRequest) *v1.Result {
 // reopen begins an attempt that inherits what still stands of the step. Its decisions are made anew.
 func (x *call) reopen(s *step, r *v1.BeginRequest) {
 	own := x.claimsOfFinished(s)
+	earlier := x.attemptIDsOfFinished(s)
 	x.grantAttempt(s, r)
+	if x.atStrictLevel() {
+		x.note(s.began, 0, &wire.Note{EarlierAttempts: earlier})
+	}
 	for _, at := range own {
 		if c := x.claimAt(at); c.state.holds() {
 			x.recordLink(s, linkInherits, c)

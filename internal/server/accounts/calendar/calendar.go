@@ -30,22 +30,33 @@ func KnowsZone(name string) bool {
 	return err == nil && name != "Local" && name >= "A" && name < "a" // A system's own, such as localtime, are in lower case.
 }
 
-// Period returns Unix times. Both are 0 for an account with no periods.
-func Period(settings *v1.SetAccountRequest, unixMs int64) (startMs, endMs int64) {
-	if settings.Period == v1.Period_PERIOD_UNSPECIFIED {
-		return 0, 0
-	}
+const secondsPerDay = 24 * 60 * 60
+
+// NumberAt is for an account that has periods. They are numbered by their dates, so a number means the same whatever
+// time zone data a node has. Period 0 begins with the year 1, on a Monday.
+func NumberAt(settings *v1.SetAccountRequest, unixMs int64) int64 {
 	where, _ := zone(settings.TimeZone) // SetAccount has checked it.
-	moment := time.UnixMilli(unixMs).In(where)
-	year, month, day := moment.Date()
+	year, month, day := time.UnixMilli(unixMs).In(where).Date()
+	days := (time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Unix() - time.Time{}.Unix()) / secondsPerDay
 	switch settings.Period {
 	case v1.Period_PERIOD_MONTH:
-		return startOfDay(year, month, 1, where), startOfDay(year, month+1, 1, where)
+		return int64(12*(year-1) + int(month-time.January))
 	case v1.Period_PERIOD_WEEK:
-		day -= (int(moment.Weekday()) + 6) % 7
-		return startOfDay(year, month, day, where), startOfDay(year, month, day+7, where)
+		return days / 7
 	}
-	return startOfDay(year, month, day, where), startOfDay(year, month, day+1, where)
+	return days
+}
+
+// Start is the Unix time at which the period of a number begins.
+func Start(settings *v1.SetAccountRequest, number int64) int64 {
+	where, _ := zone(settings.TimeZone)
+	switch settings.Period {
+	case v1.Period_PERIOD_MONTH:
+		return startOfDay(1, time.January+time.Month(number), 1, where)
+	case v1.Period_PERIOD_WEEK:
+		number *= 7
+	}
+	return startOfDay(1, time.January, 1+int(number), where)
 }
 
 // startOfDay is 01:00 where the clocks skip midnight, as in Santiago.

@@ -14,7 +14,9 @@ func TestPeriodsFollowEachOtherWithNoGap(t *testing.T) {
 		for period := v1.Period_PERIOD_DAY; period <= v1.Period_PERIOD_MONTH; period++ {
 			var lastStart, lastEnd int64
 			for at := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC); at.Year() == 2026; at = at.Add(15 * time.Minute) {
-				start, end := Period(&v1.SetAccountRequest{Period: period, TimeZone: name}, at.UnixMilli())
+				settings := &v1.SetAccountRequest{Period: period, TimeZone: name}
+				number := NumberAt(settings, at.UnixMilli())
+				start, end := Start(settings, number), Start(settings, number+1)
 				first := time.UnixMilli(start).In(where)
 				follows := lastEnd == 0 || start == lastStart || start == lastEnd && start == at.UnixMilli()
 				rightDay := []bool{first.Day() == at.In(where).Day(), first.Weekday() == time.Monday, first.Day() == 1}[period-1]

@@ -1,0 +1,53 @@
+package accounts
+
+import (
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+func TestALeaderWithOtherTimeZoneDataKeepsThePeriodsThatHaveBegun(t *testing.T) {
+	const hourMs = 3_600_000
+	midnight := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	noon := (midnight + 12*hourMs) / ledger.QuarterMs
+	for _, asIfIn := range []string{"Europe/Paris", "Atlantic/Azores"} {
+		for period := v1.Period_PERIOD_DAY; period <= v1.Period_PERIOD_MONTH; period++ {
+			p := newLone()
+			p.AccountSet("", &v1.SetAccountRequest{Name: "card", Limit: 1000, Period: period, TimeZone: "Europe/Lisbon"})
+			p.PositionMoved(task(1), ledger.Place{Account: "card", From: noon, To: noon}, 0, 1000)
+			p.run(time.Second)
+			end := p.Account("", "card", midnight).PeriodEndMs
+
+			p.Desk = NewDesk(p.Kept, p, 2)
+			p.book.limit("", "card").TimeZone = asIfIn
+			for unixMs, want := range map[int64]int64{midnight - 1: 0, midnight: 1000, midnight + 12*hourMs: 1000, end - 1: 1000, end: 0} {
+				if a := p.Account("", "card", unixMs); a.Used != want || unixMs < a.PeriodStartMs || unixMs >= a.PeriodEndMs {
+					t.Errorf("%d ms after midnight it should have used %d: %v", unixMs-midnight, want, a)
+				}
+			}
+		}
+	}
+}
+
+func TestAnImportHearsOfAnotherCurrencyDuringARecount(t *testing.T) {
+	p := newLone()
+	p.AccountSet("", &v1.SetAccountRequest{Name: "branch", Currency: "jpy"})
+	p.AccountSet("", &v1.SetAccountRequest{Name: "card", Currency: "usd"})
+	p.Recount(1)
+	for _, p.down = range []bool{false, true} {
+		var asks []ledger.Ask
+		for _, name := range []string{"absent", "branch", "card"} {
+			asks = append(asks, ledger.Ask{Place: ledger.Place{Account: name}, Currency: "jpy", OfImport: true})
+		}
+		petition, want := p.Ask(task(1), asks, nil, 0), &wire.AccountNo{Ask: 2, Because: wire.NoBecause_NO_BECAUSE_CURRENCY}
+		if p.down {
+			want = &wire.AccountNo{}
+		}
+		if p.run(patience + silentAfter); !petition.ready || !want.EqualVT(petition.No) {
+			t.Errorf("ready: %v, with %v and not %v", petition.ready, petition.No, want)
+		}
+	}
+}

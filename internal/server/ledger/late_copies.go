@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A client that hears nothing sends its request again, so the first copy may arrive long after the second was answered.
+// Most requests leave a record by which a copy is known. This file adds one for the two kinds that would leave none.
+
+// refusalsOf names the series in which an attempt keeps the highest seq with which a claim id was refused. No claim has such an offset.
+func refusalsOf(claimID uint64) offset { return offset(claimID | signBit) }
+
+func (s *step) hasRefused(r *v1.ClaimRequest) bool {
+	return r.Seq != 0 && r.Dry == nil && len(s.seqs) > 0 && r.Seq <= s.seqIn(refusalsOf(hashClaimID(r)))
+}
+
+// maxRefusalsNoted bounds what an attempt that asks in a loop can write.
+const maxRefusalsNoted = 10_000
+
+// noteRefusal is for a verdict after which the caller may give its call up.
+func (x *call) noteRefusal(r *v1.ClaimRequest, v *claimVerdict) {
+	answered := v.ruling == claimGranted || v.ruling == claimExists || v.ruling == claimRepeated || v.ruling == claimFenced
+	if answered || x.waitable || x.lingers || r.Seq == 0 || r.Dry != nil || !x.atStrictLevel() || v.step.hasRefused(r) {
+		return
+	}
+	if first, _ := v.step.findSeq(refusalsOf(0)); len(v.step.seqs)-first < maxRefusalsNoted {
+		x.note(v.step.began, 0, &wire.Note{RefusedId: hashClaimID(r), RefusedSeq: r.Seq})
+	}
+}
+
+// unlessRefusedBefore keeps a copy of a refused claim from being granted, and from cancelling its base.
+func (v *claimVerdict) unlessRefusedBefore(r *v1.ClaimRequest, ruling claimRuling) claimRuling {
+	if (ruling == claimGranted || ruling == claimCancelsFirst) && v.step.hasRefused(r) {
+		return claimRefusedBefore
+	}
+	return ruling
+}
+
+// refuseLateCopy has the caller ask anew, if it never heard the first refusal and is still waiting.
+func (x *call) refuseLateCopy() *v1.Result {
+	result := x.refuse(v1.Reason_REASON_CONFLICT, nil, "a copy of this claim was refused; to ask again, raise its seq")
+	result.GetError().Refusal.MayPass = true
+	return result
+}
+
+// attemptSearchBytes of history after a finished step's first attempt are searched for its other ones.
+const attemptSearchBytes = 1 << 20
+
+// attemptIDsOfFinished reads them from the history, since a finished step keeps no list. It always finds the first and the last.
+func (t rulebook) attemptIDsOfFinished(s *step) (ids []uint64) {
+	var ended, last fact
+	t.readKind(s.result, factEnded, &ended)
+	t.readKind(ended.attempt, factBegan, &last)
+	// The note of an earlier reopening follows the first attempt at once.
+	for at, n := s.first, 0; at != 0 && (at < last.at || n < 2) && at < s.first+attemptSearchBytes; n++ {
+		var f fact
+		switch at = t.read(at, &f); {
+		case f.kind == factBegan && f.name == s.name && f.at != last.at:
+			ids = append(ids, f.attemptID)
+		case f.kind == factNoted && f.attempt == s.first:
+			var note wire.Note
+			decodeNote(&f, &note)
+			ids = append(note.EarlierAttempts, ids...)
+		}
+	}
+	return append(ids[max(len(ids)-maxEarlierAttempts, 0):], last.attemptID)
+}
+
+// maxEarlierAttempts bounds what each reopening of a step writes.
+const maxEarlierAttempts = 64
+
+func (t folder) foldCopiesNote(f *fact, n *wire.Note) {
+	if n.RefusedId == 0 && len(n.EarlierAttempts) == 0 {
+		return
+	}
+	s := t.stepOf(f.attempt)
+	t.weight -= s.weight()
+	if n.RefusedId != 0 {
+		s.setSeq(refusalsOf(n.RefusedId), n.RefusedSeq)
+	} else {
+		s.attemptIDs = slices.Concat(n.EarlierAttempts, s.attemptIDs)
+	}
+	t.weight += s.weight()
+	t.stepChanged(s, f.at)
+}

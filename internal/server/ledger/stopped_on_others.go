@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"slices"
+
+	"intentledger/internal/server/wire"
+)
+
+// A step is handed a room, books a flight and gives up. If the room is then changed, its retry will be UNDONE and never pay.
+// So the room remembers the step, and the change lists the flight without waiting for that retry.
+
+// noteStopOnHanded is for a step that has given up, and is not listed.
+func (x *call) noteStopOnHanded(s *step) {
+	handed := s.linked(linkRelies)
+	if len(handed) == 0 || !x.atStrictLevel() || len(x.unaccompaniedOf(s)) == 0 {
+		return
+	}
+	for _, at := range handed[:min(len(handed), listedAtDeath)] {
+		if effect := x.graph.original(at); !slices.Contains(x.graph.at(effect).trouble().stoppedOnIt, s.order()) {
+			x.note(0, effect, &wire.Note{StoppedOnIt: uint64(s.order())})
+		}
+	}
+}
+
+// listStoppedOnChangesOf follows the end of a step's attempt, by which time it has paid for whatever it meant to.
+func (x *call) listStoppedOnChangesOf(s *step) {
+	own := x.cancellationsOf(s)
+	for _, ch := range slices.Concat(x.changesToOthers(s), own[max(len(own)-listedAtDeath, 0):]) {
+		x.listStoppedOn(ch.claim)
+	}
+}
+
+// listStoppedIfChangedByHand follows the move in which an effect goes.
+func (x *call) listStoppedIfChangedByHand(c *claim) {
+	if ch := x.lastChangeOf(c); ch == nil || ch.by != wire.Change_CHANGE_BY_PERSON || x.closure != nil || !x.atStrictLevel() {
+		return
+	}
+	x.listStoppedOn(c.at)
+	for _, part := range x.partsOf(c) {
+		if part.stepName != DefaultImportStep {
+			x.listIfUndone(x.mustFindStep(part.stepName))
+		}
+	}
+}
+
+func (x *call) listStoppedOn(part offset) {
+	orders := x.graph.at(x.graph.original(part)).trouble().stoppedOnIt
+	for _, order := range orders[max(len(orders)-listedAtDeath, 0):] {
+		x.listIfUndone(x.stepOf(order))
+	}
+}
+
+func (x *call) listIfUndone(s *step) {
+	if s.done() || s.live() {
+		return
+	}
+	if o := x.undoneBy(s); o != nil {
+		x.listAsStopped(s, x.dropAsUndone(s, o)...)
+	}
+}
+
+// dropAsUndone returns what is to be listed of a stopped step that listUndoneBy leaves out. It does so once, so that what a person
+// has settled stays so.
+func (x *call) dropAsUndone(s *step, o *objection) []*claim {
+	takenByStep := func(c *claim) bool { return c.stepName == s.name && x.lastChangeOf(c).by == wire.Change_CHANGE_BY_STEP }
+	if x.stopOf(s).refusedAsUndone != 0 || slices.ContainsFunc(o.claims, takenByStep) {
+		return nil
+	}
+	unlisted := slices.DeleteFunc(x.unaccompaniedOf(s), func(c *claim) bool { return c.ends.has(endStopped) })
+	if len(unlisted) > 0 {
+		x.noteRefusedAsUndone(s)
+	}
+	return unlisted
+}
+
+// listRefusedRetry is for a step that no effect remembers, such as one that stopped before wire.StrictLevel.
+func (x *call) listRefusedRetry(s *step, o *objection) {
+	if x.env.Level >= wire.MoneyLevel && o.kind == stepUndone && !s.live() {
+		x.droppedStep, x.droppedFor = s, x.dropAsUndone(s, o)
+	}
+}
