@@ -93,6 +93,7 @@ func (b *book) take(s *wire.Statement, recounting bool, refuse func(ask int, no 
 	}
 	counted = b.recountLine(name, counted, count{plus(s.Held, s.Kept), s.Kept})
 	for i, ask := range s.Asks {
+		ask = b.lessWhatIsFreed(name, ask)
 		no := b.objection(name, ask)
 		if recounting {
 			no = &wire.AccountNo{Because: wire.NoBecause_NO_BECAUSE_RECOUNTING}

@@ -102,6 +102,16 @@ func (b *book) addToLimit(namespace string, place ledger.Place, change total) {
 	}
 }
 
+func (b *book) lessWhatIsFreed(name lineName, ask *wire.AccountAsk) *wire.AccountAsk {
+	for i, quarter := range ask.FreedQuarters {
+		l := b.limit(name.task.Namespace, name.Account)
+		if l != nil && b.periodAt(l, quarter*ledger.QuarterMs) == b.periodAt(l, name.From*ledger.QuarterMs) {
+			ask = &wire.AccountAsk{Amount: max(ask.Amount-ask.FreedAmounts[i], 0), Currency: ask.Currency, FreedAmounts: ask.FreedAmounts}
+		}
+	}
+	return ask
+}
+
 func (b *book) objectionOfLimit(name lineName, ask *wire.AccountAsk) *wire.AccountNo {
 	l, unixMs := b.limit(name.task.Namespace, name.Account), name.From*ledger.QuarterMs
 	if l == nil {

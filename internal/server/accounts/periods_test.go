@@ -51,3 +51,19 @@ func TestAnImportHearsOfAnotherCurrencyDuringARecount(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatATurnFreesMakesRoomOnlyInItsOwnPeriod(t *testing.T) {
+	const today = 96
+	for quarter, fits := range map[int64]bool{today - 1: false, today: true} {
+		p, card := newLone(), ledger.Place{Account: "card", From: today + 1, To: today + 1}
+		p.AccountSet("", &v1.SetAccountRequest{Name: "card", Limit: 500, Period: v1.Period_PERIOD_DAY, TimeZone: "UTC"})
+		p.PositionMoved(task(1), ledger.Place{Account: "card", From: quarter, To: quarter}, 0, 300)
+		p.PositionMoved(task(2), card, 0, 100)
+		p.run(time.Second)
+		amount := map[bool]int64{true: 400, false: 401}[fits]
+		petition := p.Ask(task(1), []ledger.Ask{{Place: card, Amount: amount, Freed: []ledger.Freed{{Quarter: quarter, Amount: 300}}}}, func(ledger.Place) int64 { return 0 }, 0)
+		if p.run(time.Second); !petition.ready || (petition.No == nil) != fits {
+			t.Errorf("with 300 freed in quarter %d, %d is answered %v", quarter, amount, petition.No)
+		}
+	}
+}

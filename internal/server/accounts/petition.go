@@ -74,6 +74,9 @@ func (d *Desk) Ask(task ledger.Key, asks []ledger.Ask, held func(ledger.Place) i
 		a, asked := &p.asks[i], &asks[i]
 		asked.Account, asked.Currency = strings.Clone(asked.Account), strings.Clone(asked.Currency) // The request's memory is reused.
 		a.Amount, a.Currency, a.petition = asked.Amount, asked.Currency, p
+		for _, freed := range asked.Freed {
+			a.FreedQuarters, a.FreedAmounts = append(a.FreedQuarters, freed.Quarter), append(a.FreedAmounts, freed.Amount)
+		}
 		a.line = d.teller.line(lineName{task, asked.Place}, held(asked.Place))
 		a.line.asks = append(a.line.asks, a)
 	}

@@ -253,7 +253,9 @@ func (p *parcel) add(l *line, s *wire.Statement) {
 	for _, a := range l.asks {
 		switch a.state {
 		case granted:
-			s.Kept = plus(s.Kept, a.Amount)
+			if len(a.FreedAmounts) == 0 { // Otherwise the account has counted less, and no grant will follow.
+				s.Kept = plus(s.Kept, a.Amount)
+			}
 		case wanted:
 			a.sentIn, s.Asks, p.asks = p, append(s.Asks, &a.AccountAsk), append(p.asks, a)
 		}

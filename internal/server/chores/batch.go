@@ -76,6 +76,10 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 	}
 	// The loop's clock skips pauses, so the wall clock is read again.
 	ageMs := max(c.ageMs+uint64((now-c.agedAt).Milliseconds()), ageByStamps(q.unixMs(), c.claim))
+	if c.claim.Grouped && !s.KeysPerItem { // The setting may have been cleared since the offer.
+		c.claim, c.onlyCalledOff = c.claim.CloneVT(), false
+		c.claim.SearchOnly = true
+	}
 	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: ageMs}
 	switch {
 	case lane(c.offer.Lane) == laneCancel:

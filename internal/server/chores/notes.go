@@ -4,6 +4,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
 
@@ -60,4 +61,10 @@ func (t *Tracker) Notes(now time.Duration) (commands []*wire.Command) {
 func (d *duty) settlement(outcome v1.Outcome, s *wire.Settlement) *wire.Command {
 	s.Finding = &v1.Finding{Task: d.task.Name, Token: d.token, Outcome: outcome}
 	return &wire.Command{Namespace: d.task.Namespace, Kind: &wire.Command_Settlement{Settlement: s}}
+}
+
+// HandOut asks a claim's partition whether a worker may have its cancellation. It shares no memory with its arguments.
+func HandOut(namespace string, c *v1.Claim) *wire.Command {
+	d := duty{task: ledger.Key{Namespace: namespace, Name: c.Task}, token: c.Token}
+	return d.settlement(v1.Outcome_OUTCOME_UNKNOWN, &wire.Settlement{HandsOut: true}).CloneVT()
 }

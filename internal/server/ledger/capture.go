@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	v1 "intentledger/api/intentledger/v1"
 )
 
@@ -14,7 +16,7 @@ func (t rulebook) ruleOnNeedsOfHold(hold *claim, r *v1.ClaimRequest, v *claimVer
 	for _, wanted := range t.graph.at(hold.at).wants {
 		needs = append(needs, &v1.Need{Intent: wanted.intent()})
 	}
-	if len(needs) == 0 && hold.ends.has(endBaseLost) { // It named them by token.
+	if len(needs) == 0 && (hold.ends.has(endBaseLost) || slices.ContainsFunc(t.standingNeeds(hold), v.dry.removes)) { // It named them by token.
 		return v.misstated(v1.Reason_REASON_UNMET, []*claim{hold}, "an effect that the hold needs has gone; release the hold, or name what the capture needs")
 	}
 	bases, unmet := t.findNeedsAfter(&v.dry, needs, nil)

@@ -36,3 +36,22 @@ func TestAPendingMoveKeepsItsOldNightsFromOtherTasks(t *testing.T) {
 		}
 	}
 }
+
+func TestATurnPassesOnlyIfAllOfItFitsTheCard(t *testing.T) {
+	t.Parallel()
+	const booked = "claim s/1 R payment span=1:3 for=book amount=300; commit s/1 R;"
+	for _, lines := range []string{
+		booked + "turn s/1 cancel R + N payment span=8:9 for=charge amount=%d",
+		booked + "midnight; turn s/1 cancel R + N payment span=8:9 for=charge amount=%d",
+		booked + "turn s/1 F payment span=1:3 for=refund key=k amount=300 + N payment span=8:9 for=charge amount=%d",
+		"turn s/1 R payment for=book amount=50 + F payment for=refund key=k amount=50 + A payment for=add key=k amount=%d",
+	} {
+		for _, amount := range []int{cardLimit, cardLimit + 1} {
+			trip := newCardTrip(t)
+			answer := trip.describe(trip.do("require; begin s a;"+lines, amount))
+			if fits := amount <= cardLimit; strings.HasPrefix(answer, "passes") != fits || strings.Contains(answer, "OVER_BUDGET") == fits {
+				t.Error(strings.Join(trip.log, "\n"))
+			}
+		}
+	}
+}

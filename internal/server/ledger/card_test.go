@@ -51,6 +51,9 @@ func (trip *cardTrip) answer(asks []ledger.Ask) *ledger.AccountAnswer {
 			continue
 		}
 		trip.asked++
+		for _, freed := range ask.Freed {
+			used[trip.dayOf(ledger.Place{From: freed.Quarter})] -= freed.Amount
+		}
 		if used[trip.dayOf(ask.Place)] += ask.Amount; ask.Currency != "" && ask.Currency != "usd" {
 			answer.No = &wire.AccountNo{Ask: uint32(i), Because: wire.NoBecause_NO_BECAUSE_CURRENCY, Account: &v1.Account{}}
 		} else if used[trip.dayOf(ask.Place)] > cardLimit && !ask.OfImport {

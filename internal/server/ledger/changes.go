@@ -201,7 +201,7 @@ func (t *taskState) changedEffect(ch *change) *claim {
 
 // unchanged reports whether an effect is as it was made.
 func (c *claim) unchanged() bool {
-	return (c.stands() || c.state == amended && !c.flags.has(flagChanged)) && !c.flags.has(flagDisputed|flagPartFailed)
+	return (c.stands() || c.state == amended && !c.flags.has(flagChanged)) && !c.flags.has(flagDisputed|flagPartFailed) && !c.halfCancelled()
 }
 
 // lastChangeOf is nil if the claim has never been changed.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -20,8 +21,9 @@ type dryRun struct {
 
 type plannedClaim struct {
 	slot
-	budget string
-	amount int64
+	budget   string
+	amount   int64
+	currency string
 }
 
 // planDryRun fills v.dry, or else returns the ruling on a token that cannot be cancelled.
@@ -31,7 +33,7 @@ func (t rulebook) planDryRun(r *v1.DryRun, v *claimVerdict) claimRuling {
 		case c == nil:
 			v.unknownToken = token
 			return claimCancelsUnknown
-		case c.state.holds() && (c.state == duplicate || t.kept(c)):
+		case t.cannotCancel(v.step, c):
 			v.others = []*claim{c}
 			return claimCancelsKept
 		case !v.dry.cancels(c):
@@ -40,10 +42,25 @@ func (t rulebook) planDryRun(r *v1.DryRun, v *claimVerdict) claimRuling {
 	}
 	for _, planned := range r.Beside {
 		if s := slotOf(planned.Intent); s != v.slot && !v.dry.claims(s) {
-			v.dry.beside = append(v.dry.beside, plannedClaim{s, planned.Budget, planned.Amount})
+			v.dry.beside = append(v.dry.beside, plannedClaim{s, planned.Budget, planned.Amount, ""})
 		}
 	}
 	return claimGranted
+}
+
+func (t rulebook) cannotCancel(s *step, c *claim) bool {
+	return c.state.holds() && (c.state == duplicate || t.kept(c)) && !t.mayCancelAgain(s, c)
+}
+
+// currencyOf is the one that a budget would have from the claims beside it, if it has none yet.
+func (d *dryRun) currencyOf(b *budgets.Account) string {
+	currency := b.Currency
+	for _, p := range d.beside {
+		if p.budget == b.Name {
+			currency = cmp.Or(currency, p.currency)
+		}
+	}
+	return currency
 }
 
 func (d *dryRun) cancels(c *claim) bool {

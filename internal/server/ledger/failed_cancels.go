@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -17,6 +18,16 @@ func (t rulebook) isStatedPayment(c *claim) bool {
 	return c.purpose() != unstated && c.commitSeq != 0 && t.isPayment(c) && t.atStrictLevel()
 }
 
+// mayGoBackInPart reports whether a cancellation of a claim can say how much of it is left.
+func (t rulebook) mayGoBackInPart(c *claim) bool {
+	return c.purpose() != unstated && (c.commitSeq != 0 || t.graph.amendedBy(c.at) == 0) && t.atStrictLevel()
+}
+
+// halfCancelled reports whether a sale stands with only what a cancellation has left of it, and no person has looked at it yet.
+func (s *status) halfCancelled() bool {
+	return s.details().returned > 0 && s.flags.has(flagCancelRefused)
+}
+
 // leavePaid completes the fact in which a cancellation fails, and has left some amount with the provider.
 func (x *call) leavePaid(f *fact, c *claim, paid int64) {
 	f.status.editDetails(func(d *details) { d.returned = plus(d.returned, c.totals().paid-paid) })
@@ -25,7 +36,7 @@ func (x *call) leavePaid(f *fact, c *claim, paid int64) {
 
 // hearKept completes the fact of a worker's KEPT. If that answers a second try, a third needs a key of its own too.
 func (x *call) hearKept(f *fact, c *claim, s *wire.Settlement) {
-	if s.Finding.Outcome != v1.Outcome_OUTCOME_KEPT || s.Finding.Manual || s.NoCancel || c.state != cancelling || !x.isStatedPayment(c) {
+	if s.Finding.Outcome != v1.Outcome_OUTCOME_KEPT || s.Finding.Manual || s.NoCancel || c.state != cancelling || !x.mayGoBackInPart(c) {
 		return
 	}
 	if c.details().failedCancels > 0 {
@@ -45,20 +56,64 @@ func (t rulebook) awaitsWordOfUndo(c *claim) bool {
 
 // failPartOfUndo completes the fact of a cancellation's first UNDO_FAILED.
 func (x *call) failPartOfUndo(f *fact, c *claim, r *v1.ReportRequest) {
-	if r.GetAmount() > 0 && c.state == compensated && f.status.state == duplicate && x.isStatedPayment(c) {
+	if !c.isLeaving() || f.status.state != duplicate || !x.mayGoBackInPart(c) {
+		return
+	}
+	if r.GetAmount() > 0 {
 		x.leavePaid(f, c, plus(r.GetAmount(), -f.fee))
-		f.status.remember(failedUndo(r), false)
+		f.status.remember(failedInPart(f.status.details().failedCancels), false)
+	}
+	f.status.rememberFailedUndo(r)
+}
+
+// failedInPart is the event that a sale's nth cancellation has failed by a report with an amount.
+func failedInPart(n uint32) string { return eventOf("in part", int64(n), nil) }
+
+func (s *status) rememberFailedUndo(r *v1.ReportRequest) {
+	s.remember(failedUndo(r), false)
+	if id := idIn(r.Receipt); len(id) > 0 {
+		s.remember(failedRefund(id), false)
+		s.remember(failedRefund(nil), false)
+	}
+}
+
+// failedRefund is the event that a cancellation's refund of an id has failed. With nil, it is that one of some id has.
+func failedRefund(id []byte) string { return eventOf("failed", 0, id) }
+
+// namesAnotherRefund reports whether an UNDO_FAILED is no copy of an earlier one, since both have ids.
+func (s *status) namesAnotherRefund(r *v1.ReportRequest) bool {
+	return s.remembers(failedRefund(nil)) && !s.remembers(failedRefund(idIn(r.Receipt)))
+}
+
+// countRefundByHand completes the fact that lists a DUPLICATE for a report, so that its next cancellation is told what is left.
+// It leaves out a refund that may be the failed cancellation's own, as one of the whole sale or of one part may.
+func (x *call) countRefundByHand(f *fact, sale *claim, r *v1.ReportRequest) {
+	back, paid := -moveOf(r.Terms.Purpose, r.GetAmount()), sale.totals().paid
+	if sale.state != duplicate || back <= 0 || !x.mayGoBackInPart(sale) {
+		return
+	}
+	counted := eventOf("counted", back, []byte(r.Terms.Key))
+	mayBeOwn := back >= paid || back == sale.details().returned && sale.remembers(failedInPart(sale.details().failedCancels)) ||
+		sale.remembers(failedRefund([]byte(r.Terms.Key))) ||
+		slices.ContainsFunc(x.partsOf(sale), func(part *claim) bool { return moveOf(part.purpose(), part.details().own) == back })
+	switch ended := r.Outcome == v1.Report_REPORT_ENDED; {
+	case ended && sale.remembers(counted):
+		x.leavePaid(f, sale, plus(paid, back))
+	case !ended && !mayBeOwn && !sale.remembers(moveReported(r, false)):
+		if f.status.remember(counted, false); f.status.remembers(counted) && !sale.remembers(counted) {
+			x.leavePaid(f, sale, paid-back)
+		}
 	}
 }
 
 // failMoreOfUndo takes word that another of its refunds has failed as well.
 func (x *call) failMoreOfUndo(c *claim, r *v1.ReportRequest) {
-	if c.state != duplicate || c.details().returned == 0 || c.details().events == "" || c.remembers(failedUndo(r)) {
+	if c.state != duplicate || c.details().returned == 0 || !c.remembers(failedInPart(c.details().failedCancels)) || c.remembers(failedUndo(r)) {
 		return
 	}
 	f := x.move(c, duplicate, causeReport)
 	x.leavePaid(&f, c, plus(c.totals().paid, cmp.Or(r.GetAmount(), c.details().returned)))
-	f.status.remember(failedUndo(r), false)
+	f.status.rememberFailedUndo(r)
 	x.record(&f, nil, c)
 }
 

@@ -272,7 +272,7 @@ func (t folder) foldMoved(f *fact, c *claim, o Observer) {
 	relisted := c.open() != was.open() || !c.listedLike(&was)
 	if o != nil && (c.state != was.state || relisted || (c.flags ^ was.flags).has(flagWatched|flagFuture|flagPending)) {
 		view := t.brief(c)
-		view.CameLate = was.state == void && c.state.late()
+		view.CameLate = was.state == void && c.state.holds()
 		o.ClaimMoved(t.Task, view)
 	}
 }

@@ -153,14 +153,7 @@ func (f *fact) beginsImport() bool { return f.leaseMs == 0 }
 // grantImport begins the import's attempt, and records a grant that has its terms and its status. follows may be nil.
 func (x *call) grantImport(r *v1.ImportRequest, s *step, granted *fact, follows *v1.Follows, needs importedNeeds) (*claim, inheritance) {
 	granted.terms.fence, granted.terms.toolID = x.nextFence(), toolID{hashTool(r.Tool), r.ToolVariant}
-	handed := s.linked(linkRelies)
-	note := slices.Concat(x.inputNote(s, nil), x.importsSightNote(s))
-	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(granted.terms.token[:]), payload: note}, s, nil)
-	for _, at := range handed { // The step's next attempt still counts on these.
-		if s.entry(at) == nil {
-			x.recordLink(s, linkRelies, x.claimAt(at))
-		}
-	}
+	x.beginImport(s, granted.terms.token)
 	granted.kind, granted.attempt, granted.payload = factGranted, s.began, r.Request
 	x.record(granted, s, nil)
 	c := s.claims[len(s.claims)-1].resident
@@ -247,5 +240,17 @@ func RefuseSharedToken(r *v1.ImportRequest, other *v1.Claim) *v1.Error {
 		Code:    uint32(connect.CodeFailedPrecondition),
 		Message: fmt.Sprintf("CONFLICT: token %s is that of a claim of the task %s; settle that claim instead", other.Token, other.Task),
 		Refusal: &v1.Refusal{Reason: v1.Reason_REASON_CONFLICT},
+	}
+}
+
+// beginImport begins the attempt that makes an imported claim.
+func (x *call) beginImport(s *step, made token) {
+	handed := s.linked(linkRelies)
+	note := slices.Concat(x.inputNote(s, nil), x.importsSightNote(s))
+	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(made[:]), payload: note}, s, nil)
+	for _, at := range handed { // The step's next attempt still counts on these.
+		if s.entry(at) == nil {
+			x.recordLink(s, linkRelies, x.claimAt(at))
+		}
 	}
 }

@@ -69,6 +69,9 @@ func endedByMove(to state) (ended flags) {
 	if !to.holds() {
 		ended |= flagCancelRefused | flagWrittenOff | flagContradicted
 	}
+	if to != cancelling {
+		ended |= flagUnsent
+	}
 	if to == duplicate {
 		ended |= flagUnproven
 	}

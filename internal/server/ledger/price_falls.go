@@ -14,6 +14,7 @@ type priceFall struct {
 	amount, fee  int64
 	isDifference bool // Another booking has taken its place.
 	currency     string
+	rebooked     *claim // If a later step has booked its place anew.
 }
 
 // is reports whether some money is just what a fall would give back.
@@ -33,7 +34,7 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 	everyFall, first := t.fallsNotAdded(sale), t.graph.original(sale.at)
 	for _, refund := range refunds {
 		// Goodwill of 20 may happen to equal what a later room costs less. The charge has not been kept since, so only the new one passes that on.
-		falls := slices.DeleteFunc(slices.Clone(everyFall), func(fall priceFall) bool {
+		falls := slices.DeleteFunc(fallsBefore(refund, everyFall), func(fall priceFall) bool {
 			return fall.isDifference && t.graph.basisOf(sale.at).since < fall.at && refund.at < fall.at && !t.madeBoth(refund, fall)
 		})
 		var all priceFall
@@ -56,6 +57,19 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 		}
 	}
 	return min(sum, t.refundedOf(sale))
+}
+
+// fallsBefore returns what was left of some falls at a refund's grant, by which time a room that had gone may have been booked anew.
+func fallsBefore(refund *claim, all []priceFall) (falls []priceFall) {
+	for _, fall := range all {
+		if fall.rebooked != nil && fall.rebooked.at < refund.at && !fall.is(refund.details().own) {
+			fall.amount, fall.isDifference = fall.amount-fall.rebooked.amount, true
+		}
+		if fall.amount > 0 {
+			falls = append(falls, fall)
+		}
+	}
+	return falls
 }
 
 // givenBackBeside adds up the additions below 0 that the payer's other sales have had since a sale was made.
@@ -121,6 +135,8 @@ func (t rulebook) fallsSince(booking offset) (falls []priceFall) {
 			fall := priceFall{change: ch, amount: c.amount, currency: c.currency()}
 			if next != nil && (t.graph.at(next.at).follows != 0 || ch.attempt != 0 && t.stepNameOf(ch.attempt) == next.stepName) {
 				fall.amount, fall.isDifference = c.amount-next.amount, true
+			} else if next != nil && sameCurrency(c.currency(), next.currency()) {
+				fall.rebooked = next
 			}
 			if fall.amount > 0 && c.state == compensated && !c.flags.has(flagFeeAwaited) {
 				fall.fee = t.feeOf(c)

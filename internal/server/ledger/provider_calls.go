@@ -54,7 +54,7 @@ func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
 	if c.spanned {
 		shown.Intent.Span = &v1.Span{From: c.from, To: c.to}
 	}
-	if c.stepName != DefaultImportStep && !c.madeOutside() {
+	if c.stepName != DefaultImportStep && c.stepName != reportedStep+c.tokenText() {
 		shown.Step = strings.Clone(c.stepName)
 	}
 	shown.Id, shown.ReceiptForm = providersID(t.payload(c.receipt), idField)

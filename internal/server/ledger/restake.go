@@ -44,7 +44,7 @@ func (t rulebook) restake(c *claim, next *status) {
 	counted := func(list stakes) []Ask {
 		return slices.DeleteFunc(list.counts(0, next.amount), func(ask Ask) bool { return ask.Amount == 0 })
 	}
-	if !slices.Equal(counted(list), counted(c.stakes())) {
+	if !slices.EqualFunc(counted(list), counted(c.stakes()), Ask.equals) {
 		next.editDetails(func(d *details) { d.stakes = &list })
 	}
 }

@@ -31,10 +31,11 @@ func (t rulebook) ruleOnMoney(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		currency = cmp.Or(v.base.currency(), currency)
 	}
 	if b := t.budgets.Find(r.Budget); b != nil {
-		if !sameCurrency(b.Currency, currency) {
-			return v.misstated(v1.Reason_REASON_CONFLICT, nil, "%s", otherCurrency(b, currency))
+		planned := *b
+		if planned.Currency = v.dry.currencyOf(b); !sameCurrency(planned.Currency, currency) {
+			return v.misstated(v1.Reason_REASON_CONFLICT, nil, "%s", otherCurrency(&planned, currency))
 		}
-		currency = cmp.Or(currency, b.Currency)
+		currency = cmp.Or(currency, planned.Currency)
 	}
 	if v.stated != nil { // It is a follow-up.
 		v.stated.currency = currency

@@ -13,7 +13,7 @@ func (x *call) completeSaleDoubts(c *claim, next *status) {
 	switch {
 	case c.isLeaving() && next.isLeaving() && next.sums().paid != c.sums().paid && !x.endedWhole(c):
 		next.flags |= flagUnproven
-	case next.state == compensated && c.state != compensated && now.overdrawn > 0 && next.commitSeq != 0 && next.byHand == c.byHand:
+	case next.state == compensated && c.state != compensated && next.commitSeq != 0 && (now.overdrawn > 0 || len(x.partsBeside(c)) > 0) && next.byHand == c.byHand:
 		next.flags |= flagUnproven
 	case now.overdrawn > was.overdrawn && now.own != was.own:
 		next.flags |= flagContradicted

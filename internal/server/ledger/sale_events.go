@@ -3,9 +3,12 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+
+	v1 "intentledger/api/intentledger/v1"
 )
 
 // A sale remembers the events that it has acted on without recording a part, so that a copy changes nothing. For each it
@@ -18,13 +21,23 @@ func eventOf(what string, amount int64, id []byte) string {
 	return string(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(fmt.Appendf(nil, "%s %d %s", what, amount, id))))
 }
 
+// moveReported is the event that a report's move was made, or else that it has failed.
+func moveReported(r *v1.ReportRequest, made bool) string {
+	return eventOf(strconv.FormatBool(made), moveOf(r.Terms.Purpose, r.GetAmount()), []byte(r.Terms.Key))
+}
+
 func (s *status) remembers(event string) bool {
+	_, known := s.recalls(event)
+	return known
+}
+
+func (s *status) recalls(event string) (explained, known bool) {
 	for heard := s.details().events; heard != ""; heard = heard[eventBytes:] {
 		if strings.HasPrefix(heard, event) {
-			return true
+			return heard[eventHashBytes] != 0, true
 		}
 	}
-	return false
+	return false, false
 }
 
 // remember keeps as many events as a sale may have parts.

@@ -40,7 +40,12 @@ func (s *script) terms(w words) *v1.Terms {
 	if w.text("for")+w.text("cur") == "" {
 		return nil
 	}
+	var stepKey *string
+	if w.text("step-key") != "" {
+		stepKey = new(w.text("step-key"))
+	}
 	return &v1.Terms{
+		StepKey: stepKey,
 		Purpose: v1.Purpose(v1.Purpose_value["PURPOSE_"+strings.ToUpper(w.text("for"))]), Currency: w.text("cur"),
 		Key: w.text("key"), Of: s.token(w.text("of")), ReleasesRest: w.has("rest"), Net: w.has("net"),
 	}

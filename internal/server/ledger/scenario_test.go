@@ -216,7 +216,7 @@ func (s *script) plainRequest(w words) any {
 		}
 		return &wire.Settlement{
 			Finding: f, PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), WaitedMs: w.uint("waited"), NoCancel: w.has("no-cancel"),
-			MayBeCancelled: w.has("may-be-cancelled"), NeverHandedOut: w.has("never-handed-out"),
+			MayBeCancelled: w.has("may-be-cancelled"), NeverHandedOut: w.has("never-handed-out"), HandsOut: w.has("hands-out"),
 		}
 	case "set":
 		r := &v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.uint("version"), Budgets: map[string]int64{}}
@@ -388,7 +388,7 @@ func (s *script) line(w words) string {
 	for i, member := range outcome.Result.GetClaimAll().GetClaims() {
 		s.nameGrant(w.members()[i], member)
 	}
-	if w[0] == "import" && outcome.Changed {
+	if w[0] == "import" && outcome.Changed && outcome.Result.GetError() == nil {
 		token := outcome.Result.GetResolve().Claim.Token
 		s.tokens[w[1]], s.ids[token] = token, w[1]
 	}

@@ -23,6 +23,10 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 		if refusal, refused := x.correct(c, finding); refused {
 			return refusal
 		}
+	} else if s.HandsOut {
+		if refusal, refused := x.handOut(c); refused {
+			return refusal
+		}
 	} else if s.NeverHandedOut {
 		x.stopReplacement(c)
 	} else if !x.comesTooLate(c, finding) && !x.answersEarlierCancel(c, finding) {

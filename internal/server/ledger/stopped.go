@@ -213,7 +213,7 @@ func (x *call) listUndoneBy(s *step, why cause) {
 		changed := x.claimAt(ch.claim)
 		maker := x.mustFindStep(changed.stepName)
 		// An operator who imports an effect and its replacement says nothing of a step that has yet to run.
-		neverRan := changed.imported() && (maker.name == DefaultImportStep || why == causeImported && x.onlyImported(maker))
+		neverRan := (changed.imported() || changed.madeOutside()) && (maker.name == DefaultImportStep || why == causeImported && x.onlyImported(maker))
 		if neverRan || maker.done() || maker.live() || maker.order() > ch.at || slices.Contains(undone, maker.name) {
 			continue
 		}
@@ -235,7 +235,7 @@ func (t rulebook) unaccompaniedOf(s *step) (effects []*claim) {
 // onlyImported reports whether each attempt of an unfinished step was an import. It looks at the latest few.
 func (t rulebook) onlyImported(s *step) bool {
 	latest := s.claims[max(len(s.claims)-listedAtDeath, 0):]
-	madeHere := func(e stepClaim) bool { return !t.claimOf(&e).imported() }
+	madeHere := func(e stepClaim) bool { return !t.claimOf(&e).imported() && !t.claimOf(&e).madeOutside() }
 	return len(s.attemptIDs) <= len(s.claims) && !slices.ContainsFunc(latest, madeHere)
 }
 

@@ -238,6 +238,9 @@ func (t rulebook) freedIfCallsFail(budget string) (change budgets.Sum) {
 func (x *call) cancelForReplacement(s *step, base *claim) {
 	f := x.moveBy(s, base, cancelling, causeCancel)
 	f.status.cancelledBy = s.began
+	if x.atStrictLevel() && !base.flags.has(flagCancelDropped) {
+		f.status.flags |= flagUnsent
+	}
 	x.record(&f, nil, base)
 	x.relate(base.at, relVacated, 0)
 }

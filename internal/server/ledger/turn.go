@@ -175,7 +175,7 @@ func (u *turn) judge(c *turnCall) {
 		v.ruling = claimKeepsNothing
 	case c.Keep != "":
 		u.dry.kept = append(u.dry.kept, u.partsOf(effect)...)
-	case effect.state.holds() && (effect.state == duplicate || u.kept(effect)):
+	case u.cannotCancel(u.step, effect):
 		v.ruling = claimCancelsKept
 	case !u.dry.cancels(effect):
 		u.dry.cancelled = append(u.dry.cancelled, effect)
@@ -226,7 +226,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	u.planned = append(u.planned, c)
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
-		u.dry.beside = append(slices.Clip(v.dry.beside), plannedClaim{v.slot, v.asJudged(r).Budget, u.amountHeld(v.asJudged(r), v.base)})
+		u.dry.beside = append(slices.Clip(v.dry.beside), plannedClaim{v.slot, v.asJudged(r).Budget, u.amountHeld(v.asJudged(r), v.base), r.Terms.GetCurrency()})
 		u.planSale(v)
 	} else {
 		u.dry.refusedOver = append(u.dry.refusedOver, v.others...)

@@ -14,6 +14,7 @@ type plannedSale struct {
 	balance
 	standing *claim    // Its last part before the turn, or nil if the turn opens it.
 	calls    []*stated // The turn's.
+	peak     int64     // The most that it comes to.
 	unpriced bool      // One of them has no amount yet, so the later ones are judged only when they are made.
 }
 
@@ -75,6 +76,7 @@ func (u *turn) partOnRecord(p *plannedSale, terms *v1.Terms) *claim {
 
 func (p *plannedSale) add(call *stated, atGrant status) {
 	p.calls, p.saleTotals = append(p.calls, call), atGrant.sums()
+	p.peak = max(p.peak, p.amount())
 	if call.purpose == purposeCapture {
 		p.noteCapture(call, atGrant.details().own)
 	}

@@ -55,7 +55,7 @@ func (t rulebook) isLostTo(s *step, c *claim) bool {
 	if c.state == compensated && t.cancellerOf(c) == s.name {
 		return false // The step itself did without it.
 	}
-	failedInPart := c.flags.has(flagDisputed) || c.flags.has(flagEnded) && t.committedAmendment(c) && (c.purpose() == unstated || s.hasLink(linkRelies, c.at))
+	failedInPart := c.flags.has(flagDisputed) || c.halfCancelled() && t.cancellerOf(c) != s.name || c.flags.has(flagEnded) && t.committedAmendment(c) && (c.purpose() == unstated || s.hasLink(linkRelies, c.at))
 	return failedInPart || c.gone() && (c.state != duplicate || t.cancellerOf(c) != s.name)
 }
 

@@ -169,7 +169,13 @@ func (x *call) setFee(f *fact, c *claim, fee int64) {
 func (x *call) hearLateFee(c *claim, finding *v1.Finding) {
 	hasFailed := c.flags.has(flagUndoFailed) && c.flags.has(flagKept) && x.env.Level >= wire.MoneyLevel
 	if hasFailed {
-		x.setFlags(c, c.flags&^flagFeeAwaited)
+		f := x.move(c, c.state, causeNoted)
+		if f.status.flags &^= flagFeeAwaited; c.flags.has(flagFeeAwaited) && c.state == duplicate && c.remembers(failedInPart(c.details().failedCancels)) {
+			x.leavePaid(&f, c, plus(c.totals().paid, finding.GetAmount())) // The fee did not go back either.
+		}
+		if f.status != c.status {
+			x.record(&f, nil, c)
+		}
 	} else if finding.GetAmount() != 0 && c.flags.has(flagFeeAwaited) {
 		f := x.findingFact(c, c.state, finding)
 		x.setFee(&f, c, finding.GetAmount())

@@ -57,8 +57,8 @@ func (d *accountDesk) Send(to uint32, mail *wire.AccountMail, done func(*wire.Ac
 }
 
 func (d *accountDesk) ReadAccount(namespace, name string, done func(*v1.Account, bool)) {
-	routes, read := d.Routes(), &wire.Review{Kind: &wire.Review_Account{Account: &v1.GetAccountRequest{Name: name}}}
-	d.p.host.SendTo(routes[v1.FindRoute(routes, name)].Partition, wire.ForReview(namespace, read), func(reply *wire.Reply) {
+	read := &wire.Review{Kind: &wire.Review_Account{Account: &v1.GetAccountRequest{Name: name}}}
+	d.p.sendFor(name, wire.ForReview(namespace, read), func(reply *wire.Reply) {
 		if account := reply.GetReview().GetAccount().GetAccount(); !d.closed {
 			done(account, account != nil || connect.Code(reply.GetResult().GetError().GetCode()) == connect.CodeNotFound)
 		}

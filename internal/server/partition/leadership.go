@@ -151,9 +151,8 @@ func (l *leadership) poll(q *call.Request, asked *v1.PollChoresRequest) {
 	w := &waiter{request: q}
 	l.hold(w, never) // the queue keeps the time
 	abandon := l.queue(q.Command.Namespace, asked.Provider).Poll(now, waited, request, func(batch *v1.PollChoresResponse) {
-		l.release(w)
 		l.stuck.pollEnded(l.host.Now(), q.Command.Namespace, asked.Provider)
-		q.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})
+		l.answerPoll(w, batch)
 	})
 	w.abandon = abandon
 	if len(asked.Working) == 0 {

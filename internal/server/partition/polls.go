@@ -3,14 +3,18 @@ package partition
 import (
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/wire"
 )
 
 // waiter is a poll for chores that its provider's queue has yet to answer.
 type waiter struct {
 	timer
-	request *call.Request
-	abandon func() // takes it out of that queue
+	request  *call.Request
+	abandon  func() // takes it out of that queue
+	released bool
 }
 
 func (l *leadership) hold(w *waiter, until time.Duration) {
@@ -21,7 +25,10 @@ func (l *leadership) hold(w *waiter, until time.Duration) {
 	})
 }
 
-func (l *leadership) release(w *waiter) { l.timeouts.remove(w) }
+func (l *leadership) release(w *waiter) {
+	w.released = true
+	l.timeouts.remove(w)
+}
 
 func (l *leadership) bouncePolls() {
 	for len(l.timeouts) > 0 {
@@ -29,4 +36,36 @@ func (l *leadership) bouncePolls() {
 		l.release(w)
 		w.request.Bounce()
 	}
+}
+
+// answerPoll first asks the partition of a cancellation whether that may go out, and gives the worker its claim as it is now.
+// If it may not, the queue takes the chore back at its timeout, as from a worker that died.
+func (l *leadership) answerPoll(w *waiter, batch *v1.PollChoresResponse) {
+	answer := func() {
+		l.release(w)
+		w.request.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})
+	}
+	if len(batch.Chores) == 0 || batch.Chores[0].Kind != v1.ChoreKind_CHORE_KIND_CANCEL {
+		answer()
+		return
+	}
+	chore := batch.Chores[0] // A cancellation is a batch of its own.
+	l.sendFor(chore.Claim.Task, chores.HandOut(w.request.Command.Namespace, chore.Claim), func(reply *wire.Reply) {
+		if w.released {
+			return
+		}
+		now := reply.GetResult().GetSettle().GetClaims()
+		if len(now) == 1 && now[0].Part.GetFailedCancels() == chore.Claim.Part.GetFailedCancels() {
+			chore.Claim = now[0].CloneVT()
+		} else {
+			batch.Chores = nil
+		}
+		answer()
+	})
+}
+
+// sendFor takes a command to the partition of a task or an account.
+func (p *Partition) sendFor(name string, command *wire.Command, done func(*wire.Reply)) {
+	routes := p.host.Routes()
+	p.host.SendTo(routes[v1.FindRoute(routes, name)].Partition, command, done)
 }

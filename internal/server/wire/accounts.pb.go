@@ -265,9 +265,12 @@ func (x *Statement) GetAsks() []*AccountAsk {
 }
 
 type AccountAsk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Amount        int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
-	Currency      string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Amount   int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	Currency string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	// From level 6 on, in the dry run of a turn: what that gives back first, by quarter of an hour. Those of the same period come off the amount.
+	FreedQuarters []int64 `protobuf:"varint,3,rep,packed,name=freed_quarters,json=freedQuarters,proto3" json:"freed_quarters,omitempty"`
+	FreedAmounts  []int64 `protobuf:"varint,4,rep,packed,name=freed_amounts,json=freedAmounts,proto3" json:"freed_amounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +317,20 @@ func (x *AccountAsk) GetCurrency() string {
 		return x.Currency
 	}
 	return ""
+}
+
+func (x *AccountAsk) GetFreedQuarters() []int64 {
+	if x != nil {
+		return x.FreedQuarters
+	}
+	return nil
+}
+
+func (x *AccountAsk) GetFreedAmounts() []int64 {
+	if x != nil {
+		return x.FreedAmounts
+	}
+	return nil
 }
 
 // A part of what one partition's tasks have told another's accounts.
@@ -698,11 +715,13 @@ const file_wire_accounts_proto_rawDesc = "" +
 	"\x04held\x18\x02 \x01(\x03R\x04held\x12\x12\n" +
 	"\x04kept\x18\x03 \x01(\x03R\x04kept\x12\x12\n" +
 	"\x04told\x18\x04 \x01(\x03R\x04told\x121\n" +
-	"\x04asks\x18\x05 \x03(\v2\x1d.intentledger.wire.AccountAskR\x04asks\"@\n" +
+	"\x04asks\x18\x05 \x03(\v2\x1d.intentledger.wire.AccountAskR\x04asks\"\x8c\x01\n" +
 	"\n" +
 	"AccountAsk\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x1a\n" +
-	"\bcurrency\x18\x02 \x01(\tR\bcurrency\"W\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
+	"\x0efreed_quarters\x18\x03 \x03(\x03R\rfreedQuarters\x12#\n" +
+	"\rfreed_amounts\x18\x04 \x03(\x03R\ffreedAmounts\"W\n" +
 	"\rRecountReport\x122\n" +
 	"\x05lines\x18\x01 \x03(\v2\x1c.intentledger.wire.StatementR\x05lines\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\"\xa7\x01\n" +

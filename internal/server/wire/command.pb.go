@@ -1122,6 +1122,7 @@ type Settlement struct {
 	NoCancel       bool   `protobuf:"varint,5,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"`                      // A KEPT that holds only while the provider's workers have no cancel function.
 	MayBeCancelled bool   `protobuf:"varint,6,opt,name=may_be_cancelled,json=mayBeCancelled,proto3" json:"may_be_cancelled,omitempty"`  // With no_cancel: a worker that has one may have been handed the cancellation.
 	NeverHandedOut bool   `protobuf:"varint,50,opt,name=never_handed_out,json=neverHandedOut,proto3" json:"never_handed_out,omitempty"` // The claim's cancellation has been taken back, and no worker has had it.
+	HandsOut       bool   `protobuf:"varint,51,opt,name=hands_out,json=handsOut,proto3" json:"hands_out,omitempty"`                     // From a queue, which is about to give a worker the claim's cancellation.
 	AnswerBytes    uint32 `protobuf:"varint,40,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`            // A claim that is larger is answered without its payloads. 0: no limit.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1202,6 +1203,13 @@ func (x *Settlement) GetMayBeCancelled() bool {
 func (x *Settlement) GetNeverHandedOut() bool {
 	if x != nil {
 		return x.NeverHandedOut
+	}
+	return false
+}
+
+func (x *Settlement) GetHandsOut() bool {
+	if x != nil {
+		return x.HandsOut
 	}
 	return false
 }
@@ -1809,7 +1817,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tnew_as_of\x18\x04 \x01(\x04R\anewAsOf\"P\n" +
 	"\x06Expiry\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xb3\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd0\x02\n" +
 	"\n" +
 	"Settlement\x122\n" +
 	"\afinding\x18\x01 \x01(\v2\x18.intentledger.v1.FindingR\afinding\x12\x1d\n" +
@@ -1819,7 +1827,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x1b\n" +
 	"\tno_cancel\x18\x05 \x01(\bR\bnoCancel\x12(\n" +
 	"\x10may_be_cancelled\x18\x06 \x01(\bR\x0emayBeCancelled\x12(\n" +
-	"\x10never_handed_out\x182 \x01(\bR\x0eneverHandedOut\x12!\n" +
+	"\x10never_handed_out\x182 \x01(\bR\x0eneverHandedOut\x12\x1b\n" +
+	"\thands_out\x183 \x01(\bR\bhandsOut\x12!\n" +
 	"\fanswer_bytes\x18( \x01(\rR\vanswerBytes\")\n" +
 	"\rReadDirectory\x12\x18\n" +
 	"\ahurries\x18\x01 \x01(\bR\ahurries\"\t\n" +

@@ -689,6 +689,7 @@ func (m *Settlement) CloneVT() *Settlement {
 	r.NoCancel = m.NoCancel
 	r.MayBeCancelled = m.MayBeCancelled
 	r.NeverHandedOut = m.NeverHandedOut
+	r.HandsOut = m.HandsOut
 	r.AnswerBytes = m.AnswerBytes
 	if rhs := m.Finding; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Finding }); ok {
@@ -2274,6 +2275,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if this.NeverHandedOut != that.NeverHandedOut {
+		return false
+	}
+	if this.HandsOut != that.HandsOut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4352,6 +4356,18 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HandsOut {
+		i--
+		if m.HandsOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.NeverHandedOut {
 		i--
 		if m.NeverHandedOut {
@@ -5846,6 +5862,9 @@ func (m *Settlement) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnswerBytes))
 	}
 	if m.NeverHandedOut {
+		n += 3
+	}
+	if m.HandsOut {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9422,6 +9441,26 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeverHandedOut = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandsOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandsOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13945,6 +13984,26 @@ func (m *Settlement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeverHandedOut = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandsOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandsOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,5 +46,5 @@ async function refundMoved(stripe: Stripe, ledger: Ledger, refund: Stripe.Refund
 async function disputeClosed(stripe: Stripe, ledger: Ledger, { id, status, amount, currency, payment_intent: payment }: Stripe.Dispute): Promise<void> {
   if (status !== "lost" || typeof payment !== "string") return;
   const sale = (await stripe.paymentIntents.retrieve(payment)).metadata.slot_token;
-  if (sale) await ledger.record(sale, "refund", { key: id, amount: fromStripe(amount, currency), receipt: { id, payment } });
+  if (sale) await ledger.record(sale, "refund", { key: id, amount: fromStripe(amount, currency), receipt: { id, payment, dispute: true } });
 }

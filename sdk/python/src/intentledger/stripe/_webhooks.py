@@ -56,4 +56,5 @@ def _dispute_closed(client: stripe.StripeClient, ledger: Ledger, dispute: stripe
         return
     if token := tag(client.v1.payment_intents.retrieve(payment), "slot_token"):
         amount = from_stripe(dispute.amount, dispute.currency)
-        ledger.record(token, "refund", key=dispute.id, amount=amount, receipt={"id": dispute.id, "payment": payment})
+        receipt = {"id": dispute.id, "payment": payment, "dispute": True}
+        ledger.record(token, "refund", key=dispute.id, amount=amount, receipt=receipt)

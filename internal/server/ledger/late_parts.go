@@ -1,0 +1,30 @@
+package ledger
+
+import "slices"
+
+// A follow-up may turn up after it was taken never to have happened. Cancelling it would undo its whole sale.
+
+// stateOfLatePart is FOUND if the part can still join its sale, which nothing has followed since. Otherwise it stands beside that sale.
+func (t rulebook) stateOfLatePart(c *claim) state {
+	base := t.baseOf(c)
+	if isFollowUp(c.purpose()) && base.state == committed && t.graph.at(base.at).successor == c.at && c.heldSlot() == base.heldSlot() && t.atStrictLevel() {
+		return found
+	}
+	return duplicate
+}
+
+// partsBeside returns the stated follow-ups that have happened, and that a sale's totals leave out.
+func (t rulebook) partsBeside(sale *claim) (late []*claim) {
+	if t.graph == nil || !t.atStrictLevel() {
+		return nil
+	}
+	for base, next := sale.at, offset(0); base != 0; base, next = t.graph.amendedBy(base), base {
+		tries := t.graph.amenders[base]
+		for _, at := range slices.DeleteFunc(slices.Clone(tries[max(len(tries)-salesSearched, 0):]), func(at offset) bool { return at == next }) {
+			if c := t.claimAt(at); c.state == duplicate && c.commitSeq == 0 && isFollowUp(c.purpose()) {
+				late = append(late, c)
+			}
+		}
+	}
+	return late
+}
