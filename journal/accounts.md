@@ -113,4 +113,4 @@ The one that added them (7e465898) carried 68,000, 90,000 and 72,000, each just 
 
 - A slot account grows with the effects that stand in it, by one span each. Each task also keeps one `told` record for each place at which it holds something.
 - One account lives in one partition, whose leader bounds its rate.
-- Nodes with different time zone data can disagree on where a period begins.
+- A period begins where the time zone data of the first leader to count money in it says.

@@ -213,7 +213,7 @@ A listing has a rule, and events that must apply it again. The model works listi
 `TestStoredListingsAreThoseThatTheRulesWorkOut` needs no prediction: it makes stated calls in any order, and holds each stored listing to the ledger's own rule. Its first 2,000 seeds found three missing events, one of them
 [RU23](bugs/RU23-dropped-room-is-rebooked-unlisted.md), and the next 23,000 one more.
 
-It leaves out UNDO_FAILED. A DUPLICATE room is listed itself, and its charge only when it is next looked at. STEP_DIED and OVERDUE have no rule apart from their events.
+It plays each seed again with two failed cancellations. STEP_DIED and OVERDUE have no rule apart from their events.
 
 ## Retries against crash-free runs
 

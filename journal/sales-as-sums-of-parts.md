@@ -15,8 +15,8 @@ Recording an addition of 0 reuses all of that, and tells dependent charges as an
 So it is handed out if the standing payments count the refund, and refused otherwise.
 
 **A refund that may be a fall in price.** A trial refused every charge after a dropped booking, if there had been any refund. That refuses a goodwill refund of 20 followed by a dropped flight of 200, which is ordinary work.
-The rule now asks for `net` if a refund equals a fall, is in another currency than one, was made by the step that caused one, or came after the charge was kept.
-A refund of only a part of a booking's price, in an earlier step than its cancellation, still counts as goodwill. Nothing on record tells the two apart.
+The rule now asks for `net` if a refund equals a fall, is in another currency than one, was made by the step that caused one, or if the charge was kept and nothing else passed the fall on.
+A refund of only a part of a booking's price, in an earlier step than its cancellation, still counts as goodwill if the charge is then replaced. Nothing on record tells the two apart.
 
 ## What the generated test found
 
@@ -29,4 +29,5 @@ A refund of only a part of a booking's price, in an earlier step than its cancel
 
 It also found [M228](bugs/M228-refund-by-hand-is-taken-back.md).
 
-Seeds 1005688 and 1019342 still fail, by a mistake of the test's agency. Between the halves of a split it takes a refund by hand of the first half off the second too, with `net`.
+Fresh seeds found [M230](bugs/M230-other-half-hides-a-failed-capture.md), and two mistakes of the test's own agency. At 1005688 and 1019342 it took a refund by hand of a split's first half off the second too, with `net`.
+At 2061065 it made a failed refund good, and did not count that as promised.

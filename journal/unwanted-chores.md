@@ -40,7 +40,7 @@ A cancellation may be dropped only if no worker has had it, since a worker may h
 | Refuse the close until the replacement ends | A dead step would block an operator. |
 | Drop it in the close, and list the room | Built first. A room that was gone stayed COMMITTED ([OR12](bugs/OR12-dropped-cancellation-had-been-made.md)). |
 | Drop it in the close, if it was never offered | The offer goes out with the commit that begins the cancellation, so that is almost never so. |
-| Log each hand-out | It would outlast a change of leader, but costs a write before each such chore. |
+| **Log each hand-out** | Chosen too, since it outlasts a change of leader. It costs a write before each such chore. |
 | **Withdraw the offer, and then drop it** | Chosen. It needs no new message between partitions, and no new kind of fact. |
 
 The withdrawal goes with the commit of the close, since waiting for a tick lost the room on real nodes. Each answer of a queue names the chores that it has handed out since the last.
@@ -48,9 +48,11 @@ So the leader is certain if the cancellation began under it, and one session of 
 An announcement of which a copy was lost counts as unanswered, since that copy may have reached another queue.
 
 The leader then proposes a settlement marked `never_handed_out`. That is an ordinary command, so the rules read nothing new from the leader's memory. The room stands, and is not listed.
-In any doubt, or if the leader changes before that entry, the cancellation goes on and the room is LOST, as in 0.6.0.
+In any doubt the chore is offered again. Its hand-out then finds in the log that there has been no earlier one, and drops it.
 
 ## A cancellation during a hold
 
-A held leader withdraws its offers, and that takes one message to the provider's queue. Asking the claim's leader before each hand-out would shorten the gap, at a round trip for each chore. It would not close it: a worker may
-have taken the chore a moment before the hold. Such a cancellation was committed, so some step or operator did ask for it, and the operator's reconciliation finds it.
+A held leader withdraws its offers, but that message may be lost, and a restored one may not know of them. So a queue asks the claim's partition before it gives a worker any cancellation.
+That costs a round trip and a commit for each. The answer also brings the claim as it is now, with what is paid.
+
+A worker may still have taken the chore a moment before the hold. Such a cancellation was committed, so some step or operator did ask for it, and the operator's reconciliation finds it.

@@ -4,8 +4,8 @@ Status: fixed.
 
 A model tester found it on real nodes. Its room went, and it was not listed.
 
-**Cause.** The search stopped if the first 32 charges all stated their needs.
+**Cause.** The search stopped after 32 charges, and later after 1,000, even if all of them stated their needs.
 
-**Fix.** It reads up to 1,000 charges of the booking's subject. One behind more than that is still missed.
+**Fix.** It passes any number of those in the index, without reading them. One change lists up to 1,000 charges.
 
-**Test.** `TestAChargeWithNoNeedsIsFoundBehindManyOthers` in `internal/server/ledger`.
+**Test.** `TestAChargeWithNoNeedsIsFoundBehindManyOthers`.

@@ -1,19 +1,13 @@
 # H10: a cancellation goes out during a hold
 
-Status: open in part, as the last paragraph says. Before that: fixed.
+Status: fixed, but for a limit.
 
-An independent tester (a model) found it. For some seconds after a task's `Begin` was HELD, workers were still handed its cancellation.
+A model tester found it on real nodes. For some seconds after a task's `Begin` was HELD, workers were still handed its cancellation.
 
-**Cause.** A provider's queue may be on another partition. It keeps a leader's offers until the next one announces itself, and a held leader had nothing to announce.
-So the offers stayed until their session timed out.
+**Cause.** A provider's queue may be on another partition, and kept an old offer until it timed out.
 
-**Fix.** A leader that withholds a cancellation announces itself to that provider's queue once, with no offer (`Tracker.Withhold`).
+**Fix.** The queue asks the claim's partition before each hand-out. See [the decision](../unwanted-chores.md).
 
-**Test.** `TestAWithheldCancellationEndsTheOfferOfAnEarlierLeader`.
+**Test.** `hand_out.txt` among the ledger's scenarios, and `TestAWithheldCancellationEndsTheOfferOfAnEarlierLeader`.
 
-**What is left.** The offer stands until that announcement arrives, which is usually within a tick. If the two nodes are cut off from each other, or the restored
-history lacks the cancellation altogether, it stands until the session times out, as before. Such a cancellation was committed before the hold.
-
-[unwanted-chores.md](../unwanted-chores.md) says why the rest cannot be prevented.
-
-**Still open.** A cancellation goes out while the ledger is held. The trigger: The provider's queue keeps an old offer until it times out. It has no failing test yet.
+**The limit.** A worker that was handed the chore before the hold may call its provider after it. Nothing that the ledger does comes between.

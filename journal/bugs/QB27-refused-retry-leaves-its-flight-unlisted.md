@@ -1,16 +1,11 @@
 # QB27: a step whose handed room is cancelled after its release leaves its flight unlisted
 
-Status: open in part, as the last paragraph says. Before that: fixed.
+Status: fixed.
 
-An independent tester (a model) found it. A step was handed a room, booked a flight and failed. Another step then cancelled the room.
-The retry was refused as UNDONE and dropped, so the flight stood unpaid, and nothing was listed.
+A model tester found it on real nodes. A step was handed a room, booked a flight and failed. Another step or a person then cancelled the room. The flight stood unpaid, and nothing was listed.
 
-**Cause.** The end of an attempt lists the stopped steps that *made* what it has changed. No index leads from an effect to the steps that were handed it.
-A person's cancellation listed no step either. [QA10](QA10-undone-by-an-earlier-step-unlisted.md) had mended only the other order.
+**Cause.** No index led from an effect to the steps that were handed it, and a person's cancellation listed no step.
 
-**Fix.** The refusal of the retry lists the step's effects that nothing needs. That needs no new index, so it covers stored tasks too.
-Until that refusal the step's caller has an ordinary error, and is expected to retry. A note keeps later copies from listing again what a person has settled.
+**Fix.** A step that gives up is noted at the effects that it was handed, and their change lists it. For a step that stopped before level 6, the refusal of its retry does.
 
-Tests: `stopped.txt` among the ledger's scenarios, and the model.
-
-**Still open.** A flight stands unpaid and unlisted for as long as no retry comes. The trigger: A step was handed a room, booked a flight and failed. Another step or a person then cancels the room. It has no failing test yet.
+**Test.** `stopped.txt` and `stopped_on_handed.txt` among the ledger's scenarios.

@@ -1,11 +1,11 @@
 # U406: after a restore an import still adds yen to a limit in dollars
 
-Status: open.
+Status: fixed.
 
-A model tester found it on real nodes, in 07d5debb. While the ledger is held, 60,000 yen are imported under a compulsory limit in yen and another in dollars. They count at both. Release 0.7.0 has it too.
+A model tester found it on real nodes. While the ledger was held, 60,000 yen were imported under a limit in yen and another in dollars. They counted at both.
 
-**Cause.** A petition gives only its first no. That is the first limit's RECOUNTING, which `stakesOfImport` takes to mean that all currencies fit.
+**Cause.** An import asked for the currencies by a statement, and a held or recounting partition sends none. Silence counted as a yes.
 
-**Tried.** Passing over RECOUNTING in the petition did not help. A held partition sends no mail, so no limit is heard at all.
+**Fix.** It reads each limit's settings, which works during a hold. If a limit is silent, the import is `unavailable`. A limit that is not set has no currency to compare.
 
-**Test.** `test/finds/new-limits/import_after_a_restore_adds_yen_to_dollars.py`.
+**Test.** `TestAnImportDuringAHoldCountsOnlyInItsOwnCurrency` and `TestAnImportHearsOfAnotherCurrencyDuringARecount`.

@@ -1,9 +1,11 @@
 # U407: a group is refused the share that was kept for it
 
-Status: open.
+Status: fixed.
 
-A model tester found it on real nodes, in 07d5debb. A room of 300 on a card of 300 has been cancelled for a replacement. A `ClaimAll` of its two nights, for 150 each, is OVER_BUDGET. Release 0.7.0 has it too.
+A model tester found it on real nodes. A room of 300 on a card of 300 had been cancelled for a replacement. A `ClaimAll` of its two nights, for 150 each, was OVER_BUDGET.
 
-**Cause.** `stakingOf` in `ledger/asks.go` lets no member of a group draw on a reserve.
+**Cause.** No member of a group could draw on a reserve, since each would have counted on all of it.
 
-**Test.** `test/finds/new-limits/group_is_refused_its_own_share.py`.
+**Fix.** The members draw on it in turn.
+
+**Test.** `TestAGroupDrawsOnAKeptShareOnce`.

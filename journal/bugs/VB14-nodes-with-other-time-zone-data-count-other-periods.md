@@ -1,11 +1,11 @@
 # VB14: nodes with other time zone data count other periods
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. Money counts in the wrong day, week or month of a limit.
+A model reviewer found it by reading. After a change of leader, a day that was full could look empty.
 
-**Trigger.** Nodes have different time zone data.
+**Cause.** A period's total was stored under its start, which each leader worked out from its own time zone data.
 
-**The reviewer's view.** Bug: log each period's bounds.
+**Fix.** The first leader to count money in a period logs its bounds, and later ones go by those.
 
-It has no failing test yet.
+**Test.** `TestALeaderWithOtherTimeZoneDataKeepsThePeriodsThatHaveBegun`.

@@ -1,11 +1,11 @@
 # VB17: a repeated webhook lists a sound effect
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. A repeated webhook lists a sound effect as CONTRADICTED.
+A model reviewer found it by reading. A copy of a CONFIRMED came after the effect had ended, and listed it as CONTRADICTED.
 
-**Trigger.** A CONFIRMED that agreed with a final answer comes again after the effect has ended.
+**Cause.** A CONFIRMED that only agreed with the record was not remembered.
 
-**The reviewer's view.** Bug: remember the first CONFIRMED.
+**Fix.** It is, at one small write.
 
-It has no failing test yet.
+**Test.** `confirmed_twice.txt` among the ledger's scenarios.

@@ -1,11 +1,11 @@
 # VB18: a charge is listed late after a failed cancellation
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. A charge is not listed until it is next looked at.
+A model reviewer found it by reading. UNDO_FAILED made a room a DUPLICATE, and its charges were listed only when they were next looked at.
 
-**Trigger.** UNDO_FAILED makes its room a DUPLICATE. The room is listed.
+**Cause.** That move worked no listing out anew.
 
-**The reviewer's view.** Bug: work out the dependents' listings at that report.
+**Fix.** A charge that has gone is UNPAID at once, until the room is settled. A charge for the room that took its place is never listed for it. Listing that one too was tried first, and the simulator's checker rejected it at seed 20167: all that it needs stands.
 
-It has no failing test yet.
+**Test.** `back_again.txt` among the ledger's scenarios, and `TestStoredListingsAreThoseThatTheRulesWorkOut`.

@@ -1,11 +1,13 @@
 # VB7: an old request books a stay that was called off
 
-Status: open. No fix has been tried.
+Status: fixed, but for a limit.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. An old request books a stay that a later one has called off.
+A model reviewer found it by reading. An old request booked a stay that a later one had called off, by naming its own ended room as the one to replace.
 
-**Trigger.** The retry asks for nights that do not overlap the changed effect, or follows its own ended effect.
+**Cause.** A step that followed its own effect was never compared with later changes, even if that effect had gone.
 
-**The reviewer's view.** True limit by the law, but it weakens "the later request wins". It could be listed.
+**Fix.** The exception holds only while the effect stands.
 
-It has no failing test yet.
+**Test.** `called_off.txt` among the ledger's scenarios.
+
+**The limit.** A later step cancels the June stay, and an old step's retry then asks for July. It may have meant to move June, or to book a second stay. The requests are the same, and the second must be granted. [Refusing or listing both](../dropped-requests.md) was tried.

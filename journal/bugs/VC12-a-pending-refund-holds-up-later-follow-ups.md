@@ -1,11 +1,11 @@
 # VC12: a pending refund holds up later follow-ups
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. One pending refund holds up every later follow-up of its sale. The 101st is refused.
+A model reviewer found it by reading. A refund that took days kept every later follow-up of its sale UNMET.
 
-**Trigger.** A refund that takes days.
+**Cause.** No pending part could be amended.
 
-**The reviewer's view.** Bug: store parts without a running total.
+**Fix.** Stated follow-ups go past a pending refund, which counts as made and is still checked. If it fails, the later totals follow. A sale still has at most 100 follow-ups.
 
-It has no failing test yet.
+**Test.** `pending_parts.txt` among the ledger's scenarios.

@@ -1,11 +1,13 @@
 # VE6: a late copy of a request counts as new
 
-Status: open. No fix has been tried.
+Status: fixed, but for a limit.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. "A repeat changes nothing that is stored" has exceptions. A late copy of a refused claim is granted, and a late `Begin` starts an attempt of a reopened step.
+A model reviewer found it by reading. A late copy of a refused claim was granted, or cancelled its base. A late `Begin` started an attempt of a reopened step, and fenced the live one.
 
-**Trigger.** Delayed copies of requests.
+**Cause.** A refusal left no record, and a finished step forgot its attempt ids.
 
-**The reviewer's view.** Bug: remember refused claims' and old attempts' ids.
+**Fix.** An attempt notes the `claim_id` and `seq` of up to 10,000 final refusals, at a small write for each. A reopening reads the last 64 attempt ids from the history.
 
-It has no failing test yet.
+**Test.** `late_copies.txt` among the ledger's scenarios.
+
+**The limit.** After a refusal that may pass, or with no `seq`, a client may ask again with the very same bytes, and must be granted. A late copy is those bytes too.

@@ -315,3 +315,16 @@ func TestALateAnnouncementCannotPassForTheWholeState(t *testing.T) {
 		t.Error("the owner accepted a change to offers that it never had")
 	}
 }
+
+func TestAQueuedCheckRepeatsNoItemOnceItsProviderHasNoKeyForEach(t *testing.T) {
+	settings := &v1.SetProviderRequest{KeysPerItem: true, ChoreTimeoutMs: 1000}
+	w := small(t, settings)
+	w.grant(0, inDoubt).Grouped = true
+	if w.one().Claim.SearchOnly {
+		t.Error("an item with a key of its own may not be repeated")
+	}
+	settings.KeysPerItem = false
+	if w.run(2 * time.Second); !w.one().Claim.SearchOnly {
+		t.Error("the item may still be repeated alone")
+	}
+}

@@ -102,7 +102,7 @@ func (w *world) Settings(chores.Provider) *v1.SetProviderRequest {
 
 func (w *world) Claim(task ledger.Key, token string) (*v1.Claim, bool) {
 	if c := w.claims[token]; c != nil && c.task() == task {
-		return &v1.Claim{Token: c.Token, Task: c.Task, State: c.State, Provider: c.Provider, Request: c.Request}, false
+		return &v1.Claim{Token: c.Token, Task: c.Task, State: c.State, Provider: c.Provider, Request: c.Request, Grouped: c.Grouped}, false
 	}
 	return nil, false
 }

@@ -56,3 +56,18 @@ func TestAChargeWithNoNeedsIsFoundBehindManyOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestARefundComesOffOneHalfBehindManyOtherPayments(t *testing.T) {
+	t.Parallel()
+	s := newScript(newReplica(t, nil))
+	s.lastAnswer("begin s a; claim s/1 R room amount=300; commit s/1 R; claim s/1 P payment for=charge amount=300 needs=R; commit s/1 P;" +
+		"claim s/1 F payment for=refund key=k amount=20; commit s/1 F; cancel s/1 F; finding F CANCELLED covers-all")
+	for n := range 40 {
+		s.lastAnswer(fmt.Sprintf("claim s/1 T%d payment subject=t%[1]d for=charge amount=1", n))
+	}
+	const half = "claim s/1 %s payment subject=%[1]s for=charge amount=150 needs=R"
+	first, second := s.lastAnswer(fmt.Sprintf(half, "visa")), s.lastAnswer(fmt.Sprintf(half, "amex"))
+	if !strings.Contains(first, "amount=130") || !strings.HasPrefix(second, "UNRESOLVED") {
+		t.Errorf("the halves are %s, and %s", first, second)
+	}
+}
