@@ -61,7 +61,9 @@ func (c *claim) hasKey(followUp *v1.Terms) bool {
 // have it in them, so that it can be handed out. A refund of an earlier sale may have gone with that.
 func (t rulebook) madeWithKey(sale *claim, terms *v1.Terms, asker *step) (part *claim, counted bool) {
 	if part = t.partWithKey(sale, terms); part != nil && !part.failed() {
-		return part, true
+		first := t.firstPart(sale)
+		tookNothingOff := first.purpose() == purposeCharge && !first.stated.net && first.stated.refundSources() == nil
+		return part, part.at > first.at || !tookNothingOff || !t.atStrictLevel()
 	}
 	if terms.Purpose != purposeRefund || !t.atStrictLevel() {
 		return nil, false
