@@ -22,12 +22,12 @@ type stepState struct {
 	live, done      bool
 	attemptID       string
 	result          string
-	reopenedAt      int  // The first epoch since it was last reopened.
+	reopenedAt      int  // The first epoch since it last forgot its attempt ids.
 	refusedAsUndone bool // Since it was last reopened: over a later step's effect, or at a Begin that listed its work.
 	choices         [len(decisionKeys)]choice
 }
 
-// A reopened step has forgotten the attempt ids from before.
+// A step that is reopened below strictLevel forgets the attempt ids from before.
 type begunAttempt struct {
 	id         string
 	reopenedAt int
@@ -48,6 +48,7 @@ type task struct {
 	slots                 []slot // In the order of their grants.
 	effects               []slot
 	orders, cancellations int  // How many there have been.
+	oldLevel              bool // It began below strictLevel, and the cluster may yet be upgraded.
 	over                  bool // The history has ended: requests that never took effect are placed here.
 
 	latest time.Duration // The last sending of an answered request so far. It only guides the search.
@@ -60,7 +61,7 @@ func (t *task) clone() *task {
 }
 
 func (t *task) equal(u *task) bool {
-	return t.settings == u.settings && t.firstSettings == u.firstSettings && t.closure == u.closure && t.steps == u.steps && t.cancellations == u.cancellations && t.over == u.over &&
+	return t.settings == u.settings && t.firstSettings == u.firstSettings && t.closure == u.closure && t.steps == u.steps && t.cancellations == u.cancellations && t.over == u.over && t.oldLevel == u.oldLevel &&
 		slices.Equal(t.begun, u.begun) && slices.Equal(t.slots, u.slots) && slices.Equal(t.effects, u.effects)
 }
 
@@ -93,6 +94,9 @@ func (t *task) judge(in *input) (string, reply) {
 		return t.close(req), reply{}
 	case "Begin":
 		return t.begin(req)
+	case levelIsOld, levelRises:
+		t.oldLevel = in.Method == levelIsOld
+		return ok, reply{}
 	case leaseEnds:
 		// A reopened step may grant an old id again, with a lease of its own. The epoch is 0 if no answer told it.
 		if s := t.step(req.Step); s.live && s.attemptID == req.AttemptID && cmp.Or(req.Attempt.Epoch, s.epoch) == s.epoch {
@@ -204,7 +208,9 @@ func (t *task) admit(req request) string {
 
 func (t *task) reopen(step string) {
 	s := t.step(step)
-	*s = stepState{epoch: s.epoch, reopenedAt: s.epoch + 1}
+	if *s = (stepState{epoch: s.epoch, reopenedAt: s.reopenedAt}); t.oldLevel {
+		s.reopenedAt = s.epoch + 1
+	}
 	for i, c := range t.slots {
 		if c.owner.Step == step {
 			t.slots[i].leftBehind = !c.holds()
@@ -214,6 +220,7 @@ func (t *task) reopen(step string) {
 
 func (t *task) fence(step string) {
 	if t.step(step).live {
+		defer t.listStoppedOnChangesOf(step)
 		defer t.listUndoneBy(step)
 	}
 	t.step(step).live = false

@@ -24,6 +24,7 @@ type slot struct {
 	passed                       bool // A close that cancels has left it standing.
 	statedByHand                 bool // A person's EXISTS is on record.
 	unread, read                 bool
+	stoppedOnIt                  [len(stepNames)]bool          // The steps that were handed it, and gave up unlisted.
 	leftBehind                   bool                          // It held no slot when its step was reopened.
 	countedOnBy                  [len(stepNames)]int           // Each step's last epoch to make it, adopt it or be handed it.
 	finishedOnBy                 int                           // The order of the latest step that has finished on it.

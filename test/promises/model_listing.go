@@ -48,10 +48,24 @@ func (t *task) listUndoneBy(step string) {
 	}
 }
 
+// listStoppedOnChangesOf is listUndoneBy for the steps that were only handed the effect.
+func (t *task) listStoppedOnChangesOf(step string) {
+	for _, c := range t.slots {
+		for i, stopped := range stepNames {
+			if c.stoppedOnIt[i] && !t.closed && !c.stands() && c.cancellation.order == t.step(step).order && !t.step(stopped).done && t.undoneAs(stopped) != ok {
+				t.listRefusedRetry(stopped)
+			}
+		}
+	}
+}
+
 // listRefusedRetry lists, once, the work of a stopped step that was only handed the effect that it has lost.
 func (t *task) listRefusedRetry(step string) {
 	s := t.step(step)
-	lostItsOwn := t.any(func(c slot) bool { return c.owner.Step == step && t.undoes(step, c) && c.state != cancelling })
+	noneHasGone := t.undoneAs(step) != "UNDONE"
+	lostItsOwn := t.any(func(c slot) bool {
+		return c.owner.Step == step && t.undoes(step, c) && (c.state != cancelling || noneHasGone)
+	})
 	if s.live || s.refusedAsUndone || lostItsOwn {
 		return
 	}
@@ -69,7 +83,11 @@ func (t *task) listGivenUp(step string) {
 		t.listAsDead(step)
 		return
 	}
+	hasWork := t.any(func(c slot) bool { return c.owner.Step == step && c.state == committed && !c.leftBehind })
 	for i, c := range t.slots {
+		if hasWork && c.owner.Step != step && c.countedOnBy[stepIndex(step)] == t.step(step).epoch {
+			t.slots[i].stoppedOnIt[stepIndex(step)] = true
+		}
 		if c.owner.Step == step && (c.state == inDoubt || c.state == found) {
 			t.slots[i].diedIn = c.state
 		}

@@ -167,6 +167,7 @@ type chore struct {
 }
 
 type reply struct {
+	Level           int               `json:"level,omitempty"`
 	Attempt         attempt           `json:"attempt,omitzero"`
 	Done            bool              `json:"done,omitempty"`
 	Result          []byte            `json:"result,omitempty"`

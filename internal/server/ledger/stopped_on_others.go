@@ -16,7 +16,7 @@ func (x *call) noteStopOnHanded(s *step) {
 		return
 	}
 	for _, at := range handed[:min(len(handed), listedAtDeath)] {
-		if effect := x.graph.original(at); !slices.Contains(x.graph.at(effect).trouble().stoppedOnIt, s.order()) {
+		if effect := x.graph.original(at); s.entry(at) == nil && !slices.Contains(x.graph.at(effect).trouble().stoppedOnIt, s.order()) {
 			x.note(0, effect, &wire.Note{StoppedOnIt: uint64(s.order())})
 		}
 	}
@@ -26,7 +26,9 @@ func (x *call) noteStopOnHanded(s *step) {
 func (x *call) listStoppedOnChangesOf(s *step) {
 	own := x.cancellationsOf(s)
 	for _, ch := range slices.Concat(x.changesToOthers(s), own[max(len(own)-listedAtDeath, 0):]) {
-		x.listStoppedOn(ch.claim)
+		if len(x.graph.at(x.graph.original(ch.claim)).trouble().stoppedOnIt) > 0 && x.changedEffect(ch) != nil {
+			x.listStoppedOn(ch.claim)
+		}
 	}
 }
 

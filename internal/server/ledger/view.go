@@ -140,7 +140,7 @@ func (t rulebook) outdatedFor(wanted *slot, s *step, seen string) *objection {
 	o := objection{kind: viewStale, view: t.viewOf(s, seen)}
 	for _, ch := range since(changes, o.view.position) {
 		t.env.visits++
-		if !o.view.knows(ch, s) && !s.doesWithout(ch.claim) && !t.isMadeAgain(ch, s, wanted) {
+		if !o.view.knows(ch, s) && !s.doesWithout(ch.claim) && !t.isMadeAgain(ch, s, wanted) && !t.cancelledPast(ch, s) {
 			o.addIfUnseen(t, s, ch, nil)
 		}
 	}
