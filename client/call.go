@@ -47,6 +47,8 @@ func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim,
 		if err := a.reach(AfterCall, s.grant); err != nil {
 			return nil, err
 		}
+	} else {
+		a.outcomes.callFailed(e)
 	}
 	a.record(&s, e.Finish)
 	a.called(f)

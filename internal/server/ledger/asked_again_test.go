@@ -51,3 +51,12 @@ func TestANightOfTheLaterRoomDoesNotShowThatTheFirstHasGone(t *testing.T) {
 		t.Errorf("550 is paid for a stay of 400:\n%s", strings.Join(trip.log, "\n"))
 	}
 }
+
+func TestTheReleaseOfALaterHoldDoesNotShowThatACaptureHasGone(t *testing.T) {
+	const hold, capture, release = "payment for=hold amount=500 if=replace", "payment for=capture amount=300 if=refuse", "payment for=release if=refuse"
+	trip := playSteps(t, nil)
+	trip.attempt("s", []string{hold, capture, "payment for=hold amount=600 if=replace", release}, 11)
+	if trip.attempt("s", []string{hold, capture, release}, noDeath) {
+		t.Errorf("it has finished with nothing paid:\n%s", strings.Join(trip.log, "\n"))
+	}
+}

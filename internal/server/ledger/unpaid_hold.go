@@ -30,23 +30,12 @@ func (t rulebook) arePaid(bookings, payments []*claim, hold *claim) bool {
 		}
 		counted[c.at] = true
 		if len(bookings) == 0 || sameCurrency(c.currency(), bookings[0].currency()) {
-			due -= t.paidBeforeRefunds(c)
+			due -= c.totals().paid + t.refundedOf(c)
 		} else if c.at > hold.at && c.heldSlot().kind == hold.heldSlot().kind { // No sum can be compared, but it has the hold's place.
 			return true
 		}
 	}
 	return len(bookings) == 0 || due <= 0 && len(counted) > 0
-}
-
-func (t rulebook) paidBeforeRefunds(sale *claim) int64 {
-	parts := t.partsOf(sale)
-	paid := sale.totals().paid + t.refundedOf(parts[0])
-	for _, part := range parts {
-		if part.purpose() == purposeRefund && !part.failed() {
-			paid += part.stated.asked
-		}
-	}
-	return paid
 }
 
 // neededBy returns what stands of a hold's needs.
