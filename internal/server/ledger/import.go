@@ -54,6 +54,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		if c := holders[0]; x.verdict != "" || c.state == committed && r.Token == "" && x.isImportOf(c, r, wanted) {
 			return x.onRecordAlready(c, r) // With no wait for the search of a big task.
 		}
+		x.disputeOvertaken(holders, r)
 		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; if the effect changed that one, say what it amends or replaces", holders[0])
 	}
 	if !searched {

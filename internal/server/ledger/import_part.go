@@ -44,8 +44,16 @@ type partTerms struct {
 
 // termsLike gives a part the slot of an earlier one, and its sale's needs.
 func (x *call) termsLike(sale, like *claim, asked *v1.Terms) partTerms {
-	made := x.routed(x.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(asked.Purpose)+"/"+asked.Key))
-	return partTerms{token: made, slot: like.heldSlot(), stakes: x.stakesOfReported(sale, like)}
+	return partTerms{token: x.tokenOfReported(sale, asked.Purpose, asked.Key), slot: like.heldSlot(), stakes: x.stakesOfReported(sale, like)}
+}
+
+func (t rulebook) tokenOfReported(sale *claim, purpose v1.Purpose, key string) token {
+	return t.routed(t.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(purpose)+"/"+key))
+}
+
+// hasMadeUpToken reports whether a part was recorded without the token that its call carried.
+func (t rulebook) hasMadeUpToken(part *claim) bool {
+	return part.madeOutside() && (!t.isSinceRestore(part) || part.token == t.tokenOfReported(t.baseOf(part), part.purpose(), part.stated.key))
 }
 
 // termsOfPart takes nil for r if the part is only reported. Its terms are nil if it is refused.
@@ -112,7 +120,7 @@ func whyNotReleased(b *balance, r *v1.ImportRequest) string {
 // begins that of a charge with on_loss, before the bank's has told of the charge's refunds. No cancellation goes out during a hold.
 // A line that gives everything back and names no step's key may be that very cancellation.
 func (t rulebook) cameBeforeCancellation(sale *claim, r *v1.ImportRequest) bool {
-	if r == nil || !t.env.Held || sale.state != cancelling || sale.commitSeq == 0 || t.successorOf(sale) != nil {
+	if r == nil || !t.env.Held || sale.state != cancelling || t.successorOf(sale) != nil {
 		return false
 	}
 	mayBeIt := keyToStore(r.Terms) == r.Terms.Key && -moveOf(r.Terms.Purpose, r.Amount) == sale.totals().paid
@@ -123,5 +131,6 @@ func (t rulebook) cameBeforeCancellation(sale *claim, r *v1.ImportRequest) bool 
 func (x *call) putOffCancellation(sale *claim) {
 	f := x.move(sale, committed, causeReport)
 	f.status.cancelledBy = 0
+	f.status.commitSeq = cmp.Or(sale.commitSeq, x.lastEffect+1) // The part shows that a step had committed it.
 	x.record(&f, nil, sale)
 }

@@ -55,6 +55,9 @@ func (x *call) completeLooseEnds(c *claim, next *status) {
 		next.flags &^= endedByMove(next.state)
 		x.listAfterMove(c, next)
 	}
+	if !next.flags.has(flagDisputed) {
+		next.flags &^= flagOvertaken
+	}
 	added := next.commitSeq != c.commitSeq && (x.addsToNeeds(c) || x.graph != nil && x.atStrictLevel() && len(x.troubledDependents(c)) >= dependentsPerCommand)
 	if added || x.correctsNeeds(c, next) {
 		next.flags |= flagUntold

@@ -133,6 +133,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 		return "It was reported as ended, and also as confirmed, or its cancellation as failed. Or it ended unclearly in observe-only mode, and a later call took its place.",
 			"Look it up at " + p + ". Settle it as CANCELLED if it does not stand, or is one effect with that later call. Otherwise settle it as EXISTS, and it is cancelled."
 	}
-	return "The effect was amended, and " + p + " has reported that a part of it has ended. Or an observe-only worker has followed it up in a way that could not be recorded.",
+	return "The effect was amended, and " + p + " has reported that a part of it has ended. Or an observe-only worker has followed it up in a way that could not be recorded. " +
+			"Or, after a restore, the import of a later call for its slot was refused: import that again, and say what it replaces.",
 		"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
 }

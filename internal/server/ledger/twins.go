@@ -16,7 +16,9 @@ import (
 type sightings struct {
 	byPlace map[uint64][]sighting // By placeHash, oldest first.
 	count   int
-	next    offset // The first fact that has not been read.
+	// The sales that a person has settled as cancelled before any commit.
+	undoneUncommitted []offset
+	next              offset // The first fact that has not been read.
 }
 
 type sighting struct {
@@ -54,6 +56,9 @@ func (t *taskState) readSightings() (all bool) {
 		if f.kind == factMoved && f.status.reachedProvider() {
 			c := t.claimAsOf(f.at)
 			seen := sighting{c.at, xxhash.Sum64(t.payload(c.receipt)), c.amount, c.imported()}
+			if c.state == compensated && c.commitSeq == 0 && f.manual && t.graph.amendedBy(c.at) == 0 {
+				index.undoneUncommitted = withOffset(index.undoneUncommitted, c.at)
+			}
 			place := t.placeHash(c.heldSlot(), c.provider)
 			if list := index.byPlace[place]; len(list) == 0 || list[len(list)-1] != seen {
 				index.byPlace[place] = append(list, seen)

@@ -1,0 +1,124 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A restoredTrip is told, during a hold, of what happened after its backup.
+type restoredTrip struct{ *replica }
+
+func saleOf(kind string, amount int64) *v1.ClaimRequest {
+	sale := &v1.ClaimRequest{ClaimId: "1", Intent: &v1.Intent{Kind: kind}, Provider: "p", Amount: amount, Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK}}
+	if kind == "payment" {
+		sale.Terms.Purpose, sale.Needs = v1.Purpose_PURPOSE_CHARGE, []*v1.Need{{Intent: &v1.Intent{Kind: "room"}}}
+	}
+	return sale
+}
+
+func (r restoredTrip) ask(step string, call *v1.ClaimRequest) *v1.ClaimResponse {
+	call.Attempt = r.begin(step, "a").Attempt
+	return r.run(call).GetClaim()
+}
+
+func (r restoredTrip) make(step string, call *v1.ClaimRequest) string {
+	token := r.ask(step, call).Claim.Token
+	r.must(&v1.CommitRequest{Attempt: call.Attempt, Token: token, Receipt: []byte(step), Finish: true})
+	return token
+}
+
+func (r restoredTrip) hold() {
+	r.env.Held, r.env.Floor = true, 1<<20
+	r.Fence(r.nowMs)
+}
+
+func (r restoredTrip) state(token string, outcome v1.Outcome) {
+	r.must(&wire.Settlement{Finding: &v1.Finding{Task: key.Name, Token: token, Outcome: outcome, Manual: true, Note: "a statement", CoversAmendments: new(true)}})
+}
+
+func lineOf(step string, call *v1.ClaimRequest) *v1.ImportRequest {
+	return &v1.ImportRequest{Task: key.Name, Step: step, Intent: call.Intent, Provider: "p", Amount: call.Amount, Terms: call.Terms, Needs: call.Needs, Receipt: []byte(step)}
+}
+
+func refundLine(sale, token string) *v1.ImportRequest {
+	terms := &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Of: sale, Key: "re_1", StepKey: new("re_1")}
+	return &v1.ImportRequest{Task: key.Name, Intent: &v1.Intent{Kind: "payment"}, Provider: "p", Amount: 80, Terms: terms, Token: token}
+}
+
+func TestHalfASwapStopsItsRetry(t *testing.T) {
+	lost, r := restoredTrip{newReplica(t, nil)}, restoredTrip{newReplica(t, nil)}
+	swap := saleOf("room", 400)
+	swap.IfDiffers = v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
+	line := lineOf("upgrade", swap)
+	line.Token = lost.ask("before the loss", swap).Claim.Token
+	old := r.make("hotel", saleOf("room", 300))
+	r.hold()
+	r.run(line)
+	r.env.Held = false
+	if r.ask("upgrade", swap).GetGranted() {
+		t.Fatal("the new room is booked again")
+	}
+	r.must(&v1.ReleaseRequest{Attempt: swap.Attempt})
+	line.Follows = &v1.Follows{Token: old, How: v1.Succession_SUCCESSION_REPLACE}
+	r.must(line)
+	if r.state(old, v1.Outcome_OUTCOME_CANCELLED); r.openInWords() != "" {
+		t.Errorf("once the line says what it replaces, the list has %q", r.openInWords())
+	}
+}
+
+func TestARefundGoesBeforeTheCancellationOfAChargeThatWasInDoubt(t *testing.T) {
+	r, pay := restoredTrip{newReplica(t, nil)}, saleOf("payment", 300)
+	room := r.make("hotel", saleOf("room", 300))
+	pay.CancelOnLoss = true
+	charge := r.ask("pay", pay).Claim.Token
+	r.hold()
+	r.state(room, v1.Outcome_OUTCOME_CANCELLED)
+	r.state(charge, v1.Outcome_OUTCOME_EXISTS)
+	refund := r.must(refundLine(charge, "")).GetResolve().Claim.Token
+	r.reopen()
+	if c := r.Claim(refund); c.State != v1.ClaimState_CLAIM_STATE_CANCELLING || c.Part.Paid != 220 {
+		t.Errorf("the sale is %v", c)
+	}
+}
+
+func TestTheChargeOfARoomThatWasCancelledInDoubtIsListed(t *testing.T) {
+	r := restoredTrip{newReplica(t, nil)}
+	room := r.ask("hotel", saleOf("room", 300)).Claim.Token
+	r.hold()
+	r.state(room, v1.Outcome_OUTCOME_EXISTS)
+	r.state(room, v1.Outcome_OUTCOME_CANCELLED)
+	if c := r.must(lineOf("pay", saleOf("payment", 300))).GetResolve().Claim; !c.Unfounded {
+		t.Errorf("the charge is %v", c)
+	}
+}
+
+func TestAnImportAtTheFullPriceCarriesNoOldRefund(t *testing.T) {
+	r := restoredTrip{newReplica(t, nil)}
+	room := r.make("hotel", saleOf("room", 300))
+	r.make("pay", saleOf("payment", 300))
+	goodwill := saleOf("payment", 80)
+	goodwill.Terms, goodwill.Needs = &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: "case-7"}, nil
+	refund := r.make("goodwill", goodwill)
+	r.hold()
+	r.state(room, v1.Outcome_OUTCOME_CANCELLED)
+	r.must(lineOf("new-hotel", saleOf("room", 550)))
+	r.state(refund, v1.Outcome_OUTCOME_CANCELLED)
+	if c := r.must(lineOf("new-pay", saleOf("payment", 550))).GetResolve().Claim; c.Refunded != 0 || r.openInWords() != "" {
+		t.Errorf("it carries %d, and the list has %q", c.Refunded, r.openInWords())
+	}
+}
+
+func TestTwoTokensAreTwoRefunds(t *testing.T) {
+	r := restoredTrip{newReplica(t, nil)}
+	r.make("hotel", saleOf("room", 300))
+	charge := r.make("pay", saleOf("payment", 300))
+	for range 2 {
+		r.must(refundLine(charge, strings.Repeat("A", 20)))
+	}
+	if got := r.run(refundLine(charge, strings.Repeat("B", 20))); got.GetError() == nil {
+		t.Errorf("the second is taken for the first: %v", got)
+	}
+}
