@@ -119,7 +119,7 @@ func (c *cluster) reasonToDial(n *node, t *table, up []*link) (reason, time.Time
 	case n.dialling > 0:
 	case len(up) == 0 && n.wasReset:
 		return toResume, n.soonest
-	case len(up) == 0 && (n.named || n.answered):
+	case len(up) == 0 && (n.named || n.wasNamed || n.answered):
 		return anyKnown, n.soonest
 	case len(up) == 0 && t.rackOf(n) != "":
 		return anyMember, n.soonest
@@ -225,7 +225,7 @@ func (c *cluster) sweep() {
 	t := c.table.Load()
 	for addr, n := range c.nodes {
 		n.demand.Store(0)
-		if !n.named && n.dialling == 0 && n.link.Load() == nil && !slices.Contains(t.members, n) {
+		if !n.named && !n.wasNamed && n.dialling == 0 && n.link.Load() == nil && !slices.Contains(t.members, n) {
 			delete(c.nodes, addr)
 		}
 	}

@@ -29,11 +29,15 @@ func (c *cluster) seekSuccessor(to *v1.Successor) {
 	c.failAllLinks()
 }
 
-// leavePredecessor forgets the old addresses, which some third cluster may take. It needs c.mu.
+// leavePredecessor keeps the old addresses only for when no node answers, since some third cluster may take them.
+// It needs c.mu.
 func (c *cluster) leavePredecessor(through *node, successor *v1.GetRoutesResponse) {
 	for addr, n := range c.nodes {
 		isMember := slices.ContainsFunc(successor.Members, func(m *v1.Member) bool { return m.Addr == addr })
-		n.named = n.named && (n == through || isMember)
+		n.wasNamed, n.named = n.wasNamed || n.named, (n.wasNamed || n.named) && (n == through || isMember)
+		if n.named {
+			c.addSeed(addr)
+		}
 	}
 	c.seeds = slices.DeleteFunc(c.seeds, func(n *node) bool { return !n.named })
 	c.generation.Store(0)

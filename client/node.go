@@ -40,6 +40,7 @@ type node struct {
 	// Under cluster.mu.
 	named    bool  // The user gave this address,
 	pinned   bool  // and to At.
+	wasNamed bool  // It was a seed before the ledger moved. The ledger may come back to it.
 	answered bool  // It has had a link.
 	wasReset bool  // Its last link had lasted, and then broke without falling silent.
 	failure  error // Why its last dial or link failed, unless it has a link.
@@ -113,7 +114,7 @@ func (n *node) rest(err error) {
 		err = nil
 	case denied(err):
 		n.pause, least = deniedPause, deniedPause
-	case n.answered || n.named:
+	case n.answered || n.named || n.wasNamed:
 		n.pause = min(n.pause, longRedialPause)
 	default:
 		n.pause = min(n.pause, strangerPause)

@@ -17,6 +17,7 @@ type clientFlags struct {
 	addrs, key, keyFile, ca string
 	namespace               string
 	timeout                 time.Duration
+	wantsStandby            bool
 }
 
 // defaultAddrs are the nodes that the Python and TypeScript SDKs would use. There is at least one.
@@ -32,7 +33,7 @@ func defaultAddrs() list {
 func addClientFlags(f flags, timeout time.Duration) *clientFlags {
 	c := &clientFlags{}
 	f.StringVar(&c.addrs, "addr", strings.Join(defaultAddrs(), ","),
-		"some nodes' `HOST:PORT,...`, of which the first that is ready is called; https:// before one means TLS; $INTENTLEDGER_ADDR, if that is set")
+		"some nodes' `HOST:PORT,...`, of which the first that serves the ledger is called; https:// before one means TLS; $INTENTLEDGER_ADDR, if that is set")
 	f.StringVar(&c.ca, "ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
 	f.StringVar(&c.key, "key", "", "API `KEY`; other users of the machine can see a flag (default $INTENTLEDGER_KEY)")
 	f.StringVar(&c.keyFile, "key-file", "", "`FILE` that holds the API key")
@@ -69,7 +70,11 @@ func (c *clientFlags) dial(ctx context.Context) (*apiclient.Client, error) {
 	if len(addrs) == 0 {
 		return nil, usagef("--addr names no node")
 	}
-	client, err := apiclient.NewOfAny(ctx, addrs, creds)
+	choose := apiclient.NewOfAny
+	if c.wantsStandby {
+		choose = apiclient.NewOfStandby
+	}
+	client, err := choose(ctx, addrs, creds)
 	if err != nil {
 		return nil, usageError{err}
 	}

@@ -27,8 +27,10 @@ type pairFlags struct {
 }
 
 func addPairFlags(f flags) pairFlags {
+	standby := addPatientFlags(f)
+	standby.wantsStandby = true
 	return pairFlags{
-		standby: addPatientFlags(f),
+		standby: standby,
 		from:    f.String("from", "", "`HOST:PORT,...` of some nodes of the first cluster; --addr is the standby's"),
 		keyFile: f.String("from-key-file", "", "`FILE` of the API key for the first cluster, if that is another than the standby's"),
 	}
@@ -37,6 +39,7 @@ func addPairFlags(f flags) pairFlags {
 // withFirst runs do with the first cluster's options.
 func (p pairFlags) withFirst(ctx context.Context, standby backup.Options, do func(backup.Options) error) error {
 	first := *p.standby
+	first.wantsStandby = false
 	if first.addrs = *p.from; *p.keyFile != "" {
 		first.key, first.keyFile = "", *p.keyFile
 	}

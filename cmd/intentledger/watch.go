@@ -43,6 +43,7 @@ var eventForm = protojson.MarshalOptions{UseProtoNames: true}
 type watcher struct {
 	cursor, cursorFile string
 	once               bool
+	addrs              list
 	servedAt, wholeAt  time.Time // Of the last page, and the last from every partition.
 	passOn             func([]*v1.FeedEvent) error
 }
@@ -61,6 +62,7 @@ func runWatch(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
+	_ = w.addrs.Set(node.addrs) // It never fails.
 	if w.cursor, err = savedCursor(w.cursorFile, either(*fromNow, "now", "")); err != nil {
 		return err
 	}
@@ -107,7 +109,7 @@ func (w *watcher) follow(ctx context.Context, client *apiclient.Client, timeout 
 		} else if time.Since(partialSince) > timeout {
 			err = connect.Errorf(connect.CodeUnavailable, "the partitions %v have not answered for %v", page.Unreached, timeout)
 		}
-		hasGone := saysMoved(err) && time.Since(w.servedAt) > timeout // Until then, --addr may name the next cluster too.
+		hasGone := saysMoved(err) && time.Since(w.servedAt) > timeout && !w.mayNameSuccessor(ctx, client)
 		givesUp := w.once && (saysMoved(err) || time.Since(w.wholeAt) > timeout)
 		if err != nil && mayPass(err) && !hasGone && !givesUp {
 			fmt.Fprintf(os.Stderr, "Trying again after: %s\n", plain(err.Error()))
@@ -124,6 +126,17 @@ func (w *watcher) follow(ctx context.Context, client *apiclient.Client, timeout 
 			return false, err
 		}
 	}
+}
+
+// mayNameSuccessor reports whether one of the addresses is not of the cluster that has moved. That node may only be down.
+func (w *watcher) mayNameSuccessor(ctx context.Context, old *apiclient.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	status, err := old.Admin.Status(ctx, &v1.StatusRequest{})
+	return err != nil && mayPass(err) || slices.ContainsFunc(w.addrs, func(addr string) bool {
+		isMember := func(n *v1.NodeStatus) bool { return strings.HasSuffix(addr, n.Member.GetAddr()) }
+		return !slices.ContainsFunc(status.GetNodes(), isMember) && !old.HasMoved(ctx, addr)
+	})
 }
 
 func (w *watcher) take(page *v1.ReadFeedResponse) error {

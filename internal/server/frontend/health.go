@@ -9,10 +9,21 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/internal/server/standby"
 )
 
 // maxHealthBytes bounds a request that strangers may send. It holds only a service's name.
 const maxHealthBytes = 1 << 10
+
+func (s *Server) ready(w http.ResponseWriter, r *http.Request) {
+	switch d := s.host.Directory(); {
+	case d.GetDeparture().GetState() == standby.Moved:
+		w.Header().Set(standby.IdleHeader, standby.IdleOnceMoved)
+	case standby.Follows(d.GetOrigin()):
+		w.Header().Set(standby.IdleHeader, standby.IdleAsStandby)
+	}
+	s.metrics.Ready(w, r)
+}
 
 // mountHealth serves gRPC's standard health check, which answers as /readyz does. It needs no key,
 // since Kubernetes' probes can send none. There is no Watch, which would let strangers hold streams.

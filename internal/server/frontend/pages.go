@@ -13,7 +13,7 @@ import (
 // mountPages adds all that is fetched with GET.
 func (s *Server) mountPages(mux *http.ServeMux) {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
-	mux.HandleFunc("GET /readyz", s.metrics.Ready)
+	mux.HandleFunc("GET /readyz", s.ready)
 	// Any key may scrape, so that a monitoring system need hold no more than a reader's.
 	mux.Handle("GET /metrics", s.keyed(func(w http.ResponseWriter, r *http.Request, who *identity) {
 		s.metrics.Scrape(w, r, who.key.Namespace, who.sees)

@@ -54,6 +54,10 @@ func WhyIdle(d *wire.Directory) string {
 	return ""
 }
 
+// IdleHeader is set in an answer of /readyz if the node's cluster does not have the ledger. The node is ready all the
+// same: a load balancer must still reach a standby to fill it, and a cluster that has moved to be sent on.
+const IdleHeader, IdleAsStandby, IdleOnceMoved = "Intentledger-Idle", "standby", "moved"
+
 // WhereTo begins with the word by which SDKs know to ask for routes again.
 func WhereTo(to *v1.Successor) string {
 	return fmt.Sprintf("MOVED: the ledger has moved to cluster %s, at %s", to.Cluster, strings.Join(to.Addrs[:min(len(to.Addrs), 3)], ","))

@@ -65,46 +65,6 @@ func New(addr string, creds Credentials) (*Client, error) {
 	return (&Client{key: creds.Key, secure: secure, http: transport}).At(addr)
 }
 
-// probeTimeout is how long a node has to show that it runs, when there are others to try.
-const probeTimeout = time.Second
-
-// NewOfAny returns a client of the first of some nodes that is ready, or else of the first that answers, or else of the last.
-func NewOfAny(ctx context.Context, addrs []string, creds Credentials) (*Client, error) {
-	if len(addrs) == 1 {
-		return New(addrs[0], creds)
-	}
-	var answering []string
-	for _, addr := range addrs {
-		client, err := New(addr, creds)
-		if err != nil {
-			return nil, err
-		}
-		status := client.readiness(ctx)
-		if status == http.StatusOK {
-			return client, nil
-		}
-		client.Close()
-		if status != 0 {
-			answering = append(answering, addr)
-		}
-	}
-	return New(append(answering, addrs[len(addrs)-1])[0], creds)
-}
-
-// readiness is the status of the node's /readyz, or 0 if it does not answer.
-func (c *Client) readiness(ctx context.Context) int {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/readyz", nil)
-	if err != nil {
-		return 0
-	}
-	response, err := (&http.Client{Transport: c.http, Timeout: probeTimeout}).Do(request)
-	if err != nil {
-		return 0
-	}
-	_ = response.Body.Close()
-	return response.StatusCode
-}
-
 // At returns a client of another node at HOST:PORT. The two share credentials and connections.
 func (c *Client) At(addr string) (*Client, error) {
 	if _, _, err := netaddr.Split(addr); err != nil {

@@ -67,3 +67,23 @@ def test_a_client_with_both_addresses_finds_a_promoted_standby(binary, pair):
         stop_first()
         assert succeeds(binary, f"standby promote --addr {second} --accept-data-loss")
         assert len(ledger.effects("trip")) == 1
+
+
+def test_a_client_finds_its_first_address_again_after_a_switch(binary, pair, tmp_path):
+    first, _, stop_first = pair
+    third = f"127.0.0.1:{free_ports(2)}"
+    with Ledger(first) as ledger, ExitStack() as west:
+        west.enter_context(running(binary, f"node --data {tmp_path}/third --listen {third}"))
+        with ledger.begin("trip", "stay") as attempt:
+            book(attempt, "monday")
+        assert succeeds(binary, f"standby init --from {first} --addr {third} --replicas 1")
+        assert succeeds(binary, f"standby switch --from {first} --addr {third} --max-pause 1m")
+        assert len(ledger.effects("trip")) == 1
+        stop_first()
+        with running(binary, f"node --data {tmp_path}/again --listen {first}"):
+            assert succeeds(binary, f"standby init --from {third} --addr {first} --replicas 1")
+            with running(binary, f"standby follow --from {third} --addr {first}"):
+                eventually(lambda: succeeds(binary, f"status --addr {first}"))
+            west.close()
+            assert succeeds(binary, f"standby promote --addr {first} --accept-data-loss")
+            assert len(ledger.effects("trip")) == 1

@@ -11,19 +11,21 @@ import { binary, eventually, quietPort, startCluster } from "./cluster.js";
 
 const succeeds = (line: string) => spawnSync(binary, line.split(" ")).status === 0;
 
-function keepRunning(t: TestContext, line: string): void {
+function keepRunning(t: TestContext, line: string): () => Promise<unknown> {
   const child = spawn(binary, line.split(" "), { stdio: "ignore" });
   const ended = once(child, "exit");
-  t.after(() => (child.kill(), ended));
+  const stop = () => (child.kill(), ended);
+  t.after(stop);
+  return stop;
 }
 
 async function startPair(t: TestContext) {
   const [old, second, folder] = [await startCluster(1), `127.0.0.1:${quietPort()}`, mkdtempSync(join(tmpdir(), "standby-"))];
   const first = old.addrs.join();
-  keepRunning(t, `node --data ${folder} --listen ${second}`);
+  const stopSecond = keepRunning(t, `node --data ${folder}/second --listen ${second}`);
   t.after(() => (rmSync(folder, { recursive: true }), old.stop()));
   assert.ok(succeeds(`standby init --from ${first} --addr ${second} --replicas 1 --partitions 7`));
-  return { old, first, second };
+  return { old, first, second, folder, stopSecond };
 }
 
 test("an attempt goes on through a switch to a standby", async (t) => {
@@ -53,4 +55,22 @@ test("a client with both addresses finds a promoted standby", async (t) => {
   await old.stop();
   assert.ok(succeeds(`standby promote --addr ${second} --accept-data-loss`) && succeeds(`release-hold --addr ${second} --accept-data-loss`));
   assert.equal(await ledger.run({ task: "trip", step: "plan" }, () => Promise.resolve("made again")), "made");
+});
+
+test("a client finds its first address again after a switch", async (t) => {
+  const { old, first, second, folder, stopSecond } = await startPair(t);
+  const ledger = new Ledger({ addrs: [first] });
+  t.after(() => ledger.close());
+  const plan = (result: string) => ledger.run({ task: "trip", step: "plan" }, () => Promise.resolve(result));
+  await plan("made");
+  assert.ok(succeeds(`standby switch --from ${first} --addr ${second} --max-pause 1m`));
+  await plan("made again");
+  await old.stop();
+  const stopAgain = keepRunning(t, `node --data ${folder}/again --listen ${first}`);
+  assert.ok(succeeds(`standby init --from ${second} --addr ${first} --replicas 1`));
+  const stopFollowing = keepRunning(t, `standby follow --from ${second} --addr ${first}`);
+  await eventually(() => succeeds(`status --addr ${first}`));
+  await Promise.all([stopFollowing(), stopSecond()]);
+  assert.ok(succeeds(`standby promote --addr ${first} --accept-data-loss`) && succeeds(`release-hold --addr ${first} --accept-data-loss`));
+  assert.equal(await plan("made again").finally(stopAgain), "made");
 });

@@ -39,6 +39,8 @@ class Node {
   pauseMs = 0;
   /** Its last link had lasted, and then broke without falling silent. It can resume the TLS session. */
   wasReset = false;
+  /** It was one before the ledger moved. The ledger may come back to it. */
+  wasSeed = false;
 
   /** `known`: it is a seed, or has answered before. Any other may be out of reach for good. */
   constructor(readonly addr: string, public known = false) {}
@@ -216,7 +218,7 @@ export class Cluster {
     const wanted = [...this.#nodes.values()].filter((node) => {
       const hurry = !isUp && node.known && node.failure?.code !== "denied";
       if (node.link || this.#dials.has(node) || at < node.dialledAt + (hurry ? REDIAL_MS / 2 : node.pauseMs)) return false;
-      if (!node.rack) return this.#seeds.includes(node); // Such a seed may be the only way in, or lead to another cluster.
+      if (!node.rack) return this.#seeds.includes(node) || (node.wasSeed && !isUp); // Such a seed may be the only way in, or lead to another cluster.
       const pays = node.demand >= this.#dialPays() && !(this.crowded && at < this.#standbyAt);
       return !isUp || pays || (needsStandby && !racks.has(node.rack));
     });
@@ -264,7 +266,8 @@ export class Cluster {
     }
     if (movedTo) throw moved;
     // Some third cluster may take the old addresses.
-    this.#seeds = this.#seeds.filter((seed) => seed === node || members.some(({ addr }) => addr === seed.addr));
+    for (const seed of this.#seeds) seed.wasSeed = true;
+    this.#seeds = [...this.#nodes.values()].filter((seed) => seed.wasSeed && (seed === node || members.some(({ addr }) => addr === seed.addr)));
     this.#generation = 0n;
   }
 

@@ -42,6 +42,8 @@ class _Node:
     address: Address
     known: bool = False
     """It is a seed, or has answered before. Any other may be out of reach for good."""
+    was_seed: bool = False
+    """It was one before the ledger moved. The ledger may come back to it."""
     rack: str = ""
     """Empty unless it is a working member. In a cluster that spans sites, each site counts as one rack."""
     link: Link | None = None
@@ -202,7 +204,7 @@ class Nodes:
             if node.link or node in self._dials or now < node.dialled_at + (_REDIAL / 2 if hurry else node.pause):
                 return False
             if not node.rack:  # Such a seed may be the only way in, or lead to another cluster.
-                return node in self._seeds
+                return node in self._seeds or (node.was_seed and not is_up)
             pays = node.demand >= self._dial_pays() and not (self.crowded and now < self._standby_at)
             return not is_up or pays or (needs_standby and not patient and node.rack not in racks)
 
@@ -251,7 +253,9 @@ class Nodes:
                 seed.known, self._seeds = True, [*dict.fromkeys([*self._seeds, seed])]
             raise Unavailable(f"node {node.address}: the ledger has moved to another cluster")
         members = {member.addr for member in routes.members}  # Some third cluster may take the old addresses.
-        self._seeds = [seed for seed in self._seeds if seed is node or str(seed.address) in members]
+        for seed in self._seeds:
+            seed.was_seed = True
+        self._seeds = [n for n in self._nodes.values() if n.was_seed and (n is node or str(n.address) in members)]
         self._generation = 0
 
     def _linked(self, node: _Node, link: Link, routes: wire.GetRoutesResponse) -> None:
