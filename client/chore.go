@@ -27,7 +27,7 @@ func (w *worker) work(b *batch, chores []*v1.Chore) {
 		{"check", v1.ChoreKind_CHORE_KIND_CHECK, p.Check, p.CheckBatch, []v1.Outcome{Exists, Barred, Absent, Ended}},
 		{"cancel", v1.ChoreKind_CHORE_KIND_CANCEL, p.Cancel, p.CancelBatch, []v1.Outcome{Cancelled, Kept, Ended}},
 	} {
-		ofKind := slices.DeleteFunc(slices.Clone(chores), func(c *v1.Chore) bool { return c.Kind != d.kind })
+		ofKind := slices.DeleteFunc(slices.Clone(chores), func(c *v1.Chore) bool { return c.Kind != d.kind || w.passOn(c) })
 		if d.kind == v1.ChoreKind_CHORE_KIND_CANCEL && !p.CancelsAmendments {
 			ofKind = slices.DeleteFunc(ofKind, w.keepIfAmended)
 		}
@@ -42,6 +42,25 @@ func (w *worker) work(b *batch, chores []*v1.Chore) {
 			w.settle(w.find(d, part, b.ages))
 		}
 	}
+}
+
+// passOn reports whether a chore is left to other workers. If the cluster does not answer, it times out and comes again.
+func (w *worker) passOn(chore *v1.Chore) bool {
+	if w.provider.LeavesToOthers == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, w.provider.Timeout)
+	defer cancel()
+	if w.client.fetchReceipts(ctx, chore.Claim) != nil {
+		return true
+	}
+	if !w.provider.LeavesToOthers(ctx, chore.Claim, chore.Kind == v1.ChoreKind_CHORE_KIND_CANCEL) {
+		return false
+	}
+	op := w.pollOp(0, []string{chore.Id})
+	op.GetPollChores().Passes = true
+	res, err := w.client.Do(ctx, op)
+	return err != nil || res.GetPollChores().GetPassed()
 }
 
 // keepIfAmended refuses to cancel an amended effect, since to undo only its last part would leave the

@@ -96,6 +96,9 @@ type Provider struct {
 	// it refunds Part.Paid and releases Part.Held. Without
 	// it the function is not given an amended effect, whose cancellation is then ErrKept.
 	CancelsAmendments bool
+	// LeavesToOthers is for a worker that can do only some of the provider's checks or cancellations. If it returns
+	// true, the chore goes to another worker. This one is asked only if there is none.
+	LeavesToOthers func(ctx context.Context, c *Claim, cancels bool) bool
 	// CheckBatch and CancelBatch replace Check and Cancel for a provider that takes
 	// several claims in one request. They return one finding for each, in order.
 	CheckBatch, CancelBatch func(context.Context, []*Claim) ([]Finding, error)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ const (
 
 // worker is one call of Serve.
 type worker struct {
+	name      string
 	client    *Client
 	provider  Provider
 	ctx       context.Context
@@ -72,7 +74,7 @@ func (c *Client) Serve(ctx context.Context, p Provider) error {
 	p.MaxBatches = cmp.Or(p.MaxBatches, defaultMaxBatches)
 	p.ChoreTimeout = cmp.Or(p.ChoreTimeout, defaultChoreTimeout)
 	p.Timeout = cmp.Or(p.Timeout, defaultFunctionTimeout)
-	w := &worker{client: c, provider: p, batches: map[*batch]struct{}{}, complain: rate.Sometimes{Interval: time.Second}}
+	w := &worker{name: strconv.FormatUint(rand.Uint64(), 16), client: c, provider: p, batches: map[*batch]struct{}{}, complain: rate.Sometimes{Interval: time.Second}}
 	w.ctx, w.stop = context.WithCancelCause(ctx)
 	defer w.stop(nil)
 	w.running.Go(func() {
@@ -153,6 +155,9 @@ func (w *worker) pollOp(wait time.Duration, working []string) *v1.Op {
 	req := &v1.PollChoresRequest{
 		Provider: w.provider.Name, WaitMs: millis(wait), Working: working,
 		CannotCancel: w.provider.Cancel == nil && w.provider.CancelBatch == nil, HeedsSearchOnly: true,
+	}
+	if w.provider.LeavesToOthers != nil {
+		req.Worker = w.name
 	}
 	return &v1.Op{Request: &v1.Op_PollChores{PollChores: req}}
 }

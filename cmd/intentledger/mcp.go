@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
@@ -83,5 +85,5 @@ func runMCP(ctx context.Context, args []string) error {
 	defer ledger.Close()
 	// The live heap is a few megabytes, so by default every large call would start a collection.
 	debug.SetGCPercent(600)
-	return proxy.Run(ctx, ledger)
+	return proxy.Run(ctx, ledger, fmt.Sprint(slices.Sorted(slices.Values(addrs)), cmp.Or(key, os.Getenv("INTENTLEDGER_KEY"))))
 }

@@ -1,6 +1,6 @@
 # K80: another proxy process charges beside a refused booking
 
-Status: open in part, as the last paragraph says. Before that: fixed.
+Status: fixed on one machine, and a limit across machines.
 
 A tester (a model) suspected it in 5cb80ac, and a developer (a model) staged it. With a proxy for each call, or for each server, a dearer hotel was refused as "you already have this instead".
 Its price was then charged for the room that stood, though the charge had `needs`.
@@ -12,10 +12,15 @@ The first form of the fix also refused a model that had read the refusal, kept i
 
 Two ways round it were left, and are closed. A payment with no `needs` now counts as for every booking of its task. A call with bad arguments leaves its note in a step of its own, `failed-calls`.
 
-Cost: one write for each failed call, or three with bad arguments, and a read of the history for such a charge. A call that cannot reach the ledger leaves no note.
+Cost: one write for each failed call, or three with bad arguments, and a read of the history for such a charge.
 
 Test: `TestAChargeKnowsOfAnotherProxysFailedBooking` in `test/mcp/unread_test.go`.
 
 The same note closes [K81](K81-turn-pays-the-price-of-an-amended-repeat.md)'s leftover in the proxy: the replay of a booking that has since been amended counts as a failed call.
 
-**Still open.** A proxy charges beside a booking that failed. The trigger: The booking's call could not reach the ledger and so left no note, and another proxy pays. It has no failing test yet.
+**A call that cannot reach the ledger** leaves its kind in the user's cache folder. The task's next call, in any proxy of that machine, journals it first.
+
+Test: `TestAChargeKnowsOfABookingThatCouldNotReachTheLedger`.
+
+**The limit.** Take a room of 300 and a charge of 900. In one run that is the room and its fees. In the other, a proxy on another machine was cut off as it tried to book a room of 900.
+The paying proxy and the ledger see the same in both.

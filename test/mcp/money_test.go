@@ -20,6 +20,8 @@ import (
 func TestProxyRecordsMoneyAsTheFileStatesIt(t *testing.T) {
 	addrs := clustertest.Start(t, 1).Addrs()
 	for name, scenario := range map[string]func(*world, *bank){
+		"a new capture leaves a refund refunded":   newPaymentAfterRefund(true),
+		"and so does a new charge":                 newPaymentAfterRefund(false),
 		"a hold is captured in part":               holdAndCapture,
 		"two sessions refund one return once":      refundsByKey,
 		"a capture with no answer is checked":      lostCapture,
@@ -171,10 +173,13 @@ func cancelWithOpenCapture(w *world, b *bank) {
 	w.must(err)
 	dead, err := w.ledger().Do(w.Context(), &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{Task: "trip-" + w.trip, Step: "capture", AttemptId: "a", LeaseMs: 1000}}})
 	w.must(err)
-	_, err = w.ledger().Do(w.Context(), &v1.Op{Request: &v1.Op_Claim{Claim: &v1.ClaimRequest{
+	granted, err := w.ledger().Do(w.Context(), &v1.Op{Request: &v1.Op_Claim{Claim: &v1.ClaimRequest{
 		Attempt: dead.GetBegin().Attempt, ClaimId: "c", Intent: &client.Intent{Kind: "payment"}, Provider: effects[1].Claim.Provider, Amount: 42050,
 		Terms: &v1.Terms{Purpose: client.Capture, ReleasesRest: true}, Request: []byte(`{"tool": "capture", "arguments": {"id": "P1", "cents": 42050}}`),
 	}}})
+	w.must(err)
+	sent := &v1.MarkRequest{Attempt: dead.GetBegin().Attempt, Token: granted.GetClaim().Claim.Token, Read: true}
+	_, err = w.ledger().Do(w.Context(), &v1.Op{Request: &v1.Op_Mark{Mark: sent}})
 	w.must(err)
 	a.expect(tool("reverse", object{"id": "P1"}), "ok: Cancelled")
 	b.agrees(w, 0, 0, captured+", CANCEL -42050 0 eur")
@@ -191,6 +196,32 @@ func unpaidInTime(w *world, _ *bank) {
 			return
 		} else if time.Now().After(limit) {
 			w.Fatalf("the task lists %v", task.Open)
+		}
+	}
+}
+
+func newPaymentAfterRefund(holds bool) func(*world, *bank) {
+	return func(w *world, _ *bank) {
+		mcp.AddTool(w.Server, &mcp.Tool{Name: "charge"}, answering(`{"id": "P2", "status": "succeeded"}`))
+		w.set("tools.charge", `{"provider": "bank", "kind": "payment", "subject": "ann", "token": "idempotency_key", "purpose": "charge",
+			"amount": "{args.cents}", "decimals": 0, "currency": "eur", "needs": [{"kind": "lodging"}]}`)
+		a := w.bookAndHold()
+		a.expect(capture(42050), "ok")
+		a.expect(tool("refund", object{"id": "P1", "return_id": "R1", "cents": 2000}), "ok")
+		a.expect(tool("harbour_cancel", object{"id": "B1"}), "ok")
+		a.expect(tool("reverse", object{"id": "P1"}), "ok")
+		a.expect(harbour("Palace", object{"price": 450}), "ok")
+		name, id := "charge", object{}
+		if holds {
+			name, id = "capture", object{"id": "P2"}
+			mcp.AddTool(w.Server, &mcp.Tool{Name: "authorize"}, answering(`{"id": "P2", "status": "succeeded"}`))
+			a.expect(tool("authorize", object{"guest": "ann", "cents": 60000}), "ok")
+		}
+		a.expect(tool(name, id, object{"cents": 45000}), `error: Not done: the customer was refunded 2000 .*"despite"`)
+		a.expect(tool(name, id, object{"cents": 45000}), `error: Not done: the customer was refunded 2000`)
+		a.expect(tool(name, id, object{"cents": 43000}), "ok")
+		if listed := w.listed(); len(listed) > 0 {
+			w.Fatalf("the task lists %v", listed)
 		}
 	}
 }

@@ -149,18 +149,28 @@ func agentCannotAnswer(w *world) {
 	}
 }
 
+// The first call times out, and asks again during the second. Only the second call's own question may pass.
 func noQuestionAfterTimeout(w *world) {
 	w.withNoActingChores()
 	w.set("timeout", `"3s"`)
 	ready := make(chan struct{})
 	outcomes := w.confirmFirst("search_hotels")
 	w.userAccepts(ready)
+	var firstSession atomic.Pointer[mcp.ServerSession]
+	late := make(chan error, 1)
+	around(w.Hotels, "search_hotels", func(_ context.Context, call *mcp.CallToolRequest, search func() (mcp.Result, error)) (mcp.Result, error) {
+		if !firstSession.CompareAndSwap(nil, call.Session) {
+			_, err := firstSession.Load().Elicit(w.Context(), &mcp.ElicitParams{Message: "And now?"})
+			late <- err
+		}
+		return search()
+	})
 	a := w.start()
 	a.expect(tool("search_hotels"), `broken`)
 	w.expectUnconfirmed(outcomes)
 	close(ready)
-	a.expect(tool("search_hotels"), `broken`)
-	w.expectUnconfirmed(outcomes)
+	a.expect(tool("search_hotels"), `ok`)
+	w.expectUnconfirmed(late)
 }
 
 func politeNo(w *world) {

@@ -45,6 +45,7 @@ type world struct {
 	*hotels.Hotels
 	addrs     []string
 	url, trip string
+	cache     string
 	config    object
 	client    *mcp.ClientOptions
 	protocol  string // The agent's; by default the newest.
@@ -64,7 +65,7 @@ func newWorld(t testing.TB, addrs []string) *world {
 	if err := json.Unmarshal(config, &w.config); err != nil {
 		t.Fatal(err)
 	}
-	w.config["lease"] = "2s"
+	w.config["lease"], w.cache = "2s", t.TempDir()
 	upstream := httptest.NewServer(w.Handler())
 	t.Cleanup(upstream.Close)
 	w.url = upstream.URL
@@ -97,7 +98,7 @@ func (w *world) command(flags ...string) *exec.Cmd {
 	}
 	args := slices.Concat([]string{"mcp", "--config", file, "--addr", strings.Join(w.addrs, ",")}, w.flags, flags)
 	cmd := exec.Command(clustertest.Binary(w, "intentledger"), args...)
-	cmd.Env = append(os.Environ(), "HOTELS_URL="+w.url, "TRIP_ID="+w.trip, "GORACE=atexit_sleep_ms=0")
+	cmd.Env = append(os.Environ(), "HOTELS_URL="+w.url, "TRIP_ID="+w.trip, "XDG_CACHE_HOME="+w.cache, "GORACE=atexit_sleep_ms=0")
 	cmd.Env = append(cmd.Env, w.env...)
 	return cmd
 }

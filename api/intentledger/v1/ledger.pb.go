@@ -5944,8 +5944,12 @@ type PollChoresRequest struct {
 	CannotCancel bool `protobuf:"varint,4,opt,name=cannot_cancel,json=cannotCancel,proto3" json:"cannot_cancel,omitempty"`
 	// This worker heeds search_only. Any other is shown such a claim with a claimed_at_ms of 0.
 	HeedsSearchOnly bool `protobuf:"varint,5,opt,name=heeds_search_only,json=heedsSearchOnly,proto3" json:"heeds_search_only,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A random name, only for a worker that can do just some of the provider's chores.
+	Worker string `protobuf:"bytes,6,opt,name=worker,proto3" json:"worker,omitempty"`
+	// That worker cannot do the one chore in working, and asks that another be given it.
+	Passes        bool `protobuf:"varint,7,opt,name=passes,proto3" json:"passes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollChoresRequest) Reset() {
@@ -6013,9 +6017,24 @@ func (x *PollChoresRequest) GetHeedsSearchOnly() bool {
 	return false
 }
 
+func (x *PollChoresRequest) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *PollChoresRequest) GetPasses() bool {
+	if x != nil {
+		return x.Passes
+	}
+	return false
+}
+
 type PollChoresResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chores        []*Chore               `protobuf:"bytes,1,rep,name=chores,proto3" json:"chores,omitempty"` // One batch, or none.
+	Chores        []*Chore               `protobuf:"bytes,1,rep,name=chores,proto3" json:"chores,omitempty"`  // One batch, or none.
+	Passed        bool                   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"` // The chore is left to other workers. Otherwise there are none, and the caller must settle it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6055,6 +6074,13 @@ func (x *PollChoresResponse) GetChores() []*Chore {
 		return x.Chores
 	}
 	return nil
+}
+
+func (x *PollChoresResponse) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
 }
 
 type Chore struct {
@@ -6999,15 +7025,18 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x13_late_call_bound_msB\r\n" +
 	"\v_if_version\"/\n" +
 	"\x13SetProviderResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xb3\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xe3\x01\n" +
 	"\x11PollChoresRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n" +
 	"\aworking\x18\x03 \x03(\tR\aworking\x12#\n" +
 	"\rcannot_cancel\x18\x04 \x01(\bR\fcannotCancel\x12*\n" +
-	"\x11heeds_search_only\x18\x05 \x01(\bR\x0fheedsSearchOnly\"D\n" +
+	"\x11heeds_search_only\x18\x05 \x01(\bR\x0fheedsSearchOnly\x12\x16\n" +
+	"\x06worker\x18\x06 \x01(\tR\x06worker\x12\x16\n" +
+	"\x06passes\x18\a \x01(\bR\x06passes\"\\\n" +
 	"\x12PollChoresResponse\x12.\n" +
-	"\x06chores\x18\x01 \x03(\v2\x16.intentledger.v1.ChoreR\x06chores\"\x8c\x01\n" +
+	"\x06chores\x18\x01 \x03(\v2\x16.intentledger.v1.ChoreR\x06chores\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\bR\x06passed\"\x8c\x01\n" +
 	"\x05Chore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +

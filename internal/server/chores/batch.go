@@ -74,13 +74,11 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 	} else if c.offer.LastRecheck {
 		id.mark = markLastRecheck
 	}
-	// The loop's clock skips pauses, so the wall clock is read again.
-	ageMs := max(c.ageMs+uint64((now-c.agedAt).Milliseconds()), ageByStamps(q.unixMs(), c.claim))
 	if c.claim.Grouped && !s.KeysPerItem { // The setting may have been cleared since the offer.
 		c.claim, c.onlyCalledOff = c.claim.CloneVT(), false
 		c.claim.SearchOnly = true
 	}
-	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: ageMs}
+	out := &v1.Chore{Kind: v1.ChoreKind_CHORE_KIND_CHECK, Claim: c.claim, AgeMs: q.ageMs(now, c)}
 	switch {
 	case lane(c.offer.Lane) == laneCancel:
 		out.Kind, id.mark = v1.ChoreKind_CHORE_KIND_CANCEL, ledger.CancelMark(c.claim.Part.GetFailedCancels())
@@ -95,9 +93,15 @@ func (q *Queue) handOut(now time.Duration, c *chore, b *batch, s *v1.SetProvider
 		}
 	}
 	out.Id = id.String()
+	c.out, c.passedBy = out, nil
 	c.from.taken = append(c.from.taken, out.Id)
 	q.join(c, b, now+q.timeout())
 	return out
+}
+
+// ageMs reads the wall clock again, since the loop's clock skips pauses.
+func (q *Queue) ageMs(now time.Duration, c *chore) uint64 {
+	return max(c.ageMs+uint64((now-c.agedAt).Milliseconds()), ageByStamps(q.unixMs(), c.claim))
 }
 
 func (q *Queue) join(c *chore, b *batch, until time.Duration) {
@@ -144,7 +148,7 @@ func (q *Queue) settle(now time.Duration, id choreID, outcome v1.Outcome) {
 // release takes a chore back from its worker. It has no outcome if it timed out.
 func (q *Queue) release(now time.Duration, c *chore, outcome v1.Outcome) {
 	b := c.batch
-	c.batch = nil
+	c.batch, c.out = nil, nil
 	q.timeouts.clear(&c.timeout)
 	q.place(c)
 	if c.waitsIn != nil {

@@ -22,6 +22,8 @@ const (
 
 type poll struct {
 	heedsSearchOnly bool
+	cannotCancel    bool
+	worker          string // Empty unless it can do only some chores.
 	sentAt          time.Duration
 	deliver         func(*v1.PollChoresResponse)
 	parked          *list.Element
@@ -38,14 +40,17 @@ type recall struct {
 // The poll may wait for r.WaitMs more, and has waited for some time already at other owners.
 func (q *Queue) Poll(now, waited time.Duration, r *v1.PollChoresRequest, deliver func(*v1.PollChoresResponse)) (abandon func()) {
 	q.polledAt = now
+	if r.Worker == "" && !r.CannotCancel && len(r.Working) == 0 {
+		q.expectsCancellerUntil = now + CancellersAwayFor
+	}
 	if len(r.Working) > 0 {
 		for _, id := range r.Working {
 			q.extend(now, parseID(id))
 		}
-		deliver(&v1.PollChoresResponse{})
+		deliver(&v1.PollChoresResponse{Passed: r.Passes && q.pass(now, parseID(r.Working[0]), r.Worker)})
 		return func() {}
 	}
-	p := &poll{deliver: deliver, heedsSearchOnly: r.HeedsSearchOnly, sentAt: now - waited}
+	p := &poll{deliver: deliver, heedsSearchOnly: r.HeedsSearchOnly, cannotCancel: r.CannotCancel, worker: r.Worker, sentAt: now - waited}
 	if waited > freshFor {
 		p.parked = q.polls.PushFront(p) // or it would hide the fresh ones
 	} else {

@@ -36,6 +36,8 @@ type Queue struct {
 	polls    list.List // of *poll, oldest first
 	waits    agenda[*poll]
 	polledAt time.Duration
+	// expectsCancellerUntil follows the last poll of a worker that takes any cancellation.
+	expectsCancellerUntil time.Duration
 
 	recall   recall
 	lonePoll *poll // no other has been parked beside it
@@ -62,8 +64,10 @@ type chore struct {
 	waitsIn *list.List // its lane, or heldBack
 	inLane  *list.Element
 
-	batch   *batch
-	timeout alarm[*chore]
+	batch    *batch
+	out      *v1.Chore // As it was handed out in that batch,
+	passedBy []string  // and the workers that have since passed it on.
+	timeout  alarm[*chore]
 	// strandedAt is set while no partition's leader is known to have the chore. From then on, that is no mere failover.
 	strandedAt time.Duration
 

@@ -98,6 +98,7 @@ func (c *checker) listEffects(r *v1.ListEffectsRequest) {
 
 func (c *checker) pollChores(r *v1.PollChoresRequest) {
 	c.name("provider", r.GetProvider())
+	c.text("worker", r.GetWorker(), MaxNameBytes)
 	each(c, "working", r.GetWorking(), MaxWorkingChores, func(id string) { c.name("", id) })
 }
 

@@ -141,12 +141,8 @@ func (l *leadership) inherit(handoff *wire.Handoff) {
 
 func (l *leadership) poll(q *call.Request, asked *v1.PollChoresRequest) {
 	now := l.host.Now()
-	request := &v1.PollChoresRequest{
-		Provider:        asked.Provider,
-		Working:         asked.Working,
-		HeedsSearchOnly: asked.HeedsSearchOnly,
-		WaitMs:          uint32(max(q.WaitUntil-now, 0).Milliseconds()),
-	}
+	request := asked.CloneVT()
+	request.WaitMs = uint32(max(q.WaitUntil-now, 0).Milliseconds())
 	waited := time.Duration(asked.WaitMs-min(request.WaitMs, asked.WaitMs)) * time.Millisecond
 	w := &waiter{request: q}
 	l.hold(w, never) // the queue keeps the time

@@ -8,10 +8,6 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// Workers that can cancel may be away for this long, as in a deployment, before those that
-// cannot are believed. A close that takes an effect for kept never comes back to it.
-const cancellersAwayFor = 10 * time.Minute
-
 // workersSeen is what the owner of a provider's chores has learnt from its polls.
 type workersSeen struct {
 	cancellerAt   time.Duration // when one that can cancel last polled, or this leader first looked
@@ -27,7 +23,7 @@ func (l *leadership) noteWorker(p chores.Provider, poll *v1.PollChoresRequest) {
 		says, seen.cancellerAt, seen.cancellerSeen = wire.Cancels_CANCELS_YES, now, true
 	}
 	hadCanceller := stored == wire.Cancels_CANCELS_YES || seen.cancellerSeen
-	tooSoon := poll.CannotCancel && hadCanceller && now-seen.cancellerAt < cancellersAwayFor
+	tooSoon := poll.CannotCancel && hadCanceller && now-seen.cancellerAt < chores.CancellersAwayFor
 	mayMissOthers := poll.CannotCancel && hadCanceller && l.standsInFor(p) // In a split they may poll the queue's own partition.
 	if says == stored || tooSoon || mayMissOthers || seen.telling {
 		return

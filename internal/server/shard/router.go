@@ -124,7 +124,8 @@ func (s *Shard) unstrand(g *group) {
 func (s *Shard) giveUp(c *Call) {
 	switch moved := s.watchOwner(c); {
 	case moved && c.Command.GetOp() != nil: // Its worker polls again.
-		c.Finish(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: &v1.PollChoresResponse{}}}})
+		none := &v1.PollChoresResponse{Passed: c.Command.GetOp().GetPollChores().GetPasses()} // The next owner hands the chore out anew.
+		c.Finish(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: none}}})
 	case c.origin != nil:
 		c.Finish(nil)
 	case c.group == nil:

@@ -26,14 +26,14 @@ type failureNote struct {
 	Session string `json:"session"`
 }
 
-func (p *Proxy) journalFailure(ctx context.Context, a *client.Attempt, intent *client.Intent) error {
+func (p *Proxy) journalFailure(ctx context.Context, a *client.Attempt, intent *client.Intent, session string) error {
 	var fields object
 	text, err := protojson.Marshal(intent)
 	if err == nil {
 		err = parseJSON(text, &fields)
 	}
 	if err == nil {
-		_, err = a.Revise(ctx, failureKey, encode(with(fields, "session", p.session.id)))
+		_, err = a.Revise(ctx, failureKey, encode(with(fields, "session", session)))
 	}
 	return err
 }
@@ -45,18 +45,18 @@ func (p *Proxy) journalUnstarted(ctx context.Context, task string, w wish) {
 	}
 	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), slack)
 	defer stop()
-	a, err := p.ledger.Begin(ctx, p.timed(client.Step{Task: task, Name: failureStep}))
-	if err == nil {
-		err = p.journalFailure(ctx, a, w.intent)
-		_ = a.Release(ctx)
+	if p.journalApart(ctx, task, w.intent, p.session.id) != nil {
+		p.spoolFailure(task, w.intent)
 	}
-	p.warnUnjournaled(task, err)
 }
 
-func (p *Proxy) warnUnjournaled(task string, err error) {
-	if err != nil {
-		p.log.Warn("other proxies will not know that a call has failed", "task", task, "error", err)
+func (p *Proxy) journalApart(ctx context.Context, task string, intent *client.Intent, session string) error {
+	a, err := p.ledger.Begin(ctx, p.timed(client.Step{Task: task, Name: failureStep}))
+	if err == nil {
+		err = p.journalFailure(ctx, a, intent, session)
+		_ = a.Release(ctx)
 	}
+	return err
 }
 
 // paysForAll reports that the call takes money and names no needs. It is then taken to be for every booking of its task.

@@ -70,12 +70,12 @@ func (p *Proxy) protocols() []string {
 }
 
 // offerFeatures adds the chosen features to the options of the upstream's client.
-func (p *Proxy) offerFeatures(options *mcp.ClientOptions) {
+func (p *Proxy) offerFeatures(options *mcp.ClientOptions, open *openCalls) {
 	if p.passes(elicitation) {
-		options.ElicitationHandler = p.elicit
+		options.ElicitationHandler = questioner{p, open}.elicit
 	}
 	if p.passes(sampling) {
-		options.CreateMessageHandler = p.sample
+		options.CreateMessageHandler = questioner{p, open}.sample
 	}
 	if p.passes(logging) {
 		options.LoggingMessageHandler = func(ctx context.Context, req *mcp.LoggingMessageRequest) {
@@ -84,7 +84,13 @@ func (p *Proxy) offerFeatures(options *mcp.ClientOptions) {
 	}
 }
 
-func (p *Proxy) elicit(ctx context.Context, req *mcp.ElicitRequest) (*mcp.ElicitResult, error) {
+// A questioner passes on the questions of one connection.
+type questioner struct {
+	*Proxy
+	open *openCalls
+}
+
+func (p questioner) elicit(ctx context.Context, req *mcp.ElicitRequest) (*mcp.ElicitResult, error) {
 	if req.Params.Mode == "url" { // The user would answer on a web page, at any later time.
 		p.open.noteUnconfirmed()
 		return nil, errors.New("the proxy passes on no elicitation by URL")
@@ -98,7 +104,7 @@ func (p *Proxy) elicit(ctx context.Context, req *mcp.ElicitRequest) (*mcp.Elicit
 	return reply, err
 }
 
-func (p *Proxy) sample(ctx context.Context, req *mcp.CreateMessageRequest) (*mcp.CreateMessageResult, error) {
+func (p questioner) sample(ctx context.Context, req *mcp.CreateMessageRequest) (*mcp.CreateMessageResult, error) {
 	return askAgent(ctx, p, func(ctx context.Context, agent *mcp.ServerSession) (*mcp.CreateMessageResult, error) {
 		hello := agent.InitializeParams()
 		if hello == nil || hello.Capabilities == nil || hello.Capabilities.Sampling == nil {
@@ -108,7 +114,7 @@ func (p *Proxy) sample(ctx context.Context, req *mcp.CreateMessageRequest) (*mcp
 	})
 }
 
-func askAgent[R any](ctx context.Context, p *Proxy, ask func(context.Context, *mcp.ServerSession) (*R, error)) (*R, error) {
+func askAgent[R any](ctx context.Context, p questioner, ask func(context.Context, *mcp.ServerSession) (*R, error)) (*R, error) {
 	var reply *R
 	askSession := func(ctx context.Context) (err error) {
 		for agent := range p.server.Sessions() { // There is at most one.
@@ -148,7 +154,8 @@ func (p *Proxy) passLogLevel(next mcp.MethodHandler) mcp.MethodHandler {
 	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
 		params, setsLevel := req.GetParams().(*mcp.SetLoggingLevelParams)
 		if setsLevel && params != nil && p.offersLogging() {
-			if err := p.upstream.SetLoggingLevel(ctx, &mcp.SetLoggingLevelParams{Level: params.Level}); err != nil {
+			p.logLevel.Store(&mcp.SetLoggingLevelParams{Level: params.Level})
+			if err := p.forCalls.Load().SetLoggingLevel(ctx, &mcp.SetLoggingLevelParams{Level: params.Level}); err != nil {
 				return nil, unwrapped(err)
 			}
 		}

@@ -57,14 +57,14 @@ func (p *Proxy) withChores(provider client.Provider) client.Provider {
 		provider.Cancel = d.whileFitting((*fitting).cancel, checks.Cancel(d.undo))
 		provider.CancelsAmendments = true // undo refuses those that it may not cover.
 	}
+	provider.LeavesToOthers = d.leavesToOthers
 	return provider
 }
 
 func (p *Proxy) setProviderPatiently(ctx context.Context, provider client.Provider) error {
 	for {
 		err := p.setProvider(ctx, provider)
-		isOutage := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded)
-		if !isOutage {
+		if !isOutage(err) {
 			return err
 		}
 		p.log.Warn("protected calls are refused until the ledger answers", "error", err)
@@ -98,4 +98,8 @@ func (p *Proxy) findProvider(ctx context.Context, name string) error {
 	poll := &v1.PollChoresRequest{Provider: name, Working: []string{"none"}, CannotCancel: p.config.Providers[name].Cancel == nil, HeedsSearchOnly: true}
 	_, err := p.ledger.Do(ctx, &v1.Op{Request: &v1.Op_PollChores{PollChores: poll}})
 	return err
+}
+
+func isOutage(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded)
 }

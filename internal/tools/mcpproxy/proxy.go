@@ -26,20 +26,23 @@ var identity = &mcp.Implementation{Name: "intentledger", Version: "1"}
 // waitsInACall are those for its turn, the list of tools, its grant and its check.
 const waitsInACall = 4
 
-// Proxy is one connection to an upstream server.
+// Proxy stands before one upstream server.
 type Proxy struct {
 	config      *Config
 	log         *slog.Logger
 	agent       *Stdio // Nil if it serves only chores.
 	features    []string
-	asksInCalls bool // Both sides speak a revision in which a server asks during a call.
-	upstream    *mcp.ClientSession
-	ledger      *client.Client          // Set by Run.
-	catalog     atomic.Pointer[catalog] // The upstream's tools, as last listed.
+	asksInCalls bool                       // Both sides speak a revision in which a server asks during a call.
+	upstream    *connection                // The first.
+	forCalls    atomic.Pointer[connection] // The one that tool calls go over.
+	redialling  sync.Mutex
+	logLevel    atomic.Pointer[mcp.SetLoggingLevelParams] //nolint:staticcheck // The agent's. Servers still use logging.
+	ledgerName  string                                    // Set by Run.
+	ledger      *client.Client                            // Set by Run.
+	catalog     atomic.Pointer[catalog]                   // The upstream's tools, as last listed.
 	listings    singleflight.Group
 	line        line
 	session     session
-	open        openCalls
 	releases    sync.WaitGroup
 
 	providersSet chan struct{} // Closed once the cluster has the providers' settings.
@@ -55,10 +58,10 @@ func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*P
 	p.session.id = rand.Text()
 	p.chooseFeatures(ctx)
 	var err error
-	newest := &mcp.ClientSessionOptions{ProtocolVersion: p.protocols()[0]}
-	if p.upstream, err = mcp.NewClient(identity, p.clientOptions()).Connect(ctx, c.Upstream.transport(), newest); err != nil {
-		return nil, fmt.Errorf("upstream: %w", withoutURL(err))
+	if p.upstream, err = p.dial(ctx); err != nil {
+		return nil, fmt.Errorf("upstream: %w", err)
 	}
+	p.forCalls.Store(p.upstream)
 	listed, err := p.listUpstream(ctx)
 	if err != nil {
 		err = fmt.Errorf("upstream: %w", withoutURL(err))
@@ -80,14 +83,12 @@ func Connect(ctx context.Context, c *Config, agent *Stdio, log *slog.Logger) (*P
 	return p, nil
 }
 
-// Close disconnects from the upstream, and ends it if it is a command.
-func (p *Proxy) Close() { _ = p.upstream.Close() }
-
 // Run serves the providers' chores, and the agent if there is one. It returns when the
 // agent leaves or ctx ends, once the calls in progress are recorded. It is an error if the
 // upstream goes away, so that whatever started the proxy starts both again.
-func (p *Proxy) Run(ctx context.Context, ledger *client.Client) error {
-	p.ledger = ledger
+// ledgerName tells this ledger's tasks from those of others that the machine's proxies use.
+func (p *Proxy) Run(ctx context.Context, ledger *client.Client, ledgerName string) error {
+	p.ledger, p.ledgerName = ledger, ledgerName
 	agent := p.agent
 	serving, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -16,16 +16,17 @@ const choreWait = 2 * time.Second
 var (
 	errNoCall       = errors.New("the proxy passes on questions only during a tool call of its agent")
 	errMayBeChore   = errors.New("the proxy passes on no question that may come from a check or a cancellation")
-	errAfterTimeout = errors.New("the proxy passes on no more questions until it restarts, since a call that it gave up on could still ask")
+	errAfterTimeout = errors.New("the proxy passes on no more questions on this connection, since a call that it gave up on could still ask; call again")
 	errCallOver     = errors.New("the tool call that asked is over")
 )
 
 // openCalls decides whether the agent may answer a question from the upstream. MCP does not say
 // which call a question comes from, so it is tied to all that were in progress when it came.
 type openCalls struct {
-	mu      sync.Mutex
-	calls   map[*openCall]struct{}
-	stopped bool
+	mu       sync.Mutex
+	calls    map[*openCall]struct{}
+	stopped  bool
+	hasAsked bool
 }
 
 // An openCall is a tool call that the upstream is working on.
@@ -58,6 +59,13 @@ func (o *openCalls) add(c *openCall) (end func(answered bool) bool) {
 	}
 }
 
+// missesQuestions reports that the upstream asks questions, and that no more of them can pass.
+func (o *openCalls) missesQuestions() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.stopped && o.hasAsked
+}
+
 // noteUnconfirmed must come before the upstream hears that its question got no yes.
 func (o *openCalls) noteUnconfirmed() {
 	o.mu.Lock()
@@ -74,6 +82,7 @@ func (o *openCalls) ask(ctx context.Context, askAgent func(context.Context) erro
 	o.mu.Lock()
 	askers := slices.Collect(maps.Keys(o.calls))
 	stopped := o.stopped
+	o.hasAsked = true
 	o.mu.Unlock()
 	if stopped {
 		return errAfterTimeout

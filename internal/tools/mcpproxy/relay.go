@@ -95,7 +95,7 @@ func unwrapped(err error) error {
 
 // clientOptions pass the upstream's notifications on. They announce only the chosen features, and
 // turn off the SDK's own repeats of a call, which must be sent only once under its token.
-func (p *Proxy) clientOptions() *mcp.ClientOptions {
+func (p *Proxy) clientOptions(open *openCalls) *mcp.ClientOptions {
 	options := &mcp.ClientOptions{
 		Capabilities:   &mcp.ClientCapabilities{},
 		MultiRoundTrip: &mcp.MultiRoundTripOptions{Disabled: true},
@@ -121,7 +121,7 @@ func (p *Proxy) clientOptions() *mcp.ClientOptions {
 			p.tell(func(s *mcp.ServerSession) error { return s.NotifyProgress(ctx, req.Params) })
 		},
 	}
-	p.offerFeatures(options)
+	p.offerFeatures(options, open)
 	return options
 }
 

@@ -40,7 +40,8 @@ func (c *call) readChanges(ctx context.Context, a *client.Attempt) error {
 }
 
 // refuseUnseen is nil if a call that the ledger has granted may be sent. needs are the effects that it is for.
-func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
+// refund is the advice on one that the call may take back, if there is any.
+func (c *call) refuseUnseen(needs []*client.Claim, refund string) *mcp.CallToolResult {
 	var refusal *mcp.CallToolResult
 	var token string
 	revived := c.revived()
@@ -65,8 +66,17 @@ func (c *call) refuseUnseen(needs []*client.Claim) *mcp.CallToolResult {
 	case len(gone) > 0:
 		token = gone[len(gone)-1].Token
 		refusal = c.refuseChanged(gone, "", token)
+	case refund != "":
+		if own := c.refuseAfterFailure(); own != nil {
+			return own
+		}
+		token = tokenFor(needs, refund)
+		refusal, refund = notDone("%s Only if this amount is right even so, call again with %q: %q.", refund, despite, token), ""
 	default:
 		return c.refuseAfterFailure()
+	}
+	if refund != "" {
+		withNote(refusal, "Also, "+refund)
 	}
 	if c.added[despite] != token {
 		return refusal

@@ -63,12 +63,14 @@ func (p *Proxy) sendForChore(ctx context.Context, name string, args any) answer 
 func (p *Proxy) send(ctx context.Context, params *mcp.CallToolParams, chore bool) answer {
 	ctx, cancel := context.WithTimeout(ctx, p.config.Timeout.Duration)
 	defer cancel()
+	upstream := p.connectionForCall(ctx)
+	defer upstream.users.Done()
 	ctx, delivery := withDelivery(ctx)
 	deadline, _ := ctx.Deadline()
 	// With pass, the file vouches that a late yes to a read-only tool books nothing.
 	mustNotAskLate := !chore && (p.config.Pass == nil || p.config.Tools[params.Name] != nil)
-	end := p.open.add(&openCall{chore: chore, mustNotAskLate: mustNotAskLate, deadline: deadline})
-	result, err := p.upstream.CallTool(ctx, params)
+	end := upstream.open.add(&openCall{chore: chore, mustNotAskLate: mustNotAskLate, deadline: deadline})
+	result, err := upstream.CallTool(ctx, params)
 	unconfirmed := end(err == nil || upstreamError(err) != nil || delivery.neverRan() != nil)
 	a := answer{result: result, err: withoutURL(err), unconfirmed: unconfirmed}
 	switch wire := upstreamError(err); {

@@ -237,3 +237,28 @@ def test_a_plain_tool_beside_an_approved_charge_needs_no_second_yes(task, hotel,
 
     run = framework(task, False, [book, pay], [[("book", {}), ("pay", {})], "Done."], approved=["pay"])
     assert run(run(), [True, True]).result == "Done." and bank.total() == 300
+
+
+@pytest.mark.parametrize("framework", [scripted_agents.OpenAI, scripted_agents.Pydantic])
+def test_a_retried_yes_is_handed_its_follow_ups(ledger, task, bank, framework):
+    def tool(purpose, **options):
+        def call(grant) -> str:
+            return bank.charge(grant.token, grant.amount)
+
+        call.__name__ = purpose
+        return il.protect(provider=bank.provider, intent=il.Intent("payment"), purpose=purpose, amount=100, **options)(
+            call
+        )
+
+    def end() -> str:
+        if faults:
+            raise faults.pop()
+        return "ended"
+
+    ledger.run(task, "hold", lambda _: tool("hold")())
+    faults, script = [Death], [[("capture", {}), ("add", {})], [("end", {})], "Done."]
+    run = framework(task, False, [tool("capture"), tool("add", key="night"), end], script, approved=["add"])
+    paused = run()
+    with pytest.raises((Death, BaseExceptionGroup)):
+        run(paused, [True, True])
+    assert run(paused, [True, True]).result == "Done." and len(bank.charges) == 3
