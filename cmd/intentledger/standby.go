@@ -240,7 +240,7 @@ func runStandbyPromote(ctx context.Context, args []string) error {
 			return nil
 		}
 		fmt.Printf("Cluster %s has taken over. ", s.Routes.Cluster)
-		fmt.Print(nextSteps("standby", clock(arrival.WholeBeforeMs), false, pair.standby.addrs))
+		fmt.Print(nextSteps("standby", clock(arrival.WholeBeforeMs), arrival.MayLackOlder, pair.standby.addrs))
 		if s.Client.Key() != "" {
 			fmt.Println("The other API keys are suspended. Revoke those that you do not trust, and run intentledger key confirm --all.")
 		}

@@ -988,9 +988,10 @@ type ReadLogResponse struct {
 	// These two come only for a standby.
 	Floors    []*RangeFloor `protobuf:"bytes,170,rep,name=floors,proto3" json:"floors,omitempty"`
 	SealedFor uint64        `protobuf:"varint,171,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"` // With current: no write follows, unless the Departure of this number is called off.
-	// These two come with current, from nodes of 0.8.0 on.
+	// These come with current, from nodes of 0.8.0 on.
 	Served        []byte `protobuf:"bytes,180,opt,name=served,proto3" json:"served,omitempty"`                // The record of the time that the partition has served, by which its deadlines and retention periods go.
 	UnixMs        int64  `protobuf:"varint,181,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // The cluster's time, at some moment between the request and the answer.
+	Held          bool   `protobuf:"varint,182,opt,name=held,proto3" json:"held,omitempty"`                   // The partition may itself lack writes of any age, and so may its copy.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1108,13 @@ func (x *ReadLogResponse) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *ReadLogResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // A partition begins no second hold for one loss, nor any if it has had a recovery since the backup copied it.
@@ -1646,7 +1654,7 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x122\n" +
 	"\x05after\x18\x03 \x01(\v2\x1c.intentledger.v1.LogPositionR\x05after\x12 \n" +
 	"\vfor_standby\x18\xaa\x01 \x01(\bR\n" +
-	"forStandby\"\x90\x03\n" +
+	"forStandby\"\xa5\x03\n" +
 	"\x0fReadLogResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x120\n" +
 	"\x04last\x18\x02 \x01(\v2\x1c.intentledger.v1.LogPositionR\x04last\x12\x18\n" +
@@ -1661,7 +1669,8 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"sealed_for\x18\xab\x01 \x01(\x04R\tsealedFor\x12\x17\n" +
 	"\x06served\x18\xb4\x01 \x01(\fR\x06served\x12\x18\n" +
-	"\aunix_ms\x18\xb5\x01 \x01(\x03R\x06unixMs\"\x9c\x01\n" +
+	"\aunix_ms\x18\xb5\x01 \x01(\x03R\x06unixMs\x12\x13\n" +
+	"\x04held\x18\xb6\x01 \x01(\bR\x04held\"\x9c\x01\n" +
 	"\x11ReportLossRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x124\n" +

@@ -363,6 +363,7 @@ func (m *ReadLogResponse) CloneVT() *ReadLogResponse {
 	r.SamePast = m.SamePast
 	r.SealedFor = m.SealedFor
 	r.UnixMs = m.UnixMs
+	r.Held = m.Held
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1089,6 +1090,9 @@ func (this *ReadLogResponse) EqualVT(that *ReadLogResponse) bool {
 		return false
 	}
 	if this.UnixMs != that.UnixMs {
+		return false
+	}
+	if this.Held != that.Held {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2231,6 +2235,18 @@ func (m *ReadLogResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Held {
+		i--
+		if m.Held {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
 		i--
@@ -3144,6 +3160,9 @@ func (m *ReadLogResponse) SizeVT() (n int) {
 	}
 	if m.UnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	if m.Held {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5866,6 +5885,26 @@ func (m *ReadLogResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9393,6 +9432,26 @@ func (m *ReadLogResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

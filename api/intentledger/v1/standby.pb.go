@@ -251,6 +251,7 @@ type SourceCopy struct {
 	Floors        []*RangeFloor `protobuf:"bytes,5,rep,name=floors,proto3" json:"floors,omitempty"`
 	SealedFor     uint64        `protobuf:"varint,6,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`
 	Served        []byte        `protobuf:"bytes,180,opt,name=served,proto3" json:"served,omitempty"`
+	Held          bool          `protobuf:"varint,182,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *SourceCopy) GetServed() []byte {
 		return x.Served
 	}
 	return nil
+}
+
+func (x *SourceCopy) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // It fails with data_loss if a history differs from the standby's, or if the standby has lost writes.
@@ -739,7 +747,7 @@ const file_intentledger_v1_standby_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"\x15\n" +
-	"\x13CopyCatalogResponse\"\x97\x02\n" +
+	"\x13CopyCatalogResponse\"\xac\x02\n" +
 	"\n" +
 	"SourceCopy\x12\x1d\n" +
 	"\n" +
@@ -750,7 +758,8 @@ const file_intentledger_v1_standby_proto_rawDesc = "" +
 	"\x06floors\x18\x05 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x06floors\x12\x1d\n" +
 	"\n" +
 	"sealed_for\x18\x06 \x01(\x04R\tsealedFor\x12\x17\n" +
-	"\x06served\x18\xb4\x01 \x01(\fR\x06served\"\xd0\x01\n" +
+	"\x06served\x18\xb4\x01 \x01(\fR\x06served\x12\x13\n" +
+	"\x04held\x18\xb6\x01 \x01(\bR\x04held\"\xd0\x01\n" +
 	"\x10CopyTasksRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +

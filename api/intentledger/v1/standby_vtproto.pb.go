@@ -112,6 +112,7 @@ func (m *SourceCopy) CloneVT() *SourceCopy {
 	r.Position = m.Position.CloneVT()
 	r.WholeBeforeMs = m.WholeBeforeMs
 	r.SealedFor = m.SealedFor
+	r.Held = m.Held
 	if rhs := m.Floors; rhs != nil {
 		tmpContainer := make([]*RangeFloor, len(rhs))
 		for k, v := range rhs {
@@ -400,6 +401,9 @@ func (this *SourceCopy) EqualVT(that *SourceCopy) bool {
 		return false
 	}
 	if string(this.Served) != string(that.Served) {
+		return false
+	}
+	if this.Held != that.Held {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -809,6 +813,18 @@ func (m *SourceCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Held {
+		i--
+		if m.Held {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Served) > 0 {
 		i -= len(m.Served)
@@ -1321,6 +1337,9 @@ func (m *SourceCopy) SizeVT() (n int) {
 	l = len(m.Served)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Held {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2102,6 +2121,26 @@ func (m *SourceCopy) UnmarshalVT(dAtA []byte) error {
 				m.Served = []byte{}
 			}
 			iNdEx = postIndex
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3637,6 +3676,26 @@ func (m *SourceCopy) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Served = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -332,6 +332,7 @@ type Arrival struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`                                      // Of the Departure, or 0 after a forced promotion.
 	WholeBeforeMs int64                  `protobuf:"varint,2,opt,name=whole_before_ms,json=wholeBeforeMs,proto3" json:"whole_before_ms,omitempty"` // After a forced promotion: it has every write that was acknowledged before this Unix time.
 	Recount       uint64                 `protobuf:"varint,3,opt,name=recount,proto3" json:"recount,omitempty"`                                    // Of accounts, or 0 if there are none.
+	MayLackOlder  bool                   `protobuf:"varint,4,opt,name=may_lack_older,json=mayLackOlder,proto3" json:"may_lack_older,omitempty"`    // Than whole_before_ms, since the first cluster was held itself.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +388,13 @@ func (x *Arrival) GetRecount() uint64 {
 	return 0
 }
 
+func (x *Arrival) GetMayLackOlder() bool {
+	if x != nil {
+		return x.MayLackOlder
+	}
+	return false
+}
+
 var File_intentledger_v1_switch_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_switch_proto_rawDesc = "" +
@@ -411,11 +419,12 @@ const file_intentledger_v1_switch_proto_rawDesc = "" +
 	"RangeFloor\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x14\n" +
-	"\x05floor\x18\x02 \x01(\x04R\x05floor\"c\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\"\x89\x01\n" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x0fwhole_before_ms\x18\x02 \x01(\x03R\rwholeBeforeMs\x12\x18\n" +
-	"\arecount\x18\x03 \x01(\x04R\arecount*\x89\x01\n" +
+	"\arecount\x18\x03 \x01(\x04R\arecount\x12$\n" +
+	"\x0emay_lack_older\x18\x04 \x01(\bR\fmayLackOlder*\x89\x01\n" +
 	"\x0eDepartureState\x12\x1f\n" +
 	"\x1bDEPARTURE_STATE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17DEPARTURE_STATE_SEALING\x10\x01\x12\x1e\n" +

@@ -122,6 +122,7 @@ func (m *Arrival) CloneVT() *Arrival {
 	r.Number = m.Number
 	r.WholeBeforeMs = m.WholeBeforeMs
 	r.Recount = m.Recount
+	r.MayLackOlder = m.MayLackOlder
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -273,6 +274,9 @@ func (this *Arrival) EqualVT(that *Arrival) bool {
 		return false
 	}
 	if this.Recount != that.Recount {
+		return false
+	}
+	if this.MayLackOlder != that.MayLackOlder {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -565,6 +569,16 @@ func (m *Arrival) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayLackOlder {
+		i--
+		if m.MayLackOlder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Recount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recount))
 		i--
@@ -693,6 +707,9 @@ func (m *Arrival) SizeVT() (n int) {
 	}
 	if m.Recount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recount))
+	}
+	if m.MayLackOlder {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1413,6 +1430,26 @@ func (m *Arrival) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackOlder", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackOlder = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2162,6 +2199,26 @@ func (m *Arrival) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackOlder", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackOlder = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

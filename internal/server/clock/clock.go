@@ -34,13 +34,13 @@ func (o Offset) UnixMs(wallMs int64, uptime time.Duration) int64 {
 }
 
 // Vote returns the agreed offset that follows o. heard has the offsets of those neighbours that
-// have been heard of late, and may be reordered.
+// have been heard of late.
 func (o Offset) Vote(own Offset, heard []Offset, neighbours int) Offset {
 	cutOff := neighbours > 0 && len(heard) == 0
 	if cutOff && o.Outvotes(own) {
 		return o // Its own word must not become the agreed one, which would then win a tie.
 	}
-	votes := append(heard, own)
+	votes := append(slices.Clone(heard), own)
 	if len(votes)%2 == 0 {
 		votes = append(votes, o) // In a tie, the clock that has not jumped wins.
 	}

@@ -104,3 +104,12 @@ func TestANodeThatWasDownWhenTheTimeWentBackNotesItsCorrection(t *testing.T) {
 		t.Errorf("%d ms count, of 4 s", passed)
 	}
 }
+
+func TestAClockThatHasStoodStillDoesNotConfirmItself(t *testing.T) {
+	const stoppedMs, day = 1 << 40, 24 * time.Hour
+	k := NewKeeper(Reading{WallMs: stoppedMs, Uptime: time.Second}, &wire.SeenTime{NowMs: stoppedMs})
+	k.Hear(&wire.Envelope{From: 2, WallMs: stoppedMs + day.Milliseconds(), Ping: true})
+	if k.Vote([]uint64{2}, 2); k.confirmed || k.Doubt.Behind != day {
+		t.Errorf("confirmed: %v, with the doubt %v", k.confirmed, k.Doubt)
+	}
+}

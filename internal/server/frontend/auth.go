@@ -202,6 +202,9 @@ func (k *keyring) check(who *identity) error {
 	case key.Revoked:
 		return errRevokedKey
 	case key.ExpiresAtMs != 0 && k.host.Time().UnixMilli() >= key.ExpiresAtMs:
+		if k.host.Time().Add(-k.host.TimeDoubt()).UnixMilli() < key.ExpiresAtMs {
+			return connect.Errorf(connect.CodeUnavailable, "the nodes' clocks disagree on whether the API key %q has expired; correct them, or start another node", key.Name)
+		}
 		return connect.Errorf(connect.CodeUnauthenticated, "the API key %q expired at %s; an operator must make a new one", key.Name, directory.TimeInWords(key.ExpiresAtMs))
 	case !key.Scope.EqualVT(who.key.Scope): // Its next request is judged by the new scope.
 		return connect.Errorf(connect.CodeUnavailable, "the API key %q has just been narrowed; send the request again", key.Name)

@@ -41,6 +41,7 @@ type fakeHost struct {
 	directory atomic.Pointer[wire.Directory]
 	submits   atomic.Int64
 	behind    time.Duration // The machine's clock, by the cluster's.
+	doubt     time.Duration
 	stuck     atomic.Bool
 	freshness *node.Freshness // nil for node.Current
 
@@ -55,6 +56,8 @@ func (h *fakeHost) Directory() *wire.Directory { return h.directory.Load() }
 func (h *fakeHost) Freshness() node.Freshness { return *cmp.Or(h.freshness, new(node.Current)) }
 
 func (h *fakeHost) Time() time.Time { return time.Now().Add(h.behind) }
+
+func (h *fakeHost) TimeDoubt() time.Duration { return h.doubt }
 
 func (h *fakeHost) Replaced() <-chan string { return h.replaced }
 

@@ -62,3 +62,12 @@ func TestEventsNameTheFirstKeyOfARestoredCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyWhoseExpiryIsInDoubtWaits(t *testing.T) {
+	secret, host := apikey.New(), &fakeHost{behind: 2 * time.Hour, doubt: 2 * time.Hour}
+	who := &identity{hash: apikey.HashOf(secret), key: &v1.Key{Name: "workers", ExpiresAtMs: time.Now().Add(time.Hour).UnixMilli()}}
+	host.directory.Store(directoryWith(secret, who.key))
+	if err := newKeyring(host, apikey.Hash{}).check(who); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("it gets %v", err)
+	}
+}

@@ -39,6 +39,12 @@ func (n *Node) LatestUnixMs(r clock.Reading) int64 {
 	return known.UnixMs(r) + known.Doubt.Behind.Milliseconds()
 }
 
+// TimeDoubt is how much earlier than LatestUnixMs it may be.
+func (n *Node) TimeDoubt() time.Duration {
+	doubt := n.control.set.Time().Doubt
+	return doubt.Ahead + doubt.Behind
+}
+
 func (n *control) readClock(wallMs int64) {
 	n.keeper.Read(clock.Reading{WallMs: wallMs, Uptime: n.Clock().Uptime})
 	if n.Clock().Paused && n.keeper.Compared { // Before that, even a stale reading is better than none.

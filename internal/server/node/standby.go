@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -37,6 +38,7 @@ func (n *control) takeOver(c *Call, number uint64) {
 	n.inspectPartitions(within, func(replies []*wire.Reply) {
 		arrival := &v1.Arrival{Number: number, Recount: n.nextRecount(replies)}
 		if n.followCopy(); number == 0 && standby.Follows(n.dir.Origin) {
+			arrival.MayLackOlder = slices.ContainsFunc(replies, (*wire.Reply).GetSourceHeld)
 			var refusal *v1.Result
 			if arrival.WholeBeforeMs, refusal = wholeBefore(replies); refusal != nil {
 				c.Finish(&wire.Reply{Result: refusal})

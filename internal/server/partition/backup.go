@@ -59,9 +59,10 @@ func (p *Partition) readBackup(q *call.Request) {
 			read = p.readLogForStandby
 		}
 		unixMs, served := earliestUnixMs(p.host), wire.Encode(p.lead.timeServed())
+		held := p.lead.tasks.Env.Held
 		read(log.After, func(page *v1.ReadLogResponse, err error) {
 			if page.GetCurrent() {
-				page.UnixMs, page.Served = unixMs, served
+				page.UnixMs, page.Served, page.Held = unixMs, served, held
 			}
 			answer(&wire.BackupReply{Log: page}, err)
 		})

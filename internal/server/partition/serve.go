@@ -186,7 +186,7 @@ func (p *Partition) Read(q *call.Request) {
 		knownMs := uint64((p.host.Now() - p.holdKnownAt).Milliseconds())
 		q.Answer(&wire.Reply{
 			Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs,
-			Recount: p.desk.LatestRecount(), WholeBeforeMs: p.wholeBeforeMs(p.committedHold),
+			Recount: p.desk.LatestRecount(), WholeBeforeMs: p.wholeBeforeMs(p.committedHold), SourceHeld: p.sourceWasHeld(),
 		})
 	case op.GetRenew() != nil:
 		q.Answer(renewed(p.lead.renew(q.Command, op.GetRenew())))

@@ -85,8 +85,8 @@ func (l *leadership) serves() bool {
 	return !l.dormant && !l.tasks.Env.Held && !l.holdChanging() && !l.service.shutOut
 }
 
-// watchKeys stops the count while workers wait for the ledger to trust their keys again.
-func (l *leadership) watchKeys() {
+// watchShutOut stops the count while workers may wait for the ledger to trust their keys, or its clocks.
+func (l *leadership) watchShutOut() {
 	s := &l.service
 	if d := l.host.Directory(); d != s.directory {
 		s.directory, s.keysSuspended = d, directory.StopsWorkers(d)
@@ -94,7 +94,7 @@ func (l *leadership) watchKeys() {
 	if s.shutOut {
 		s.countedUntil = l.host.Now()
 	}
-	s.shutOut = s.keysSuspended || l.host.DistrustsKeys()
+	s.shutOut = s.keysSuspended || l.host.DistrustsKeys() || l.host.ClockDoubt() != clock.Doubt{}
 }
 
 // uncounted is how long the partition has served since its record.
@@ -160,7 +160,7 @@ func (s *service) committed(now time.Duration) {
 
 // tickService has an idle partition log its record, and often if anything waits for time to pass.
 func (l *leadership) tickService() {
-	l.watchKeys()
+	l.watchShutOut()
 	every := longestUnrecorded
 	if l.sweep.listsAny {
 		every = sweepEvery

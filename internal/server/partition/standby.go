@@ -87,6 +87,8 @@ func (p *Partition) wholeBeforeMs(hold *wire.Hold) int64 {
 	return standby.Copies(hold.Copies).WholeBeforeMs(p.host.Routes(), p.replica.Group())
 }
 
+func (p *Partition) sourceWasHeld() bool { return standby.Copies(p.committedHold.GetCopies()).Held() }
+
 // copyTasks logs facts of the first cluster, and in the same entry how far they bring the standby.
 func (p *Partition) copyTasks(j *judgement, r *wire.Restore) *wire.Reply {
 	refuse := func(code connect.Code, why any) *wire.Reply {

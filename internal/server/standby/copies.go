@@ -25,7 +25,7 @@ func (c Copies) With(reached *v1.SourceCopy, afterIndex uint64) (_ Copies, fits 
 	}
 	had := c[i]
 	if next.WholeBeforeMs == 0 || had.Position.GetIndex() > next.Position.GetIndex() {
-		next.WholeBeforeMs, next.Served = had.WholeBeforeMs, had.Served
+		next.WholeBeforeMs, next.Served, next.Held = had.WholeBeforeMs, had.Served, had.Held
 	}
 	if had.Position.GetIndex() > next.Position.GetIndex() {
 		next.Position = had.Position
@@ -54,6 +54,9 @@ func (c Copies) WholeBeforeMs(routes []*v1.Route, partition uint32) int64 {
 	}
 	return 0
 }
+
+// Held reports whether some source was held itself when it was last copied.
+func (c Copies) Held() bool { return slices.ContainsFunc(c, (*v1.SourceCopy).GetHeld) }
 
 // SealedFor reports whether each has been copied up to its seal for a switch.
 func (c Copies) SealedFor(number uint64) bool {

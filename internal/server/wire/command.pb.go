@@ -811,6 +811,7 @@ type Reply struct {
 	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`                                  // After a revocation: the nodes that have not stored it.
 	LevelStamp    uint64                  `protobuf:"varint,51,opt,name=level_stamp,json=levelStamp,proto3" json:"level_stamp,omitempty"`             // After a KnownLevel. A word that repeats it was sent after it was made.
 	WholeBeforeMs int64                   `protobuf:"varint,170,opt,name=whole_before_ms,json=wholeBeforeMs,proto3" json:"whole_before_ms,omitempty"` // With the status of a partition of a standby; see SourceCopy.
+	SourceHeld    bool                    `protobuf:"varint,182,opt,name=source_held,json=sourceHeld,proto3" json:"source_held,omitempty"`            // Likewise.
 	AccountMail   *AccountMailReply       `protobuf:"bytes,110,opt,name=account_mail,json=accountMail,proto3" json:"account_mail,omitempty"`
 	Recount       *uint64                 `protobuf:"varint,111,opt,name=recount,proto3,oneof" json:"recount,omitempty"` // With a partition's status: its latest. Absent if it has had nothing to do with accounts.
 	unknownFields protoimpl.UnknownFields
@@ -971,6 +972,13 @@ func (x *Reply) GetWholeBeforeMs() int64 {
 		return x.WholeBeforeMs
 	}
 	return 0
+}
+
+func (x *Reply) GetSourceHeld() bool {
+	if x != nil {
+		return x.SourceHeld
+	}
+	return false
 }
 
 func (x *Reply) GetAccountMail() *AccountMailReply {
@@ -1782,7 +1790,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06key_id\x18} \x01(\aR\x05keyId\x12,\n" +
 	"\x05scope\x18~ \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x121\n" +
 	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendantsB\x06\n" +
-	"\x04kind\"\xff\a\n" +
+	"\x04kind\"\xa1\b\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1804,7 +1812,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tunreached\x182 \x03(\tR\tunreached\x12\x1f\n" +
 	"\vlevel_stamp\x183 \x01(\x04R\n" +
 	"levelStamp\x12'\n" +
-	"\x0fwhole_before_ms\x18\xaa\x01 \x01(\x03R\rwholeBeforeMs\x12F\n" +
+	"\x0fwhole_before_ms\x18\xaa\x01 \x01(\x03R\rwholeBeforeMs\x12 \n" +
+	"\vsource_held\x18\xb6\x01 \x01(\bR\n" +
+	"sourceHeld\x12F\n" +
 	"\faccount_mail\x18n \x01(\v2#.intentledger.wire.AccountMailReplyR\vaccountMail\x12\x1d\n" +
 	"\arecount\x18o \x01(\x04H\x01R\arecount\x88\x01\x01B\x10\n" +
 	"\x0e_hold_known_msB\n" +

@@ -555,6 +555,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.ToSpread = m.ToSpread.CloneVT()
 	r.LevelStamp = m.LevelStamp
 	r.WholeBeforeMs = m.WholeBeforeMs
+	r.SourceHeld = m.SourceHeld
 	r.AccountMail = m.AccountMail.CloneVT()
 	if rhs := m.Result; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Result }); ok {
@@ -2157,6 +2158,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.WholeBeforeMs != that.WholeBeforeMs {
+		return false
+	}
+	if this.SourceHeld != that.SourceHeld {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3923,6 +3927,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceHeld {
+		i--
+		if m.SourceHeld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.WholeBeforeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeBeforeMs))
@@ -5770,6 +5786,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.WholeBeforeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WholeBeforeMs))
+	}
+	if m.SourceHeld {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8895,6 +8914,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourceHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13438,6 +13477,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 182:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceHeld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourceHeld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -227,6 +227,7 @@ func (c *copier) writeUnsaved() error {
 	return c.folder.update(func(m *Manifest) {
 		addTasks(m)
 		m.Catalog, m.CatalogVersion, m.Time = catalogFile, catalog.version, partitions[0].timeWith(catalog)
+		m.MayLackOlder = slices.ContainsFunc(partitions, func(p Partition) bool { return p.held })
 		for _, p := range partitions {
 			if at := p.timeWith(catalog); at.Before(m.Time) {
 				m.Time = at

@@ -57,7 +57,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 			if page.UnixMs != 0 { // This machine's clock may be wrong, and nothing outvotes it.
 				asked = time.UnixMilli(page.UnixMs).Add(-took)
 			}
-			p.Time, p.Served, p.floors, p.sealedFor = stamp(asked), page.Served, page.Floors, page.SealedFor
+			p.Time, p.Served, p.floors, p.sealedFor, p.held = stamp(asked), page.Served, page.Floors, page.SealedFor, page.Held
 		}
 		if err := take(changes); err != nil || page.Current {
 			return err

@@ -29,7 +29,7 @@ type Manifest struct {
 	// Time is the earliest of the partitions' and the catalog's. Every write that was acknowledged
 	// before it is in the backup. It is zero until the first backup has finished.
 	Time time.Time `json:"time,omitzero"`
-	// MayLackOlder says that a salvage could not tell that of any time.
+	// MayLackOlder says that a salvage could not tell that of any time, or that the cluster was held itself.
 	MayLackOlder bool `json:"may_lack_older,omitzero"`
 	Catalog      File `json:"catalog,omitzero"`
 	// CatalogVersion only rises, unless the cluster has lost writes.
@@ -60,6 +60,7 @@ type Partition struct {
 	// These are for a standby. See v1.ReadLogResponse.
 	floors    []*v1.RangeFloor
 	sealedFor uint64
+	held      bool
 }
 
 // File is one of a backup's files.

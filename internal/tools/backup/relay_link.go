@@ -182,7 +182,7 @@ func (s *link) load(ctx context.Context, each func(Range, func(change) error) er
 	}
 	reached := &v1.SourceCopy{
 		FirstHash: uint64(p.First), LastHash: uint64(p.Last), Position: p.position(),
-		WholeBeforeMs: max(p.timeWith(*s.catalog.Load()).UnixMilli(), 0), Floors: p.floors, SealedFor: p.sealedFor, Served: p.Served,
+		WholeBeforeMs: max(p.timeWith(*s.catalog.Load()).UnixMilli(), 0), Floors: p.floors, SealedFor: p.sealedFor, Served: p.Served, Held: p.held,
 	}
 	err := s.atTargets(ctx, func(ctx context.Context, i int) error {
 		to := &s.targets[i]

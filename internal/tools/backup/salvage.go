@@ -32,7 +32,7 @@ import (
 
 // Salvaged says what a salvage could not save.
 type Salvaged struct {
-	Unreadable []error      // Logs and states that gave nothing.
+	Unreadable []error      // Logs and states that gave nothing, and damaged files of backups.
 	Closed     []ClosedTask // They have lost part of their histories.
 	Doubts     []Doubt
 	// CatalogInDoubt says that the last changes of keys and settings may be missing.
@@ -226,14 +226,29 @@ func (s *salvager) readBackup(path string) error {
 	if earlier.Manifest().Cluster != s.directory.Cluster {
 		return errors.New("it is a backup of another cluster")
 	}
-	catalog, err := earlier.readCatalog()
-	if err != nil {
-		return err
+	passOver := func(unread error) {
+		s.result.Unreadable = append(s.result.Unreadable, fmt.Errorf("%s: %w", path, unread))
 	}
-	s.catalogs = append(s.catalogs, directory.OfCatalog(catalog, earlier.Manifest().CatalogVersion))
+	if catalog, err := earlier.readCatalog(); err == nil {
+		s.catalogs = append(s.catalogs, directory.OfCatalog(catalog, earlier.Manifest().CatalogVersion))
+	} else {
+		passOver(err)
+		s.result.CatalogInDoubt = true
+	}
 	s.level = max(s.level, earlier.Manifest().Level)
 	pieces := pieceBuffer{to: s.scratch}
-	err = earlier.each(allTasks, func(c change) error { return errors.Join(s.ctx.Err(), pieces.add(c.Change)) })
+	for _, file := range earlier.Manifest().Files { // Each alone, so that one's damage costs no other.
+		unread := earlier.eachIn([]File{file}, allTasks, func(c change) error {
+			err = errors.Join(s.ctx.Err(), pieces.add(c.Change))
+			return err
+		})
+		if err != nil {
+			break
+		}
+		if unread != nil {
+			passOver(unread)
+		}
+	}
 	err = errors.Join(err, pieces.spill())
 	s.pieces = append(s.pieces, pieces.files...)
 	return err
@@ -272,7 +287,11 @@ func (s *salvager) salvagePartition(f *Folder, m *Manifest, p *Partition, dir *d
 	p.Served = s.servedBy(p.ID, logs)
 	doubt, inDoubt := s.doubtOf(*p, logs, dir.Replicas(p.ID))
 	var lackedSince time.Time
-	if lackedSince, doubt.Lacked = lackOf(dir, p.ID, s.holdOf(p.ID, logs)); inDoubt || doubt.Lacked != "" {
+	hold := s.holdOf(p.ID, logs)
+	if lackedSince, doubt.Lacked = lackOf(dir, p.ID, hold); doubt.Lacked == "" && s.owesHold(p.ID, hold) {
+		doubt.Lacked = "a folder was put back or vouched for, and it has not served since"
+	}
+	if inDoubt || doubt.Lacked != "" {
 		s.result.Doubts = append(s.result.Doubts, doubt)
 	}
 	if !lackedSince.IsZero() && lackedSince.Before(m.Time) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -28,6 +29,15 @@ func (s *salvager) holdOf(partition uint32, logs *groupLogs) *wire.Hold {
 	return hold
 }
 
+// owesHold reports whether some folder's node had learnt of a loss for which the partition was never held. That it ran until lately then shows nothing.
+func (s *salvager) owesHold(partition uint32, hold *wire.Hold) bool {
+	return slices.ContainsFunc(s.sources, func(from *source) bool {
+		var standing wire.Standing
+		return from.log != nil && standing.UnmarshalVT(from.log.Group(partition).Standing()) == nil &&
+			slices.ContainsFunc(standing.OwedHolds, func(cause uint64) bool { return !slices.Contains(hold.GetCauses(), cause) })
+	})
+}
+
 // lackOf says since when a partition may have lacked writes while its cluster ran. That is zero if it lacked none.
 // If there is no such time, it says why.
 func lackOf(dir *directory.Map, partition uint32, hold *wire.Hold) (since time.Time, whyUnknown string) {
@@ -35,6 +45,8 @@ func lackOf(dir *directory.Map, partition uint32, hold *wire.Hold) (since time.T
 	switch state := hold.GetState(); {
 	case dir.Departure.GetState() == standby.Moved:
 		return since, "the ledger had moved on to cluster " + dir.Departure.To.Cluster
+	case standby.Copies(hold.GetCopies()).Held():
+		return since, "it is of a standby whose first cluster was held"
 	case state == v1.HoldState_HOLD_STATE_STANDBY, hold == nil && dir.Origin != nil:
 		if unixMs := standby.Copies(hold.GetCopies()).WholeBeforeMs(dir.Routes, partition); unixMs != 0 {
 			return time.UnixMilli(unixMs), ""
@@ -44,7 +56,7 @@ func lackOf(dir *directory.Map, partition uint32, hold *wire.Hold) (since time.T
 		return since, "it is of a restored cluster, and nothing shows that the restore had finished"
 	case state != v1.HoldState_HOLD_STATE_HELD:
 		return since, ""
-	case len(hold.Causes) > 0:
+	case len(hold.Causes) > 0, dir.Origin.GetArrival().GetMayLackOlder():
 	case dir.Origin.GetArrival().GetWholeBeforeMs() != 0:
 		return time.UnixMilli(dir.Origin.Arrival.WholeBeforeMs), ""
 	case restored:

@@ -207,7 +207,7 @@ class RangeFloor(Message[_RangeFloorFields]):
         first_hash: int
         floor: int
 
-_ArrivalFields: TypeAlias = Literal["number", "whole_before_ms", "recount"]
+_ArrivalFields: TypeAlias = Literal["number", "whole_before_ms", "recount", "may_lack_older"]
 
 class Arrival(Message[_ArrivalFields]):
     """
@@ -234,9 +234,15 @@ class Arrival(Message[_ArrivalFields]):
             ```proto
             uint64 recount = 3;
             ```
+        may_lack_older:
+            Than whole_before_ms, since the first cluster was held itself.
+
+            ```proto
+            bool may_lack_older = 4;
+            ```
     """
 
-    __slots__ = ("number", "whole_before_ms", "recount")
+    __slots__ = ("number", "whole_before_ms", "recount", "may_lack_older")
 
     if TYPE_CHECKING:
 
@@ -246,12 +252,14 @@ class Arrival(Message[_ArrivalFields]):
             number: int = 0,
             whole_before_ms: int = 0,
             recount: int = 0,
+            may_lack_older: bool = False,
         ) -> None:
             pass
 
         number: int
         whole_before_ms: int
         recount: int
+        may_lack_older: bool
 
 class DepartureState(Enum):
     """
@@ -289,7 +297,7 @@ class DepartureState(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/switch.proto\x12\x0fintentledger.v1"\xc0\x01\n\tDeparture\x12\x16\n\x06number\x18\x01 \x01(\x04R\x06number\x125\n\x05state\x18\x02 \x01(\x0e2\x1f.intentledger.v1.DepartureStateR\x05state\x12*\n\x02to\x18\x03 \x01(\x0b2\x1a.intentledger.v1.SuccessorR\x02to\x12\x19\n\x08pause_ms\x18\x04 \x01(\rR\x07pauseMs\x12\x1d\n\ncalled_off\x18\x05 \x03(\x04R\tcalledOff";\n\tSuccessor\x12\x18\n\x07cluster\x18\x01 \x01(\tR\x07cluster\x12\x14\n\x05addrs\x18\x02 \x03(\tR\x05addrs"\xc1\x01\n\x06Origin\x12"\n\x0cpredecessors\x18\x01 \x03(\tR\x0cpredecessors\x126\n\x16predecessor_partitions\x18\xd7\x01 \x03(\rR\x15predecessorPartitions\x12\'\n\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x122\n\x07arrival\x18\x03 \x01(\x0b2\x18.intentledger.v1.ArrivalR\x07arrival"A\n\nRangeFloor\x12\x1d\n\nfirst_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x14\n\x05floor\x18\x02 \x01(\x04R\x05floor"c\n\x07Arrival\x12\x16\n\x06number\x18\x01 \x01(\x04R\x06number\x12&\n\x0fwhole_before_ms\x18\x02 \x01(\x03R\rwholeBeforeMs\x12\x18\n\x07recount\x18\x03 \x01(\x04R\x07recount*\x89\x01\n\x0eDepartureState\x12\x1f\n\x1bDEPARTURE_STATE_UNSPECIFIED\x10\x00\x12\x1b\n\x17DEPARTURE_STATE_SEALING\x10\x01\x12\x1e\n\x1aDEPARTURE_STATE_CALLED_OFF\x10\x02\x12\x19\n\x15DEPARTURE_STATE_MOVED\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/switch.proto\x12\x0fintentledger.v1"\xc0\x01\n\tDeparture\x12\x16\n\x06number\x18\x01 \x01(\x04R\x06number\x125\n\x05state\x18\x02 \x01(\x0e2\x1f.intentledger.v1.DepartureStateR\x05state\x12*\n\x02to\x18\x03 \x01(\x0b2\x1a.intentledger.v1.SuccessorR\x02to\x12\x19\n\x08pause_ms\x18\x04 \x01(\rR\x07pauseMs\x12\x1d\n\ncalled_off\x18\x05 \x03(\x04R\tcalledOff";\n\tSuccessor\x12\x18\n\x07cluster\x18\x01 \x01(\tR\x07cluster\x12\x14\n\x05addrs\x18\x02 \x03(\tR\x05addrs"\xc1\x01\n\x06Origin\x12"\n\x0cpredecessors\x18\x01 \x03(\tR\x0cpredecessors\x126\n\x16predecessor_partitions\x18\xd7\x01 \x03(\rR\x15predecessorPartitions\x12\'\n\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x122\n\x07arrival\x18\x03 \x01(\x0b2\x18.intentledger.v1.ArrivalR\x07arrival"A\n\nRangeFloor\x12\x1d\n\nfirst_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x14\n\x05floor\x18\x02 \x01(\x04R\x05floor"\x89\x01\n\x07Arrival\x12\x16\n\x06number\x18\x01 \x01(\x04R\x06number\x12&\n\x0fwhole_before_ms\x18\x02 \x01(\x03R\rwholeBeforeMs\x12\x18\n\x07recount\x18\x03 \x01(\x04R\x07recount\x12$\n\x0emay_lack_older\x18\x04 \x01(\x08R\x0cmayLackOlder*\x89\x01\n\x0eDepartureState\x12\x1f\n\x1bDEPARTURE_STATE_UNSPECIFIED\x10\x00\x12\x1b\n\x17DEPARTURE_STATE_SEALING\x10\x01\x12\x1e\n\x1aDEPARTURE_STATE_CALLED_OFF\x10\x02\x12\x19\n\x15DEPARTURE_STATE_MOVED\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [],
     {
         "Departure": Departure,
