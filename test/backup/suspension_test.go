@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/apikey"
@@ -89,6 +91,11 @@ func TestAVouchSuspendsEveryKeyButItsOwn(t *testing.T) {
 	must(t, errors.Join(s.Nodes[0].Start(), s.Nodes[1].Start()))
 	until(t, "the vouch has brought the directory back", func() bool {
 		_, _ = own.api.Admin.Vouch(t.Context(), &v1.VouchRequest{Node: "n1", AcceptDataLoss: true}) // It may be too early.
+		asking, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := leaked.api.Ledger.GetTask(asking, &v1.GetTaskRequest{Task: "trip"}); err == nil {
+			t.Fatal("the revoked key works after the vouch")
+		}
 		_, err := own.api.Admin.ListKeys(t.Context(), &v1.ListKeysRequest{})
 		return err == nil
 	})

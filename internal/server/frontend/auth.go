@@ -131,17 +131,23 @@ func newKeyring(host Host, first apikey.Hash) *keyring {
 // listFirstKey tells the directory which first key this node honours, so that every node can list and
 // revoke it. A recovery may lose that, so it keeps watch.
 func (k *keyring) listFirstKey(ctx context.Context) {
-	isOwn := func(use *wire.FirstKeyUse) bool { return bytes.Equal(use.Hash, k.first.Hash) }
 	for told := false; ctx.Err() == nil; time.Sleep(keyLookupEvery) {
 		d := k.host.Directory()
-		if d.GetLevel() < directory.FirstKeysLevel || told && slices.ContainsFunc(d.FirstKeys, isOwn) {
+		if d.GetLevel() < directory.FirstKeysLevel || told && k.firstIsListed(d) {
 			continue
 		}
 		replies := make(chan *wire.Reply, 1)
-		command := &wire.Command{Kind: &wire.Command_FirstKey{FirstKey: &wire.FirstKey{Hash: k.first.Hash}}}
-		k.host.Submit(&node.Call{Command: command, Done: func(reply *wire.Reply) { replies <- reply }})
+		k.host.Submit(&node.Call{Command: k.listing(), Done: func(reply *wire.Reply) { replies <- reply }})
 		told = (<-replies).GetResult().GetError() == nil
 	}
+}
+
+func (k *keyring) firstIsListed(d *wire.Directory) bool {
+	return slices.ContainsFunc(d.FirstKeys, func(use *wire.FirstKeyUse) bool { return bytes.Equal(use.Hash, k.first.Hash) })
+}
+
+func (k *keyring) listing() *wire.Command {
+	return &wire.Command{Kind: &wire.Command_FirstKey{FirstKey: &wire.FirstKey{Hash: k.first.Hash}}}
 }
 
 // freshnessFor is what a request needs of the node's copy of the directory. An operator must be able to

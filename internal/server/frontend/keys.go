@@ -180,6 +180,12 @@ func (a adminService) allKeys(ctx context.Context) ([]*wire.StoredKey, error) {
 	if err := ring.check(requestOf(ctx).who); err != nil {
 		return nil, err
 	}
+	// A recovery suspends only the first keys that are listed, so no copy of the directory may have other keys before that.
+	if d := a.s.host.Directory(); d.GetLevel() >= directory.FirstKeysLevel && !ring.firstIsListed(d) {
+		if _, err := a.s.command(ctx, ring.listing()); err != nil {
+			return nil, err
+		}
+	}
 	return directory.WithKey(directory.Keys(a.s.host.Directory()), ring.first), nil
 }
 

@@ -2,10 +2,12 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/standby"
 	"intentledger/internal/server/wire"
@@ -84,11 +86,38 @@ func (n *control) vouch(c *Call, request *v1.VouchRequest) {
 		return
 	}
 	if member.Id != n.id {
-		n.AskNode(member.Id, c.Command, shard.Patiently, c.Finish)
+		within := shard.Patiently
+		if c.Command.KeyId != 0 {
+			within += recoverWithin + storeWithin
+		}
+		n.AskNode(member.Id, c.Command, within, c.Finish)
 		return
 	}
 	accept, keyID := request.AcceptDataLoss, c.Command.KeyId
-	askShards(n, unlimited, func(s *shard.Shard, answer func([]string)) { answer(s.Vouch(accept, keyID)) }, func(risks [][]string) {
-		c.Finish(&wire.Reply{Vouch: &v1.VouchResponse{Risks: slices.Concat(risks...)}})
+	vouchFor := func(accepts func(group uint32) bool, then func(risks [][]string)) {
+		askShards(n, unlimited, func(s *shard.Shard, answer func([]string)) { answer(s.Vouch(accepts, keyID)) }, then)
+	}
+	// With keys the directory goes first, so that its recovery has suspended them before a partition serves.
+	vouchFor(func(group uint32) bool { return accept && (keyID == 0 || group == directory.Group) }, func(risks [][]string) {
+		finish := func([][]string) { c.Finish(&wire.Reply{Vouch: &v1.VouchResponse{Risks: slices.Concat(risks...)}}) }
+		if !accept || keyID == 0 || len(slices.Concat(risks...)) == 0 {
+			finish(nil)
+			return
+		}
+		n.awaitSuspensions(func() { vouchFor(func(group uint32) bool { return group != directory.Group }, finish) })
+	})
+}
+
+// recoverWithin is how long a vouch waits for the directory, which may need another vouch, or never come back.
+const recoverWithin = 3 * time.Second
+
+func (n *control) awaitSuspensions(then func()) {
+	read := &wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{Hurries: true}}}
+	n.AskGroup(directory.Group, read, recoverWithin, func(reply *wire.Reply) {
+		if reply.Directory == nil {
+			then()
+			return
+		}
+		n.storeEverywhere(reply.Directory.Version, func([]string) { then() })
 	})
 }

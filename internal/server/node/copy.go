@@ -53,8 +53,8 @@ func (c *directoryCopy) learn(d *wire.Directory) {
 	}
 	d = directory.Patch(old, directory.Diff(old, d)) // So that the versions kept share their memory.
 	c.earlier = append(c.earlier[max(len(c.earlier)+1-versionsKept, 0):], old)
+	c.publish(d) // First, since a loop that finds the version in newest tells the front door that it has it.
 	c.newest.Store(c.newest.Load().Next(d))
-	c.publish(d)
 }
 
 // tell puts in an envelope what a node at an earlier version lacks.

@@ -8,8 +8,8 @@ import (
 )
 
 // Vouch describes the risk of trusting each replica that waits for its peers' word. If the operator
-// accepts that, they wait no longer.
-func (s *Shard) Vouch(accept bool, keyID uint32) (risks []string) {
+// accepts that for a group, it waits no longer.
+func (s *Shard) Vouch(accepts func(group uint32) bool, keyID uint32) (risks []string) {
 	for _, r := range s.replicas {
 		if !r.NeedsOperator() {
 			continue
@@ -17,7 +17,7 @@ func (s *Shard) Vouch(accept bool, keyID uint32) (risks []string) {
 		risks = append(risks, fmt.Sprintf("%s waits for %s. If this disk is old or empty, acknowledged writes that no running replica holds "+
 			"are lost for good, and their effects can be made a second time. So a partition is then held, until intentledger release-hold",
 			directory.GroupName(r.Group()), r.WaitsFor(s.dir.Name)))
-		if accept {
+		if accepts(r.Group()) {
 			s.Log.Warn("an operator vouched for this replica", "group", r.Group())
 			r.Vouch(keyID)
 		}
