@@ -205,6 +205,7 @@ func TestAPromotionIsARestore(t *testing.T) {
 	}
 
 	must(t, first.Nodes[0].Start())
+	until(t, "the first node listens again", func() bool { return answers(first.Nodes[0]) })
 	follow.want(0, "has taken over")
 	second.standby("switch", first).want(1, "promoted by force")
 	second.standby("promote", first, "--accept-data-loss").want(0, "sealed for good")
