@@ -25,9 +25,15 @@ OUTCOMES = {0: "PASSES", 1: "fails as expected"}
 
 
 def expected_failures() -> dict[str, list[str]]:
-    """Each test's script and flags, by its bug's id."""
+    """Each test's command, by its bug's id."""
     rows = (shlex.split(line, comments=True) for line in (HERE / "expected-failures.txt").read_text().splitlines())
-    return {row[0]: [str(HERE.parent / row[1]), *row[2:]] for row in rows if row}
+    return {row[0]: command(*row) for row in rows if row}
+
+
+def command(name: str, path: str, *flags: str) -> list[str]:
+    if path.endswith(".py"):
+        return [sys.executable, str(HERE.parent / path), *flags]
+    return ["go", "test", "-tags", "known", "-count=1", "-run", f"^TestKnown{name}", path]
 
 
 def port_ranges() -> list[str]:
@@ -42,9 +48,7 @@ def run(argv: list[str], env: dict[str, str], log: Path, seconds: float) -> str:
     if seconds <= 0:
         return "had no time"
     with log.open("w") as out:
-        test = subprocess.Popen(
-            [sys.executable, *argv], env=env, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=True
-        )
+        test = subprocess.Popen(argv, env=env, stdin=subprocess.DEVNULL, stdout=out, stderr=out, start_new_session=True)
     try:
         return OUTCOMES.get(test.wait(seconds), "could not judge")
     except subprocess.TimeoutExpired:

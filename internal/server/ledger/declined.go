@@ -21,12 +21,6 @@ func (t rulebook) isSecondChoice(s *step, b *bookedCall) bool {
 	return !b.isCancel() && asksForSlot && t.onlyChangedByOwnStep(s, t.claimAt(b.part))
 }
 
-// werePricedAlikeAndDiffered is true of two calls that only their order can tell apart, once their needs have changed.
-func (t rulebook) werePricedAlikeAndDiffered(a, b *bookedCall) bool {
-	first, second := t.noteOf(a), t.noteOf(b)
-	return first.PricedOn != 0 && first.PricedOn == second.PricedOn && first.Content != second.Content
-}
-
 // bookDeclinesBefore books the plain calls for a claim's slot that the live attempt was declined, unless it is only trying one again.
 func (x *call) bookDeclinesBefore(r *v1.ClaimRequest, s *step, chosen *claim) {
 	first, _ := s.place(s.began)
