@@ -76,7 +76,7 @@ const (
 	flagRefundUnclear flags = 1 << 53 // It is a charge whose price rests on refunds that are in doubt.
 	flagNeedsNet      flags = 1 << 54 // Its caller has taken off refunds that the ledger cannot take off the next charge.
 	flagLapsed        flags = 1 << 55 // It is a hold that was reported as ended while its capture was under way.
-	flagOvertaken     flags = 1 << 61 // It is disputed because a call of a lost history may have taken its place.
+	flagOvertaken     flags = 1 << 63 // It is disputed because a call of a lost history may have taken its place.
 	flagStarted       flags = 1 << 62 // Its tool is running, or was when its attempt ended, and has not read the token.
 )
 
