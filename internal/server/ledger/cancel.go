@@ -141,7 +141,7 @@ func (t rulebook) holdersOrClaimsSince(wanted *slot, stepName string, since offs
 			break
 		}
 		var f fact
-		if t.read(at, &f); f.kind != factGranted || f.terms.slot.kind != wanted.kind {
+		if t.read(at, &f); f.kind != factGranted || f.terms.kind != wanted.kind {
 			continue
 		}
 		if c := t.claimAt(at); c.stepName == stepName && c.state.holds() && c.overlaps(wanted) {
