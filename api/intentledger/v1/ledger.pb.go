@@ -2989,10 +2989,12 @@ type TurnCall struct {
 	Edited    bool        `protobuf:"varint,74,opt,name=edited,proto3" json:"edited,omitempty"`                            // A person changed it while approving it, so it is not compared with the paused call.
 	// In a pause, from cluster level 6 on: a digest of the tool's name and arguments. The call's claims are then held to
 	// the amounts in this pause. One that is refused for want of any is known to the next question with this wording.
-	Wording       string  `protobuf:"bytes,75,opt,name=wording,proto3" json:"wording,omitempty"`
-	Shown         []int64 `protobuf:"varint,76,rep,packed,name=shown,proto3" json:"shown,omitempty"` // With wording, if the call's amount is not known: up to 64 whole numbers from its arguments.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wording string  `protobuf:"bytes,75,opt,name=wording,proto3" json:"wording,omitempty"`
+	Shown   []int64 `protobuf:"varint,76,rep,packed,name=shown,proto3" json:"shown,omitempty"` // With wording, if the call's amount is not known: up to 64 whole numbers from its arguments.
+	// With edited: what the call would cost now without the edit. Unless that is the paused amount, the edit excuses nothing.
+	UneditedAmount *int64 `protobuf:"varint,77,opt,name=unedited_amount,json=uneditedAmount,proto3,oneof" json:"unedited_amount,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TurnCall) Reset() {
@@ -3100,6 +3102,13 @@ func (x *TurnCall) GetShown() []int64 {
 		return x.Shown
 	}
 	return nil
+}
+
+func (x *TurnCall) GetUneditedAmount() int64 {
+	if x != nil && x.UneditedAmount != nil {
+		return *x.UneditedAmount
+	}
+	return 0
 }
 
 // One call of a stored turn. A request that names one is UNRESOLVED until the waves before the call's own have
@@ -6780,7 +6789,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12/\n" +
 	"\x05calls\x18\x02 \x03(\v2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n" +
-	"\x04seen\x18\x04 \x01(\tR\x04seen\"\xc6\x02\n" +
+	"\x04seen\x18\x04 \x01(\tR\x04seen\"\x88\x03\n" +
 	"\bTurnCall\x123\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n" +
@@ -6793,7 +6802,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06queued\x18I \x01(\bR\x06queued\x12\x16\n" +
 	"\x06edited\x18J \x01(\bR\x06edited\x12\x18\n" +
 	"\awording\x18K \x01(\tR\awording\x12\x14\n" +
-	"\x05shown\x18L \x03(\x03R\x05shown\"1\n" +
+	"\x05shown\x18L \x03(\x03R\x05shown\x12,\n" +
+	"\x0funedited_amount\x18M \x01(\x03H\x00R\x0euneditedAmount\x88\x01\x01B\x12\n" +
+	"\x10_unedited_amount\"1\n" +
 	"\aTurnRef\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\tR\x04call\"\x90\x02\n" +
@@ -7518,6 +7529,7 @@ func file_intentledger_v1_ledger_proto_init() {
 	file_intentledger_v1_accounts_proto_init()
 	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
 	file_intentledger_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}

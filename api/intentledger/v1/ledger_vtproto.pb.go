@@ -714,6 +714,10 @@ func (m *TurnCall) CloneVT() *TurnCall {
 		copy(tmpContainer, rhs)
 		r.Shown = tmpContainer
 	}
+	if rhs := m.UneditedAmount; rhs != nil {
+		tmpVal := *rhs
+		r.UneditedAmount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3072,6 +3076,9 @@ func (this *TurnCall) EqualVT(that *TurnCall) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.UneditedAmount, that.UneditedAmount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -7019,6 +7026,13 @@ func (m *TurnCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UneditedAmount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UneditedAmount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Shown) > 0 {
 		var pksize2 int
@@ -11344,6 +11358,9 @@ func (m *TurnCall) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UneditedAmount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UneditedAmount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18476,6 +18493,26 @@ func (m *TurnCall) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shown", wireType)
 			}
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UneditedAmount", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UneditedAmount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32916,6 +32953,26 @@ func (m *TurnCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shown", wireType)
 			}
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UneditedAmount", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UneditedAmount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

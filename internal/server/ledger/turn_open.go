@@ -43,7 +43,7 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 			c.OpenEnded = true
 		}
 		c.OpenEnded, c.End = c.OpenEnded || asked.OpenEnded, max(c.End, asked.End)
-		c.Edited = asked.Edited && o.turn.Question != 0
+		c.Edited = o.turn.Question != 0 && o.isOnlyEdited(asked)
 		if o.question.answerTo(asked.Id) == callRejected {
 			c.End = callRejected
 		}
@@ -74,7 +74,7 @@ func (o *opening) dryRun() *v1.CheckTurnRequest {
 // That happens when its tool works a price out anew.
 func (o *opening) isNotAsApproved(asked *v1.TurnCall) bool {
 	now := o.termsOf([]*v1.TurnCall{asked})
-	if o.question == nil || len(now) == 0 || asked.Edited {
+	if o.question == nil || len(now) == 0 || o.isOnlyEdited(asked) {
 		return false
 	}
 	wasAsked := false
@@ -87,6 +87,15 @@ func (o *opening) isNotAsApproved(asked *v1.TurnCall) bool {
 		}
 	}
 	return wasAsked
+}
+
+// isOnlyEdited reports whether a person has changed a call, and its price has not also moved unseen.
+func (o *opening) isOnlyEdited(asked *v1.TurnCall) bool {
+	if asked.UneditedAmount == nil || o.env.Level < wire.StrictLevel {
+		return asked.Edited
+	}
+	hasMoved := func(then *wire.CallTerms) bool { return then.Amount != nil && *then.Amount != *asked.UneditedAmount }
+	return asked.Edited && !slices.ContainsFunc(o.question.termsFor(asked.Id), hasMoved)
 }
 
 func (t rulebook) openTurnWaits(r *v1.OpenTurnRequest) bool {

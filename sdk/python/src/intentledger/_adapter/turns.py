@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from .._base import BaseAttempt
 from .._core.asks import Ask, Cancel, Keep, failure, is_change
 from .._core.attempt import AttemptState
+from .._core.question import Edit
 from .._core.record import Entry
 from .._core.turn import Member, Phase, Turn, Unapproved
 from .._gen.intentledger.v1 import ledger_pb as pb
@@ -37,8 +38,8 @@ class Planned(NamedTuple):
     """It is refused because a person said no."""
     deferred: bool = False
     """The framework has said that it starts only once others have ended."""
-    edited: bool = False
-    """A person has changed its arguments."""
+    edited: str = ""
+    """The arguments that a person has put in the place of these."""
     pause: BaseException | None = None
     """It will not run until it is approved. The rest of its turn raises this."""
 
@@ -50,7 +51,7 @@ def is_protected(function: object) -> bool:
 def member_of(attempt: BaseAttempt, call: Planned) -> Member:
     member = Member(call.id, call.tool, is_protected(call.function), failed=call.refused, pause=call.pause)
     member.guarded = call.guarded or has_guard(call.function)
-    member.rejected, member.deferred, member.edited = call.rejected, call.deferred, call.edited
+    member.rejected, member.deferred = call.rejected, call.deferred
     member.written = normalized(call.written)
     if call.answered or call.refused or call.pause:
         member.phase = Phase.ENDED
@@ -58,6 +59,7 @@ def member_of(attempt: BaseAttempt, call: Planned) -> Member:
     with suppress(Exception):
         member.asks = _asks(attempt, call)
         member.planned = plan_of(call.function), call.arguments()
+    member.edit = Edit(member.asks, call.edited) if call.edited else None
     return member
 
 

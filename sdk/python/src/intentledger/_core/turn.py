@@ -24,6 +24,7 @@ from .claim import patiently
 from .cluster import error_of
 from .effect import Effect
 from .ids import new_id
+from .question import Edit, mark_edit
 from .resolve import adopt_inherited
 from .scope import Scope, spawn
 from .wait import MIN_ROUND
@@ -75,8 +76,10 @@ class Member:
     """Something may still refuse it once it has started."""
     deferred: bool = False
     """Its framework has said that it starts only once others have ended."""
-    edited: bool = False
-    """Its arguments are no longer the model's."""
+    edit: Edit | None = None
+    """Set if its arguments are no longer the model's."""
+    delegates: bool = False
+    """It runs another agent."""
     written: str = ""
     """Its arguments as the model wrote them, as normalized JSON."""
     planned: tuple[object, Mapping[str, object]] | None = None
@@ -121,7 +124,7 @@ class Member:
     def turn_calls(self) -> list[pb.TurnCall]:
         calls = [turn_call(ask) for ask in self.asks] or [pb.TurnCall()]
         for call in calls:
-            call.id, call.open_ended, call.edited = self.name, self.open_ended, self.edited
+            call.id, call.open_ended, call.edited = self.name, self.open_ended, self.delegates
             call.queued = self.phase is Phase.QUEUED
         return calls
 
@@ -186,7 +189,7 @@ class Turn:
     async def _admit_parent(self, a: AttemptState, scope: Scope, asks: Sequence[Ask]) -> Member | None:
         if self.parent is None:
             return None
-        self.parent.edited = True  # A yes to running an agent names no terms. That agent's model chooses them.
+        self.parent.delegates = True  # A yes to running an agent names no terms. That agent's model chooses them.
         return await self.parent.turn.admit(a, scope, self.parent, asks)
 
     async def _stop_of(self, a: AttemptState, scope: Scope, member: Member) -> BaseException | None:
@@ -255,7 +258,10 @@ class Turn:
 
     async def _store(self, a: AttemptState, scope: Scope, stored: list[Member], within: pb.TurnRef | None) -> None:
         calls = [(member, call) for member in stored for call in member.turn_calls()]
+        unedited = [ask for member in stored for ask in (member.edit.unedited if member.edit else member.asks)]
         for member, call in calls:
+            if member.edit and self.approval:
+                await mark_edit(a, scope, call, member.edit, unedited)
             call.end = member.end if member.failed else pb.TurnCallEnd.UNSPECIFIED
         request = pb.OpenTurnRequest(attempt=a.ref, request_id=new_id(), seen=a.seen, within=within)
         request.calls, request.approval = [call for _, call in calls], self.approval

@@ -3,7 +3,7 @@
 import inspect
 import json
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -21,6 +21,7 @@ from .._adapter import turns
 from .._adapter.arguments import Schemas
 from .._base import BaseAttempt
 from .._core.attempt import AttemptState
+from .._core.question import Edit
 from .._core.turn import Member, Phase, Turn, call_name
 from .._protect import offered, plan_of
 from ._memory import TOKENS, Resumed, messages_of, resumed
@@ -48,7 +49,7 @@ def join(attempt: BaseAttempt, call: ToolCall, node: ToolNode, runtime: ToolRunt
             calls = [c._replace(guarded=has_middleware, deferred=c.id in deferred) for c in calls]
             open_turns[key] = turns.turn_of(attempt, calls, parent)
             if message is not None:
-                _approve(open_turns[key], message, resumed.get(attempt._state, Resumed()))
+                _approve(attempt, open_turns[key], message, partial(_planned, tools=tools, runtime=runtime))
             member = _queued(open_turns[key], call)
         assert member is not None
         member.protected = turns.is_protected(function_of(tools.get(call["name"])))  # Another node may not know it.
@@ -64,12 +65,18 @@ def identity(message: AIMessage, call: ToolCall) -> tuple[str, str]:
     return f"{message.id}/{call['id']}", xxhash.xxh3_64_hexdigest(arguments.encode())
 
 
-def _approve(turn: Turn, message: AIMessage, pause: Resumed) -> None:
+def _approve(attempt: BaseAttempt, turn: Turn, message: AIMessage, plan: Callable[[ToolCall], turns.Planned]) -> None:
     """Gives a turn the id of the pause that it has waited in, if there is one."""
+    pause = resumed.get(attempt._state, Resumed())
     for member, call in zip(turn.members, message.tool_calls, strict=False):
         name, arguments = identity(message, call)
         if name in pause.arguments:
-            turn.approval, member.edited = pause.turn, arguments != pause.arguments[name]
+            turn.approval = pause.turn
+        if arguments != pause.arguments.get(name, arguments):
+            member.edit = Edit((), member.written)
+            if asked := pause.protected.get(name):
+                unedited = plan(ToolCall(id=call["id"], name=call["name"], args=json.loads(asked)))
+                member.edit = Edit(turns.member_of(attempt, unedited).asks, member.written)
         if name in pause.nested:  # The models of several agents may number their calls alike.
             member.name = call_name(name)
 

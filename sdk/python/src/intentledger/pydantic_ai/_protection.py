@@ -229,18 +229,18 @@ class Protection(AbstractCapability[Any]):
             return self._as_first_asked(call)
         if call.tool_name in self._tools and self._tools[call.tool_name].tool_def.kind == "external":
             return planned._replace(answered=True)
-        return planned._replace(refused=call.tool_call_id not in self._approved, edited=self._was_edited(call))
+        return planned._replace(refused=call.tool_call_id not in self._approved, edited=self._edited(call))
 
-    def _was_edited(self, call: ToolCallPart) -> bool:
-        """A form may send the arguments back as they were, respelt, or with their defaults filled in."""
+    def _edited(self, call: ToolCallPart) -> str:
+        """Empty if a form has sent the arguments back as they were, respelt, or with their defaults filled in."""
         if (given := self.overrides.get(call.tool_call_id)) is None:
-            return False
+            return ""
         asked, answered = self.planned(call), self.planned(replace(call, args=given))
         with suppress(ValidationError, AttributeError):  # The framework refuses such a call.
             then, now = asked.arguments(), answered.arguments()
             differs = any(then.get(name) != now.get(name) for name in now if not isinstance(now[name], RunContext))
-            return differs and normalized(asked.written) != normalized(answered.written)
-        return False
+            return answered.written if differs and normalized(asked.written) != normalized(answered.written) else ""
+        return ""
 
     def planned(self, call: ToolCallPart) -> turns.Planned:
         tool: Any = self._tools.get(call.tool_name)
