@@ -1,11 +1,13 @@
 # VF1: a Begin ended as canceled
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. `test/promises` reported one task as not linearizable. A `Begin` ended as `canceled` after 40 ms, a code that docs/api.md does not list.
+A model reviewer found it in the journal of 0.7.0. Once in 180,643 events of `test/promises`, a `Begin` ended as `canceled`, a code that docs/api.md does not list.
 
-**Trigger.** Five nodes under faults; once in 180,643 events.
+**Cause.** net/http cancels a request's context as soon as its connection has no more to read, and the node passed that on as 499 `canceled`. A caller can still read the answer if a proxy has closed only one direction,
+or between a TLS client's closing alert and the close of its socket. The write may have landed, which that code does not say.
+The first run's record is gone. But the only other source of that code is a stream's abandoned operation, whose result `test/promises` never reads.
 
-**The reviewer's view.** Bug, not traced: find who cancelled it, and answer `unavailable`.
+**Fix.** Such a call is answered `unavailable`.
 
-It has no failing test yet.
+**Test.** `TestACallerThatStopsSendingIsNeverAnsweredCanceled`, on real sockets.

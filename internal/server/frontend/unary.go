@@ -29,7 +29,7 @@ func (s *Server) call(ctx context.Context, cmd *wire.Command, release func()) (*
 		case reply := <-done:
 			return reply, nil
 		case <-ctx.Done():
-			err = context.Cause(ctx)
+			err = whyEnded(ctx)
 		case <-supervise.C:
 			who := requestOf(ctx).who
 			if name := cmp.Or(cmd.GetRevokeKey(), cmd.GetNarrowKey().GetName()); name != "" && name == who.key.Name {
