@@ -1,9 +1,32 @@
 package replica
 
-import "go.etcd.io/raft/v3"
+import (
+	"math"
 
-// KeepsItsLog reports that the group's entries may be needed for long, so the node's other groups must not wait for them.
-func (r *Replica) KeepsItsLog() bool { return r.Damaged() || r.sender.Open() }
+	"go.etcd.io/raft/v3"
+
+	"intentledger/internal/server/storage"
+)
+
+// TendLog says for how long the group's entries may be needed, so that the node's other groups do not wait for them.
+// It gives up a snapshot for which the log has no more room.
+func (r *Replica) TendLog() {
+	need := storage.Brief
+	switch pinned := r.sender.Pinned(); {
+	case r.Damaged():
+		need = storage.UntilMended
+	case pinned == math.MaxUint64:
+	case r.log.Overfills(pinned):
+		r.logger.Warn("the log has no more room for a snapshot that is being pulled; it begins again")
+		r.sender.Unpin()
+	default:
+		need = r.log.NeedForSnapshot(r.sender.PinnedBytes())
+	}
+	r.log.SetNeed(need)
+}
+
+// OutpacesRebuild reports that the group's new tasks must wait for a follower's pull.
+func (r *Replica) OutpacesRebuild() bool { return r.sender.Outpaced() }
 
 // Matched implements snapshot.Host.
 func (h snapshotHost) Matched(follower uint64) (index uint64, leads bool) {

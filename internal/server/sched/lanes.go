@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -59,6 +60,7 @@ type flow struct {
 	lane  lane
 	line  *line // nil while it is in none
 	place int   // in that line
+	sheds int   // of its task, if it is returning
 	held  bool  // until its task has been fetched
 }
 
@@ -82,6 +84,8 @@ type namespace struct {
 
 	// Flows whose task has just been fetched go before the others of their lane.
 	fetched, arrived [laneCount]line
+	// returned is the returning lane's arrivals: a line for each number of times that a task has been shed.
+	returned []*line
 	// The lane that has been charged least goes next. An empty lane saves nothing up: it starts
 	// again from the charge at which the last call went.
 	charged     [laneCount]time.Duration
@@ -97,7 +101,25 @@ func (n *namespace) first(l lane) *flow {
 	if f := n.fetched[l].First(); f != nil {
 		return f
 	}
+	if l == returning {
+		for _, returned := range slices.Backward(n.returned) {
+			if f := returned.First(); f != nil {
+				return f
+			}
+		}
+	}
 	return n.arrived[l].First()
+}
+
+// lineFor is the line that a flow joins when it arrives in its lane.
+func (n *namespace) lineFor(f *flow) *line {
+	if f.lane != returning {
+		return &n.arrived[f.lane]
+	}
+	for len(n.returned) <= f.sheds {
+		n.returned = append(n.returned, &line{})
+	}
+	return n.returned[f.sheds]
 }
 
 // next is the flow whose turn it is among some lanes, or nil.

@@ -40,8 +40,8 @@ type Queue struct {
 	pulledLane lane
 
 	window
-	// MemoryShort has every new task shed.
-	MemoryShort bool
+	// MemoryShort and AwaitsRebuild each have every new task shed.
+	MemoryShort, AwaitsRebuild bool
 	// GrowsFreely exempts it from LimitGrowth.
 	GrowsFreely bool
 	// Warmer may be nil.
@@ -98,6 +98,9 @@ func (q *Queue) Push(r *call.Request) (queued bool) {
 	f := n.flows[r.Place.Flow]
 	if f == nil {
 		f = q.openFlow(n, r.Place.Flow, l)
+		if l == returning {
+			f.sheds = s.away[awayKey(r)]
+		}
 	}
 	f.calls.Push(r)
 	f.len++
@@ -188,7 +191,7 @@ func (q *Queue) place(n *namespace, f *flow) {
 	if l := n.laneFor(f, q.scheduler.now); f.line == nil || l != f.lane {
 		q.leaveLine(f)
 		f.lane = l
-		q.joinLine(f, &n.arrived[l])
+		q.joinLine(f, n.lineFor(f))
 	}
 }
 

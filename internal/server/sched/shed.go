@@ -30,6 +30,10 @@ const (
 	returnsPerS = 20_000
 	// So few of them delay nobody for long, and come back as fresh work.
 	fewAway = 1000
+	// A task that has been shed this often comes back to a place in the line, however few are away.
+	shedsForAPlace = 2
+	// Tasks that have been shed more often than this are equals.
+	mostSheds = 64
 	// mostAway bounds their memory, to about 20 MiB. Further tasks come back as fresh work.
 	mostAway = 1 << 20
 	// Tasks that have not come back this long after the last was shed have given up.
@@ -43,9 +47,9 @@ type shedding struct {
 	overloaded   bool // ever
 	overloadedAt time.Duration
 
-	// away holds the new tasks that were shed. They come back at the pace of retries, or they would compete with
-	// fresh work long after the surge.
-	away   map[uint64]struct{}
+	// away counts how often each new task has been shed. They come back at the pace of retries, or they would compete with
+	// fresh work long after the surge. Those that have lost most often go first, so none starves.
+	away   map[uint64]int
 	awayAt time.Duration // when the last was added
 }
 
@@ -77,6 +81,8 @@ func (q *Queue) shedsOnArrival(n *namespace, r *call.Request, l lane) bool {
 		return false
 	case q.MemoryShort:
 		q.RefuseForMemory(r, "a node is short of memory, so no new tasks begin for now")
+	case q.AwaitsRebuild:
+		s.refuse(r, "a replica is being rebuilt, and new tasks begin at its pace for now", s.sendAway(r))
 	case l == newTask && s.hasWaited(n.first(newTask), shedAfter) && n.flows[r.Hash] == nil:
 		s.shedCall(r, l)
 	default:
@@ -134,14 +140,22 @@ func (q *Queue) shedOverdue(n *namespace) {
 		}
 	}
 	for _, l := range shedLanes {
-		for f := n.first(l); f != nil && s.timeCounts(l); f = n.first(l) {
-			r := f.calls.First()
-			if s.now < r.Place.ShedAt {
-				break
-			}
-			q.remove(n, f, r)
-			s.shedCall(r, l)
+		q.shedOverdueFrom(n, l, func() *flow { return n.first(l) })
+	}
+	for _, returned := range n.returned {
+		q.shedOverdueFrom(n, returning, returned.First)
+	}
+}
+
+func (q *Queue) shedOverdueFrom(n *namespace, l lane, first func() *flow) {
+	s := q.scheduler
+	for f := first(); f != nil && s.timeCounts(l); f = first() {
+		r := f.calls.First()
+		if s.now < r.Place.ShedAt {
+			return
 		}
+		q.remove(n, f, r)
+		s.shedCall(r, l)
 	}
 }
 
@@ -174,10 +188,10 @@ func awayKey(r *call.Request) uint64 { return r.Hash + 31*call.Hash(r.Task.Names
 // sendAway notes that a task was shed, and returns when it should come back.
 func (s *Scheduler) sendAway(r *call.Request) (retryAfter time.Duration) {
 	if s.away == nil {
-		s.away = map[uint64]struct{}{}
+		s.away = map[uint64]int{}
 	}
-	if len(s.away) < mostAway {
-		s.away[awayKey(r)] = struct{}{}
+	if key := awayKey(r); len(s.away) < mostAway || s.away[key] > 0 {
+		s.away[key] = min(s.away[key]+1, mostSheds)
 	}
 	s.awayAt = s.now
 	spread := min(2*time.Duration(len(s.away))*time.Second/returnsPerS, mostRetryAfter-leastRetryAfter)
@@ -187,9 +201,9 @@ func (s *Scheduler) sendAway(r *call.Request) (retryAfter time.Duration) {
 }
 
 func (s *Scheduler) wasShed(r *call.Request) bool {
-	if len(s.away) <= fewAway {
+	if len(s.away) == 0 {
 		return false
 	}
-	_, found := s.away[awayKey(r)]
-	return found
+	sheds := s.away[awayKey(r)]
+	return sheds >= shedsForAPlace || sheds > 0 && len(s.away) > fewAway
 }

@@ -14,6 +14,7 @@ func (s *Shard) limitGrowth() {
 	for _, r := range s.replicas {
 		short, groupsGrowth := s.memoryFor(r)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
+		r.Writes().AwaitsRebuild = r.OutpacesRebuild()
 		growthPerS = slower(growthPerS, groupsGrowth)
 		if short {
 			r.Pacer().NoteShortage()

@@ -169,8 +169,8 @@ func (s *Shard) tickLog() {
 	}
 	s.freeLogAt = s.clock.Now + freeLogEvery
 	for _, r := range s.replicas {
+		r.TendLog()
 		s.disk.SetDispensable(r.Group(), r.Dispensable())
-		s.disk.Log.Group(r.Group()).SetStuck(r.KeepsItsLog())
 	}
 	if s.index == Control {
 		s.disk.Log.Reinforce() // It takes the time between two calls for how long the log has been quiet.

@@ -39,6 +39,8 @@ type Options struct {
 	// Retention is how many bytes of log stay after the state has caught up, so that a peer can
 	// return from a short absence without a snapshot. The default is 512 MiB.
 	Retention int64
+	// Ceiling is the size at which the log keeps no more entries for a snapshot. The default is 896 MiB.
+	Ceiling int64
 	// SegmentSize is the size past which the next frame starts a new file. The default is a
 	// sixteenth of Retention.
 	SegmentSize int64
@@ -53,6 +55,7 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	o.Retention = cmp.Or(o.Retention, 512<<20)
+	o.Ceiling = cmp.Or(o.Ceiling, 896<<20)
 	o.SegmentSize = min(cmp.Or(o.SegmentSize, o.Retention/16), maxSegmentSize)
 	o.HistoryFileSize = cmp.Or(o.HistoryFileSize, 32<<20)
 	o.CacheBytes = cmp.Or(o.CacheBytes, 128<<20)

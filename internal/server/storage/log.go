@@ -308,10 +308,8 @@ func (l *Log) Compact(durable func(group uint32) uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.needs() {
-		oldest, ids := l.segments[0], l.usedGroups()
-		for _, id := range ids {
-			g := l.groups[id]
-			if n := g.countThrough(oldest.number); n > 0 && g.base.Index+uint64(n) > durable(id) && !l.carry(g) {
+		for _, id := range l.usedGroups() {
+			if g := l.groups[id]; g.needsOldest(durable(id)) && !l.carry(g) {
 				return
 			}
 		}

@@ -11,23 +11,16 @@ import "slices"
 const (
 	// carryBytes bound what one Compact reads while it holds the log.
 	carryBytes = 4 << 20
-	// Short of an expiry, entries are carried once the log is this many times its retention. They may
+	// Short of an expiry, many entries are carried once the log is this many times its retention. They may
 	// be a retention's worth themselves, and would otherwise be carried without pause.
 	carryAtRetentions = 4
 )
 
 // carrying is a group's part in that.
 type carrying struct {
-	stuck bool
+	need Need
 	// carriedTo is the segment in which the present round of copies began. It is stale once that is the oldest.
 	carriedTo uint32
-}
-
-// SetStuck says whether the group's replica may need its entries for a long time.
-func (g *GroupLog) SetStuck(stuck bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.stuck = stuck
 }
 
 // CarriedPast reports whether some group's entries have been copied to a later segment than one that EndSegment returned.
@@ -40,8 +33,9 @@ func (l *Log) CarriedPast(through uint32) bool {
 // carry goes on with a stuck group's entries, and reports whether it has none left in the oldest segment.
 func (l *Log) carry(g *GroupLog) (done bool) {
 	oldest := l.segments[0].number
-	isDue := oldest <= l.expiry.expireThrough || l.size()/carryAtRetentions >= l.options.Retention
-	if !g.stuck || !isDue {
+	isDue := g.need == FewForSnapshot && l.size() >= l.options.Ceiling/2 ||
+		oldest <= l.expiry.expireThrough || l.size()/carryAtRetentions >= l.options.Retention
+	if g.need == Brief || !isDue {
 		return false
 	}
 	if g.carriedTo <= oldest {

@@ -21,7 +21,7 @@ func withStuckGroup(t *testing.T, m *memdisk.Disk, entries, size int) (d *storag
 		d.Log.Group(stuckGroup).Append([]*raftpb.Entry{entry(i+1, 1, bytes.Repeat([]byte{byte(i)}, size))})
 		must(t, syncLog(d.Log))
 	}
-	d.Log.Group(stuckGroup).SetStuck(true)
+	d.Log.Group(stuckGroup).SetNeed(storage.UntilMended)
 	return d, func() {
 		d.Log.Compact(func(group uint32) uint64 {
 			if group == stuckGroup {

@@ -263,7 +263,7 @@ func (d *driver) change(real *storage.GroupLog, g *groupModel) {
 
 func (d *driver) compact() {
 	if d.hasStuckGroup {
-		d.log.Group(0).SetStuck(true)
+		d.log.Group(0).SetNeed(storage.UntilMended)
 		if d.rng.IntN(4) == 0 {
 			d.log.Expire(d.log.EndSegment())
 		}

@@ -25,8 +25,6 @@ const (
 	offerLapses = time.Second
 	// The leader keeps the log that a follower needs after a snapshot for this long after the last page.
 	pinFor = 30 * time.Second
-	// A view may always pin this much of its group's log. See Logged.
-	freelyPinnedBytes = 768 << 20
 )
 
 // Host is the replica and its node, as both ends of a transfer see them.
@@ -60,6 +58,8 @@ type Sender struct {
 	pinnedAt  time.Duration
 	pulledBy  []uint64 // the followers that have asked
 
+	race race
+
 	restUntil time.Duration
 	resting   map[uint64]*wire.PageRequest // by follower
 }
@@ -69,8 +69,6 @@ type view struct {
 	number  uint64
 	term    uint64
 	nextAsk bulk.Wait // for the request that follows the last page
-
-	logged, sent int64 // bytes of entries and of pages, since it was opened
 }
 
 // NewSender returns a Sender with nothing on offer.
@@ -87,6 +85,7 @@ func (s *Sender) Offer(atLeast uint64) storage.Mark {
 	if s.view == nil {
 		_, term := s.host.Leader()
 		s.views++
+		s.race.noteView(s.host.Now())
 		s.view = &view{Export: s.state.Export(), number: s.views, term: term}
 	}
 	s.viewedAt = s.host.Now()
@@ -126,9 +125,13 @@ func (s *Sender) SendPage(to uint64, request *wire.PageRequest) {
 		return err
 	}, func() {
 		renewOffer()
-		v.sent += int64(len(page.Data))
 		now := s.host.Now()
-		s.restUntil = now + min(s.state.Pacer().Book(pace.Sending, cmp.Or(took, now-askedAt)), askAgainAfter/2)
+		if v == s.view || v == s.former {
+			s.race.notePage(now, int64(len(page.Data)), int64(page.BytesLeft))
+		}
+		if !s.race.lost { // The rests may have been why.
+			s.restUntil = now + min(s.state.Pacer().Book(pace.Sending, cmp.Or(took, now-askedAt)), askAgainAfter/2)
+		}
 		s.host.Send(to, &wire.GroupMessage{Kind: &wire.GroupMessage_Page{Page: page}})
 	})
 }
@@ -140,24 +143,6 @@ func (s *Sender) Keep(follower, index uint64) {
 		s.pulledBy = append(s.pulledBy, follower)
 	}
 }
-
-// Logged notes an entry's bytes. It closes a view that pins much, and is pulled more slowly than the log grows,
-// and reports that. Its follower could never catch up, and the log would fill the disk. It is offered a new view.
-func (s *Sender) Logged(bytes int) (outrun bool) {
-	for _, v := range []**view{&s.view, &s.former} {
-		if *v == nil {
-			continue
-		}
-		if (*v).logged += int64(bytes); (*v).logged > max(freelyPinnedBytes, (*v).sent) {
-			s.close(v)
-			s.pulledBy, outrun = nil, true
-		}
-	}
-	return outrun
-}
-
-// Open reports whether a view pins the log.
-func (s *Sender) Open() bool { return s.view != nil || s.former != nil }
 
 // Tick returns the followers whose offers have lapsed. The view stays open a while longer, so that a
 // pull that was only slow can go on.
