@@ -260,7 +260,7 @@ func (k *keyring) refresh(ctx context.Context) error {
 	select {
 	case <-l.done:
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return whyEnded(ctx)
 	}
 	if l.failed != nil {
 		return connect.NewError(connect.CodeUnavailable, "this node cannot tell whether the API key is good, and cannot ask the directory at present")

@@ -99,6 +99,7 @@ func (n *control) tick() {
 	n.tickPeers()
 	n.tickBalance()
 	n.tickLine()
+	n.tickBacklogs()
 	n.publishCondition()
 	n.upkeep.Tick(n.now, n.UnixMs())
 	n.tickMembership()
@@ -111,6 +112,7 @@ func (n *control) publishCondition() {
 		Health:        n.health(),
 		Resting:       n.rest.Resting(n.now),
 		Line:          n.lines.News(n.now),
+		Backlogged:    n.backlogs.Any(n.now),
 		DistrustsKeys: n.config.DistrustsKeys != nil && n.config.DistrustsKeys(),
 		DiskStalled:   n.diskWatch.Stalled(n.Disk().Disk, n.now),
 	}

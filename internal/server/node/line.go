@@ -11,10 +11,11 @@ import (
 // While clients wait in line at a node, it tells the directory's replicas this often.
 const tellLineEvery = 250 * time.Millisecond
 
-// lining spreads the word of lines of handshakes; see leases.Lines.
+// lining spreads the word of lines of handshakes; see leases.Lines. It also knows where workers may wait behind requests.
 type lining struct {
 	lines      leases.Lines
 	tellLineAt time.Duration
+	backlogs   leases.Backlogs
 }
 
 func (n *control) tickLine() {

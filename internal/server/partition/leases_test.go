@@ -117,3 +117,20 @@ func TestNoLeaseRunsWhileTheLevelIsTooLowToRenewIt(t *testing.T) {
 		t.Fatal("it did not end")
 	}
 }
+
+func TestALeaseOverrunsALittleWhileAnotherNodeMayHoldItsAnswerUp(t *testing.T) {
+	g := newGroup(t)
+	g.backlogged = true
+	late, dead, awaited := g.begin("late", "s", time.Second), g.begin("dead", "s", time.Second), g.begin("awaited", "s", time.Second)
+	retry := g.beginning("awaited", "s", time.Minute)
+	retry.WaitMs = 2000
+	if g.do(retry); g.renews(awaited) {
+		t.Fatal("a retry has waited in vain for a lease that had run out")
+	}
+	if g.run(3 * time.Second); !g.renews(late) {
+		t.Fatal("an attempt whose answer came late is fenced")
+	}
+	if g.run(3 * time.Second); g.renews(dead) {
+		t.Fatal("the dead attempt is not fenced")
+	}
+}

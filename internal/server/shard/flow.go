@@ -79,4 +79,6 @@ func slower(a, b int) int {
 // comes in waves, as the callers that were shed return, up to 5 s later.
 func (h partitionHost) Overloaded() bool { return h.s.scheduler.OverloadedWithin(6 * time.Second) }
 
+func (h partitionHost) Backlogged() bool { return h.s.Node.Condition().Backlogged }
+
 func (h partitionHost) LineOverrun() time.Duration { return h.s.Node.Condition().Line.Overrun }

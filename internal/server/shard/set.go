@@ -56,6 +56,7 @@ type Condition struct {
 	Resting     bool // It wants no leaderships.
 	DiskStalled bool
 	Line        leases.LineNews
+	Backlogged  bool // As in leases.Backlogs.
 	// DistrustsKeys is as in partition.Host.
 	DistrustsKeys bool
 }
