@@ -22,7 +22,8 @@ func TestACallerThatStopsSendingIsNeverAnsweredCanceled(t *testing.T) {
 				must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
 					ledgerv1connect.LedgerBeginProcedure, f.addr, len(body), body))
 				must(0, conn.CloseWrite())
-				res := must(http.ReadResponse(bufio.NewReader(conn), nil))
+				res, err := http.ReadResponse(bufio.NewReader(conn), nil)
+				must(0, err)
 				text := must(io.ReadAll(res.Body))
 				res.Body.Close()
 				conn.Close()

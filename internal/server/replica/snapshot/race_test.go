@@ -22,10 +22,10 @@ func TestAViewThatTheLogOutrunsPinsItNoLonger(t *testing.T) {
 	p.expectInstalled(20, "second")
 }
 
-// pullBesideWrites takes MiB, and MiB in each 100 ms. The log has room for 200 MiB of the group's.
-func (p *pair) pullBesideWrites(size, pulled, written int64) (ended bool, waits int) {
+// pullBesideWrites copies 20,000 MiB. It takes MiB in each 100 ms. The log has room for 200 MiB of the group's.
+func (p *pair) pullBesideWrites(pulled, written int64) (ended bool, waits int) {
 	p.offer(0)
-	for left := size - pulled; left >= 0; left -= pulled {
+	for left := 20_000 - pulled; left >= 0; left -= pulled {
 		p.now += 100 * time.Millisecond
 		p.sender.race.notePage(p.now, pulled<<20, left<<20)
 		if p.sender.Outpaced() {
@@ -43,10 +43,10 @@ func (p *pair) pullBesideWrites(size, pulled, written int64) (ended bool, waits 
 
 func TestARebuildThatLackedOnlyRoomEndsAtItsNextTry(t *testing.T) {
 	p := newPair(t)
-	if ended, waits := p.pullBesideWrites(20_000, 4, 1); ended || waits > 0 {
+	if ended, waits := p.pullBesideWrites(4, 1); ended || waits > 0 {
 		t.Fatalf("at the first try, ended is %t, and writes waited %d times", ended, waits)
 	}
-	if ended, _ := p.pullBesideWrites(20_000, 4, 1); !ended || p.sender.Outpaced() {
+	if ended, _ := p.pullBesideWrites(4, 1); !ended || p.sender.Outpaced() {
 		t.Fatal("the second try did not end, or writes still wait")
 	}
 }
@@ -54,7 +54,7 @@ func TestARebuildThatLackedOnlyRoomEndsAtItsNextTry(t *testing.T) {
 func TestWritesNeverWaitForALinkThatCouldNotCarryThem(t *testing.T) {
 	p := newPair(t)
 	for range 3 {
-		if _, waits := p.pullBesideWrites(20_000, 1, 4); waits > 0 {
+		if _, waits := p.pullBesideWrites(1, 4); waits > 0 {
 			t.Fatalf("writes waited %d times", waits)
 		}
 	}
@@ -62,7 +62,7 @@ func TestWritesNeverWaitForALinkThatCouldNotCarryThem(t *testing.T) {
 
 func TestWritesDoNotWaitForAFollowerThatHasStopped(t *testing.T) {
 	p := newPair(t)
-	p.pullBesideWrites(20_000, 4, 1)
+	p.pullBesideWrites(4, 1)
 	p.offer(0)
 	p.sender.race.notePage(p.now, 100<<20, 20_000<<20)
 	if p.sender.Logged(50 << 20); !p.sender.Outpaced() {
