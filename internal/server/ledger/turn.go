@@ -213,6 +213,9 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted {
 		v.ruling = u.judgeBookedNeeds(c)
 	}
+	if v.ruling == claimGranted && u.refundsFallBefore(c) {
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "the turn refunds a fall in price, which may be in this amount already; leave the refund out, or set net")
+	}
 	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && earlier.verdict.slot != v.slot {
 		v.ruling, v.unfit, v.others = claimBaseUnfit, "an earlier call of the turn takes its place", []*claim{v.base}
 	}

@@ -179,7 +179,9 @@ func (u *turn) atLikelyPrice(c *turnCall) *v1.ClaimRequest {
 	}
 	r = r.CloneVT()
 	if r.Amount = plus(price, -u.refundsCarriedBy(v.stated)); r.Budget != "" {
-		v.ruling = u.ruleOnBudget(r, v)
+		if v.ruling = u.ruleOnBudget(r, v); v.ruling != claimGranted {
+			v.request = r
+		}
 	}
 	return r
 }

@@ -85,3 +85,25 @@ func (p *plannedSale) amount() int64 {
 	s.setSums(p.saleTotals)
 	return s.amount
 }
+
+// refundsFallBefore reports whether a call is a new charge, and the turn has both lowered its price and refunded that from the old one.
+func (u *turn) refundsFallBefore(c *turnCall) bool {
+	old := c.verdict.base
+	if old == nil || c.Claim.Terms.GetPurpose() != purposeCharge || c.Claim.Terms.Net || len(c.Claim.Needs) == 0 {
+		return false
+	}
+	var fall int64
+	for _, need := range u.standingNeeds(old) {
+		fall = plus(fall, need.amount*int64(count(u.dry.cancels(need))))
+	}
+	for _, other := range u.planned {
+		if slices.ContainsFunc(c.Claim.Needs, other.meets) {
+			fall = plus(fall, -u.totalLeftBy(other))
+		}
+	}
+	return fall > 0 && slices.ContainsFunc(u.planned, func(other *turnCall) bool {
+		r := other.request
+		passesItOn := r.Amount == fall || r.Amount > fall && other.verdict.dry.cancelsNeedOf(u.rulebook, old)
+		return r.Terms.GetPurpose() == purposeRefund && other.verdict.slot == old.heldSlot() && passesItOn
+	})
+}
