@@ -29,5 +29,5 @@ A refund of only a part of a booking's price, in an earlier step than its cancel
 
 It also found [M228](bugs/M228-refund-by-hand-is-taken-back.md).
 
-Fresh seeds found [M230](bugs/M230-other-half-hides-a-failed-capture.md), and two mistakes of the test's own agency. At 1005688 and 1019342 it took a refund by hand of a split's first half off the second too, with `net`.
-At 2061065 it made a failed refund good, and did not count that as promised.
+Fresh seeds found [M230](bugs/M230-other-half-hides-a-failed-capture.md), [M231](bugs/M231-lapse-fails-a-refund.md), [M232](bugs/M232-hold-drops-an-unclear-refund.md), two needless CONFLICTs where the other half of a split had the `add` or the refund, and three mistakes of the test's own agency. At 1005688 and 1019342 it took a refund by hand of a split's first half off the second too, with `net`.
+At 2061065 it made a failed refund good, and did not count that as promised. At 3085972 it sent its old `net` amount again after a STALE.

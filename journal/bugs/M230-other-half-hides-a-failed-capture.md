@@ -1,11 +1,11 @@
-# M230: the other half of a payment hides a failed capture
+# M230: a payment whose capture failed leaves the list unpaid
 
 Status: fixed.
 
-`TestSalesAgreeWithTheBank` found it at seed 2008480. A capture of 660 failed, and its step released the hold and charged the other 150. Nothing was listed.
+`TestSalesAgreeWithTheBank` found it. At seed 2008480 a capture of 660 failed, and its step released the hold and charged the other 150. At 3016961 another step cancelled such a sale, and its new charge was CONFLICT. Nothing was listed.
 
-**Cause.** The release counted as the step's cancellation, so the step's next payment took its place, even for other nights.
+**Cause.** The release counted as its step's cancellation of the payment. So that step's next payment took its place, and no other step's could.
 
-**Fix.** A hold that ended by a failure is continued only by a payment in its own slot.
+**Fix.** Such a sale counts as ended by its provider.
 
 **Test.** `split_halves.txt` among the ledger's scenarios.

@@ -105,7 +105,7 @@ func (t rulebook) placeFor(c *claim) *claim {
 		return lost[0]
 	}
 	inItsSlot := func(ch *change) bool { return ch.from < held.to && held.from < ch.to }
-	byItsStep := func(ch *change) bool { return ch.order == c.step.order() && !t.endedByFailure(t.claimAt(ch.claim)) }
+	byItsStep := func(ch *change) bool { return ch.order == c.step.order() }
 	anyTime := held.atAnyTime()
 	for _, fits := range []func(*change) bool{inItsSlot, byItsStep} {
 		for _, changes := range t.changeLog.byTopic.about(&held) {

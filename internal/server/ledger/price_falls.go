@@ -48,8 +48,7 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 		// A step that keeps the charge, and passes nothing on, may hold that an earlier refund has settled the fall.
 		leftToIt := func(fall priceFall) bool {
 			passesItOn := func(other *claim) bool { return fall.is(t.refundOf(other)) }
-			return refund.at < fall.at && t.graph.basisOf(sale.at).since > fall.at && !slices.ContainsFunc(refunds, passesItOn) &&
-				t.givenBackBeside(sale) < fall.amount-fall.fee
+			return refund.at < fall.at && t.graph.basisOf(sale.at).since > fall.at && !slices.ContainsFunc(refunds, passesItOn)
 		}
 		mayBeFor := func(fall priceFall) bool { return isIt(fall) || followsIt(fall) || leftToIt(fall) }
 		if refund.at > first && refund.mayPassOnFall() || isIt(all) || slices.ContainsFunc(falls, mayBeFor) {
@@ -72,22 +71,6 @@ func fallsBefore(refund *claim, all []priceFall) (falls []priceFall) {
 	return falls
 }
 
-// givenBackBeside adds up the additions below 0 that the payer's other sales have had since a sale was made.
-func (t rulebook) givenBackBeside(sale *claim) (sum int64) {
-	first := t.graph.original(sale.at)
-	for _, changes := range t.changeLog.byTopic.about(new(sale.heldSlot())) {
-		for _, ch := range since(changes[max(len(changes)-changesSearched, 0):], first) {
-			if !ch.amends || t.graph.original(ch.claim) == first {
-				continue
-			}
-			if part := t.claimAt(t.graph.amendmentOf(ch.claim)); part.purpose() == purposeAdd && !part.failed() {
-				sum = plus(sum, max(-part.details().own, 0))
-			}
-		}
-	}
-	return sum
-}
-
 // settlesUp reports whether a refund of any amount may be for a fall: the charge had been kept after the fall, or the
 // step that caused the fall has made the refund in place of a new charge.
 func (t rulebook) settlesUp(refund *claim, fall priceFall, payer *step) bool {
@@ -105,13 +88,14 @@ func (t rulebook) madeBoth(refund *claim, fall priceFall) bool {
 // fallsNotAdded returns the falls of a sale's bookings since it was made, but for those that an addition below 0 has passed on.
 func (t rulebook) fallsNotAdded(sale *claim) (falls []priceFall) {
 	parts := t.partsOf(sale)
-	var added int64
+	bookings := t.everNeededBy(parts)
+	added := t.givenBackBeside(sale, bookings)
 	for _, part := range parts {
 		if part.purpose() == purposeAdd && !part.failed() {
 			added = plus(added, max(-part.details().own, 0))
 		}
 	}
-	for _, booking := range t.everNeededBy(parts) {
+	for _, booking := range bookings {
 		falls = append(falls, t.fallsSince(booking)...)
 	}
 	return slices.DeleteFunc(falls, func(fall priceFall) bool {
@@ -122,6 +106,33 @@ func (t rulebook) fallsNotAdded(sale *claim) (falls []priceFall) {
 		added -= due
 		return true
 	})
+}
+
+// givenBackBeside adds up the additions below 0 since a sale was made, in the other halves of its split: the sales whose changed
+// bookings are all among its own.
+func (t rulebook) givenBackBeside(sale *claim, bookings []offset) (sum int64) {
+	if len(bookings) == 0 {
+		return 0
+	}
+	isAnother := func(booking offset) bool {
+		return !slices.ContainsFunc(bookings, func(own offset) bool { return t.graph.lineageOf(own) == t.graph.lineageOf(booking) })
+	}
+	first := t.graph.original(sale.at)
+	for _, changes := range t.changeLog.byTopic.about(new(sale.heldSlot())) {
+		for _, ch := range since(changes[max(len(changes)-salesSearched, 0):], first) {
+			if !ch.amends || t.graph.original(ch.claim) == first {
+				continue
+			}
+			part := t.claimAt(t.graph.amendmentOf(ch.claim))
+			if part.purpose() != purposeAdd || part.failed() || part.details().own >= 0 {
+				continue
+			}
+			if theirs := t.everNeededBy(t.partsOf(part)); len(theirs) > 0 && !slices.ContainsFunc(theirs, isAnother) {
+				sum = plus(sum, -part.details().own)
+			}
+		}
+	}
+	return sum
 }
 
 // fallsSince returns the latest falls in the lineage of a booking, from that booking on.

@@ -83,7 +83,7 @@ func (t rulebook) madeWithKey(sale *claim, terms *v1.Terms, asker *step) (part *
 			carried := t.partWithKey(other, terms)
 			return other.state == committed && carried != nil && carried.at == part.at
 		}
-		return part, first.at > part.at && t.pricedByCaller(sale) || slices.ContainsFunc(t.holdersWithRefunds(gone), carriesIt)
+		return part, first.at > part.at && t.pricedByCaller(sale) || slices.ContainsFunc(t.holdersWithRefunds(gone.heldSlot().atAnyTime(), gone), carriesIt)
 	}
 	return nil, false
 }

@@ -19,8 +19,9 @@ type agency struct {
 	leftHalfDone        bool   // A job of several steps has stopped, which the ledger cannot know.
 	attempt, view       string // attempt is empty once the step has given up.
 	nets                bool
-	takenOff            int64 // Of this step's charges.
-	salesBefore         int   // How many the bank had when this step began.
+	takenOff            int64         // Of this step's charges.
+	reprice             func() string // Set during a call whose amount is net.
+	salesBefore         int           // How many the bank had when this step began.
 	names               int
 }
 
@@ -50,6 +51,9 @@ func (a *agency) ask(verb, rest string) *v1.Result {
 		case refusal.GetReason() == v1.Reason_REASON_STALE && tries < 8:
 			a.view = a.newName("v")
 			a.views[a.view] = refusal.View
+			if a.reprice != nil {
+				rest = strings.Fields(rest)[0] + " " + a.reprice()
+			}
 		case (refusal.GetMayPass() || refusal.GetReason() == v1.Reason_REASON_UNRESOLVED) && tries < 8:
 			a.bank.doChores()
 			if c := refusal.Claims[0]; c.State == v1.ClaimState_CLAIM_STATE_FOUND {
@@ -71,7 +75,7 @@ func (a *agency) giveUp(why string) {
 func (a *agency) call(format string, args ...any) *v1.Result {
 	line := fmt.Sprintf(format, args...)
 	result := a.ask("claim %s", a.newName("c")+" "+line)
-	if !result.GetClaim().GetGranted() {
+	if a.reprice = nil; !result.GetClaim().GetGranted() {
 		return result
 	}
 	id := a.ids[result.GetClaim().Claim.Token]
@@ -147,7 +151,8 @@ func (a *agency) take(call string, price int64) {
 		}
 	}
 	if a.nets {
-		result = a.call("%s amount=%d net", call, (price-a.refunded()+a.takenOff)*rate)
+		a.reprice = func() string { return fmt.Sprintf("%s amount=%d net", call, (price-a.refunded()+a.takenOff)*rate) }
+		result = a.call("%s", a.reprice())
 	}
 	a.takenOff += price - result.GetClaim().GetClaim().GetPart().GetAmount()/rate
 }

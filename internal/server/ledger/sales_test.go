@@ -38,6 +38,16 @@ func TestSalesAgreeWithTheBank(t *testing.T) {
 	}
 }
 
+func TestSalesThatOnceDisagreedWithTheBank(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1005688, 1019342, 2008480, 2061065, 3010149, 3015556, 3016961, 3037154, 3057766, 3076508, 3085972, 3088340} {
+		trip := newSalesTrip(t, seed, map[string]int{})
+		if problem := trip.run(); problem != "" {
+			t.Errorf("seed %d: %s\n%s", seed, problem, strings.Join(trip.log, "\n"))
+		}
+	}
+}
+
 // reportShortestFailures plays some seeds. Each returns its problem, if any, and its transcript.
 func reportShortestFailures(t *testing.T, first, seeds uint64, play func(seed uint64) (string, []string)) {
 	var failures []string
@@ -45,6 +55,9 @@ func reportShortestFailures(t *testing.T, first, seeds uint64, play func(seed ui
 		if problem, log := play(seed); problem != "" {
 			failures = append(failures, fmt.Sprintf("seed %d: %s\n%s", seed, problem, strings.Join(log, "\n")))
 		}
+	}
+	for _, failure := range failures {
+		t.Log(strings.SplitN(failure, "\n", 2)[0])
 	}
 	slices.SortStableFunc(failures, func(a, b string) int { return len(a) - len(b) })
 	for _, failure := range failures[:min(len(failures), 3)] {
