@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import threading
 import uuid
 from pathlib import Path
 from typing import TypedDict
@@ -43,6 +44,13 @@ def outcome(work, *args, **options):
         result = error
     print(f"  {result!r}"[:300])
     return result
+
+
+def pause_nodes(rig, seconds):
+    """Stops the nodes, and returns at once."""
+    for node in rig.cluster.nodes:
+        rig.cluster.pause(node)
+        threading.Timer(seconds, rig.cluster.resume, [node]).start()
 
 
 def thread():
