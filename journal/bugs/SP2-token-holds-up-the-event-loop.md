@@ -1,20 +1,18 @@
 # SP2: reading a token holds up Python's event loop
 
-Status: fixed, but for a stop of one write, or half a second at most.
+Status: open. The five cures below have failed.
 
 At an idempotent provider, `grant.token` waits until its read is on record ([P1](../unwanted-chores.md)). In a coroutine that stopped every other task of the loop
 for one write, or for a whole outage. Setting `grant.charged` before the call did the same.
 
 **Fix.** `await grant.read_token()` and `await grant.set_charged(amount)` suspend only their task. The plain forms still work, and give a `RuntimeWarning` when they hold up a loop.
 
-**The plain forms.** A property cannot await, so they wait for half a second at most, and once for each loop in an outage. `grant.token` then unwinds the tool, which has had no token.
-The SDK awaits the write, and runs the tool again. So the lines before the read may run twice, as they may after any crash. A tool that calls without its token, and reads it afterwards, would call twice.
-
 | Option | Why not |
 | --- | --- |
 | Record the read before an async tool starts | A tool that then waits, or refuses, and is killed would have its call made by the check. That is P1. |
 | Suspend the task from within the property, with greenlets | Other tasks would run in the middle of a line such as `rooms[grant.token] = len(rooms)`, or while the tool holds a `threading.Lock`. |
 | Raise, as TypeScript's `grant.token` does | Every async tool written for 0.6.0 at such a provider stops working. It was tried, since all 16 sample programs with async tools held. Then only 4,246 of 5,000 generated trips did, so it was taken back. That code was lost. |
+| Unwind the tool after half a second, and run it again | It was built. Tasks of the first run went on beside the second, and a batch booked a seat twice (A501, A507). That is worse than a stopped loop. |
 | Hand the token out, and hold the tool at its next `await` | A socket is written to before any `await`. A crash would then void a call that was made. |
 
-**Test.** `test_the_event_loop_runs_on_while_a_tool_awaits_its_marks` lets each Mark go only from the tool's own loop. `sdk/python/tests/test_restart.py` does so for the plain forms.
+**Test.** `test_the_event_loop_runs_on_while_a_tool_awaits_its_marks` lets each Mark go only from the tool's own loop. `test/finds/admitted/token_holds_up_the_loop.py` shows the rest.

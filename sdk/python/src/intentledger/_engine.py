@@ -19,7 +19,6 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 from ._core.call import Abandoned, Call, Unsent
@@ -227,7 +226,7 @@ class Engine:
                 call = mail
                 if send is not None and call.start():
                     with call, interrupted_by(call.grant._stop):
-                        call.returned(await call.grant._restarts.run(partial(send, call.argument)))
+                        call.returned(await send(call.argument))
         except BaseException:
             self.abandon(scope)
             raise

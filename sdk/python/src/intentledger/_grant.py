@@ -1,6 +1,8 @@
 """What a tool is given for its provider call."""
 
+import asyncio
 import os
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, get_args
@@ -12,10 +14,16 @@ from ._input import whole
 from ._lazy import lazy
 from ._model import Amended, Claim
 from ._money import FollowUp, HasPart, Part, part_from
-from ._restart import Restarts
 from .errors import Ended, Invalid, OverBudget
 
 _NO_PART = part_from(None, "", 0)
+
+
+def _block(write: Write, name: str, instead: str) -> None:
+    """A property cannot await. The texts are for a warning."""
+    if asyncio._get_running_loop() is not None and (write.needed or not write.ended):
+        warnings.warn(f"{name} holds up the event loop at this provider: use `{instead}`", RuntimeWarning, 2)
+    write.block()
 
 
 class Grant(HasPart):
@@ -37,8 +45,6 @@ class Grant(HasPart):
         self._amount_write: Write | None = None
         self._bad_amount: Exception | None = None
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
-        self._read_write: Write | None = None
-        self._restarts = Restarts()
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._granted: pb.Claim | None = None
@@ -62,7 +68,6 @@ class Grant(HasPart):
             grant._granted, grant._needs = claim, [Claim(c) for c in answer.needs]
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
-                grant._restarts = grants[0]._restarts
             grants.append(grant)
         return grants
 
@@ -118,7 +123,7 @@ class Grant(HasPart):
     def charged(self, amount: int | None) -> None:
         with self._charging(amount) as write:
             if write is not None and write.needed:
-                self._restarts.wait(write, "grant.charged", "await grant.set_charged(amount)")
+                _block(write, "grant.charged", "await grant.set_charged(amount)")
             elif write is not None:
                 write.block_outside_loop()
 
@@ -133,11 +138,11 @@ class Grant(HasPart):
         # A provider that takes no token may have been called already, unless the claim was left to be priced here.
         unpriced = self._claim is None or self._claim._amount == 0
         try:
-            before, self._charged = self._charged, None if amount is None else whole("grant.charged", amount)
+            self._charged = None if amount is None else whole("grant.charged", amount)
             before_call = not self._exposed and (self._needs_token or unpriced)
             if amount is None or self._pid != os.getpid():
                 self._amount_write = None
-            elif amount != before or not self._restarts.is_rerun:
+            else:
                 self._amount_write = self._record_amount(amount, before_call)
             yield self._amount_write
         except (Invalid, OverBudget) as error:
@@ -148,8 +153,7 @@ class Grant(HasPart):
     def token(self) -> str:
         """Raises if the claim was given up or fenced while the token was unread.
 
-        The first read may wait for a write to the ledger, so a coroutine awaits `read_token` in its place. One that
-        does not is started again from its first line, if the ledger takes over half a second.
+        The first read may wait for a write to the ledger, so a coroutine awaits `read_token` in its place.
         """
         self._read()
         return self._token
@@ -193,10 +197,7 @@ class Grant(HasPart):
         self._end_read()
 
     def _wait_for(self, write: Write) -> None:
-        self._restarts.wait(write, "grant.token", "await grant.read_token()")
-        if not write.ended:
-            self._exposed.clear()
-            self._restarts.unwind(write)
+        _block(write, "grant.token", "await grant.read_token()")
         write.heed()
 
     def _unjudged_amount(self) -> Write | None:
@@ -227,12 +228,9 @@ class Grant(HasPart):
         if "was" in self._first:
             return None
         self._first["asked"] = "yes"
-        if self._read_write is None or not self._restarts.is_rerun:
-            self._read_write = self._record_read()
-        return self._read_write
+        return self._record_read()
 
     def _end_read(self) -> None:
-        self._restarts.awaited = None
         if self._needs_token and self._decide("read") != "read":
             raise Ended("the claim was given up before its token was read, so no call may be made under it")
 
