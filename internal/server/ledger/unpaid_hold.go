@@ -1,17 +1,36 @@
 package ledger
 
+import "slices"
+
 // A hold that has gone uncaptured excuses a failed capture only if nothing is left to pay for.
 
 // leavesUnpaid reports whether the bookings that a hold was for stand, and other payments do not cover their price.
 // A hold or a payment with no needs may be for any booking near it.
 func (u stepTurns) leavesUnpaid(hold *claim) bool {
 	needed := u.neededBy(hold)
-	if len(u.graph.at(hold.at).wants) > 0 && u.arePaid(needed, nil, hold) {
+	if u.wasPaidByAnother(hold) || len(u.graph.at(hold.at).wants) > 0 && u.arePaid(needed, nil, hold) {
 		return false
 	}
 	bookings := u.standingNear(hold, func(c *claim) bool { return c.amount > 0 && u.isBooking(c) && !hasClaim(needed, c) })
 	forAnything := u.standingNear(hold, func(c *claim) bool { return len(u.graph.at(c.at).wants) == 0 })
 	return !u.arePaid(append(needed, bookings...), forAnything, hold)
+}
+
+// wasPaidByAnother reports whether the step has followed its last failed capture of a hold with a payment of that kind and amount.
+func (u stepTurns) wasPaidByAnother(hold *claim) bool {
+	var since []*claim
+	for i := len(u.step.claims) - 1; i >= max(len(u.step.claims)-callsSearched, 0); i-- {
+		switch c := u.claimOf(&u.step.claims[i]); {
+		case c.purpose() != purposeCapture && c.purpose() != purposeCharge || c.heldSlot().kind != hold.heldSlot().kind:
+		case c.state == void && c.purpose() == purposeCapture && u.graph.original(c.at) == u.graph.original(hold.at):
+			return slices.ContainsFunc(since, func(paid *claim) bool {
+				return paid.stated.asked == c.stated.asked && sameCurrency(paid.currency(), c.currency())
+			})
+		case c.commitSeq != 0 && !c.failed() && u.heir(c).state == committed:
+			since = append(since, c)
+		}
+	}
+	return false
 }
 
 // arePaid counts some payments, and all that need the bookings. What was refunded of them has been paid all the same.

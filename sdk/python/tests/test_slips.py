@@ -102,3 +102,18 @@ def test_a_cancelled_hold_excuses_no_capture_while_its_room_stands(ledger, task,
 
     with nullcontext() if gives_up_the_room else pytest.raises(il.Unmet):
         ledger.run(task, "book", work)
+
+
+def test_a_method_that_keeps_its_last_answer_may_be_repeated(ledger, task, hotel):
+    class Desk:
+        last = None
+
+        def book(self, grant):
+            self.last = {"answer": hotel.book(grant)}
+            return self.last
+
+    desk = Desk()
+    desk.last = {}
+    book = il.protect(provider=hotel.provider, intent=ROOM)(desk.book)
+    first, second = ledger.run(task, "book", lambda _: [book(), book()])
+    assert first == second

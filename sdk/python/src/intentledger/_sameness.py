@@ -54,7 +54,12 @@ def held_by(function: Callable[..., Any]) -> list[str]:
 def data_of(function: Callable[..., Any]) -> dict[str, Data]:
     """The small dicts, lists and records that a function carries, if they hold nothing but plain values."""
     carried = ((name, value) for name, value in _carried(function) if not isinstance(value, _PLAIN))
-    return {name: Data(value, text) for name, value in carried if (text := _contents(value, _DEEPEST)) is not None}
+    own = getattr(getattr(function, "__self__", None), "__dict__", {})  # One object is one container.
+    return {
+        name: Data(own if name in own else value, text)
+        for name, value in carried
+        if (text := _contents(value, _DEEPEST)) is not None
+    }
 
 
 def _contents(value: Any, depth: int) -> str | None:
