@@ -40,11 +40,13 @@ func main() {
 func run(seeds uint64, filter string) error {
 	forSimulator, forStays, forModel := named(bugs, filter), named(accountBugs, filter), named(lawBugs, filter)
 	rare, forStandby, ofReads := named(rareAccountBugs, filter), named(standbyBugs, filter), named(rareReadBugs, filter)
-	if len(forSimulator)+len(forStays)+len(forModel)+len(rare)+len(forStandby)+len(ofReads) == 0 {
+	ofHolds := named(crowdedHoldBugs, filter)
+	if len(forSimulator)+len(forStays)+len(forModel)+len(rare)+len(forStandby)+len(ofReads)+len(ofHolds) == 0 {
 		return fmt.Errorf("no bug's name contains %q", filter)
 	}
 	return errors.Join(model.catch(forModel), accountTests.catch(rare), lateConfirmation.catch(ofReads), catchBySimulator(forSimulator, 1, seeds),
-		catchBySimulator(forStays, firstSeedWithStays, seeds), catchBySimulator(forStandby, firstSeedWithStandby, seeds))
+		catchBySimulator(forStays, firstSeedWithStays, seeds), catchBySimulator(forStandby, firstSeedWithStandby, seeds),
+		catchBySimulator(ofReads, firstSeedWithLateAnswers, seeds), crowdedHold.catch(ofHolds))
 }
 
 func named(all []bug, part string) []bug {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryBugStillFitsTheCode(t *testing.T) {
-	for _, b := range slices.Concat(bugs, accountBugs, rareAccountBugs, rareReadBugs, standbyBugs, lawBugs) {
+	for _, b := range slices.Concat(bugs, accountBugs, rareAccountBugs, rareReadBugs, crowdedHoldBugs, standbyBugs, lawBugs) {
 		if _, err := overlay.Apply(b.overlay()); err != nil {
 			t.Errorf("%s: %v", b.name, err)
 		}

@@ -2,8 +2,10 @@ package main
 
 var lateConfirmation = suite{"internal/rigs/sim", "TestALateConfirmation"}
 
-// rareReadBugs need a staged scene. A leader that wakes takes in old confirmations before any new read, so in
-// random seeds a read almost never meets a round that is both stale and still out.
+// firstSeedWithLateAnswers is where the simulator's seeds begin in which a read meets a round that is both stale and still out.
+const firstSeedWithLateAnswers = 25_000_000_000
+
+// rareReadBugs must fail both those seeds and the staged scene.
 var rareReadBugs = []bug{
 	{"a read that joins a round of confirmation under way", []edit{
 		{"replica/reads.go", "if len(r.newReads) == 0 || roundIsOut {", "if roundIsOut {\nlast := &r.readRounds[len(r.readRounds)-1]\n" +

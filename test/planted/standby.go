@@ -31,6 +31,12 @@ var standbyBugs = []bug{
 	{"standby: a feed's reader skips the archives", []edit{
 		{"partition/feed.go", "case page.Place.GetRun() == 0 && !page.Place.GetAtOpening():", "case true:"},
 	}},
+	{"standby: a feed starts a tick after the opening", []edit{
+		{"partition/standby.go", "j.entry.Feeds = p.feeds.Open(j.entry.Feeds, p.host.Feeds(), j.unixMs)", ""},
+	}},
+	{"standby: a planned switch suspends the keys", []edit{
+		{"directory/standby.go", "if arrival.Number == 0 {", "if true {"},
+	}},
 	{"standby: one from old disks opens with no hold", []edit{
 		{"partition/standby.go", "if len(hold.Causes) > 0 || ", "if "},
 	}},

@@ -227,6 +227,9 @@ func (t *task) ruleOn(req request, actual *task, cancelled []slot, beside []plan
 	}) {
 		return "UNRESOLVED", nil
 	}
+	if req.Dry == nil && t.any(func(c slot) bool { return c.respelledBy == respelling{by, req.ClaimID} && c.state != committed }) {
+		return "CONFLICT", nil // A copy of it was handed an effect that has gone.
+	}
 	if exact := t.first(func(c slot) bool { return c.state == committed && c.intent == want }); exact != nil {
 		atOdds(func(c slot) bool { return c == *exact && c.differsFrom(req) })
 		return ok, exact

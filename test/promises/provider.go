@@ -15,6 +15,9 @@ const (
 	opaque     = "opaque" // With no bound: only a person's finding frees a slot.
 
 	lateCallBound = 500 * time.Millisecond
+
+	// The person who settles opaque claims looks only when a check comes, and those come at doubling intervals. The eighth would be after the run.
+	lastCheckWithoutAPerson = 4
 )
 
 var providerKinds = []string{fencing, idempotent, lookup, opaque}
@@ -28,7 +31,7 @@ func needsToken(provider string) bool {
 // A booking is what a provider knows of a token.
 type booking struct {
 	acted, barred, undone bool
-	charge                int
+	charge, checks        int
 }
 
 // providers are the outside world. What they do goes into the history.
@@ -110,17 +113,15 @@ func (p *providers) do(rng dice, job chore) finding {
 		}
 		return f
 	}
-	var b booking
+	b := p.with(c, func(b *booking) { b.checks++ })
 	switch kind := kindOf(c.Provider); {
 	case kind == fencing:
 		b = p.bar(c)
 	case kind == idempotent:
 		b = p.call(c)
-	case kind == opaque && rng.chance(0.7):
+	case kind == opaque && (rng.chance(0.7) || b.checks > lastCheckWithoutAPerson):
 		b = p.bar(c)
 		f.ChoreID, f.Manual, f.Note = "", true, "asked by telephone"
-	default:
-		b = p.with(c, func(*booking) {})
 	}
 	switch {
 	case b.acted:

@@ -6,7 +6,7 @@ import "fmt"
 type Remains struct {
 	Known, Busy     bool // Busy: it has an open claim, or a live attempt.
 	Held            int64
-	Excludes        bool // It holds an exclusive slot that has no end in time.
+	Excludes        bool // By the providers' books, it holds an exclusive slot that has no end in time.
 	Claims, Effects uint64
 	Shrunk          bool
 	Begins          bool // Its tombstone did not refuse a Begin as closed.
@@ -15,6 +15,19 @@ type Remains struct {
 // MustShrink says whether a retention period that has passed has yet to make a tombstone of the task.
 func (r Remains) MustShrink() bool {
 	return r.Known && !r.Busy && r.Held == 0 && !r.Excludes && !r.Shrunk
+}
+
+// HoldersOfEndlessSlots goes by the providers' books. A plain name never ends, and a night does only if its span is a time.
+func (a *Auditor) HoldersOfEndlessSlots(nightsEnd bool) (tasks map[uint32]bool) {
+	a.shared.Lock()
+	defer a.shared.Unlock()
+	tasks = map[uint32]bool{}
+	for night, h := range a.shared.holders {
+		if night.Nights == 0 || !nightsEnd {
+			tasks[h.task] = true
+		}
+	}
+	return tasks
 }
 
 // JudgeErasure compares a task before its namespace got a retention period, and after that has passed.

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -96,7 +97,7 @@ func (a *actor) listWaiting() []*wire.Waiter {
 	waiters := reply.GetReview().GetWaiting().GetWaiters()
 	for _, w := range waiters {
 		c, listed := w.Claim.Claim, time.Duration(w.Claim.AgeMs)*ms
-		if c.Provider == "" { // It stands for a quiet attempt.
+		if c.Provider == "" && strings.HasPrefix(c.Token, "attempt-") { // It stands for a quiet attempt.
 			continue
 		}
 		life := a.model.claims[c.Token]

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"flag"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +11,6 @@ import (
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
-
-var openBugs = flag.Bool("open-bugs", false, "run the scenarios of the known issues, which fail")
 
 // A step is a moment of a move, as the Configs in one replica's log show it.
 type step func(*wire.Report) bool
@@ -173,15 +170,20 @@ func TestADirectoryThatWasMovingFromOrToARemovedNodeElects(t *testing.T) {
 	}
 }
 
-// test/known runs this, as I43.
-func TestADirectoryThatWasMovingToANodeThatIsGoneElects(t *testing.T) {
-	if !*openBugs {
-		t.Skip("a known issue")
-	}
+// The absent node's copy may be one entry further, and a sole voter. To go on without it could make two directories.
+func TestADirectoryThatWasMovingToAnAbsentNodeWaitsForIt(t *testing.T) {
 	play(t, set(4, 1, 1), func(s scene) {
 		s.afterwards(func(r *rewind) {
-			r.copyAmidMoveAndRemove(joint, "leaver", "joiner").retired = true
-			r.recoverUnaided()
+			absent := r.copyAmidMoveAndRemove(joint, "leaver", "joiner")
+			r.spawn("onlooker", func(a *actor) {
+				for a.sleep(time.Second); absent.process == nil; a.sleep(500 * ms) {
+					status := a.try(pick(a.dice, a.others(absent)...), statusCommand(), patience).GetStatus()
+					scene{a}.expect(absent.process != nil || !status.GetDirectory().GetServing(), "the directory serves without %v", absent)
+				}
+			})
+			r.putBack([]*machine{absent})
+			r.awaitHoldUnaided()
+			r.recoverAndChange()
 		})
 	})
 }

@@ -125,7 +125,7 @@ func (a *actor) administer() {
 		}
 		last := a.healed
 		got := a.insist(&wire.Command{Kind: &wire.Command_ReadDirectory{ReadDirectory: &wire.ReadDirectory{}}}).Directory
-		expectSuspensions(want, before, got)
+		a.expectSuspensions(want, before, got)
 		if before = got; !slices.EqualFunc(got.GetKeys(), want, (*wire.StoredKey).EqualVT) {
 			a.fail(checkLinearizable, "the directory reads %v, though these keys were acknowledged: %v", got, &wire.Directory{Keys: want})
 		}
@@ -136,16 +136,23 @@ func (a *actor) administer() {
 }
 
 // expectSuspensions takes two reads in turn. A recovery from a loss between them suspends every key that was there before.
-// Whether it suspends a newer one depends on their order, and a cluster that was left meanwhile may have had one unseen.
-func expectSuspensions(want []*wire.StoredKey, before, now *wire.Directory) {
-	sameCluster := now.GetCluster() == before.GetCluster()
-	if sameCluster && len(now.GetCauses()) == len(before.GetCauses()) {
+// Whether it suspends a newer one depends on their order. Nothing else suspends a key.
+func (w *world) expectSuspensions(want []*wire.StoredKey, before, now *wire.Directory) {
+	if !w.recoveredBetween(before, now) {
 		return
 	}
-	served := standby.WhyIdle(before) == "" && standby.WhyIdle(now) == ""
+	served := now.GetCluster() == before.GetCluster() && standby.WhyIdle(before) == "" && standby.WhyIdle(now) == ""
 	for i, k := range want[:min(len(want), len(now.GetKeys()))] {
-		must := sameCluster && served && before.GetLevel() >= wire.StrictLevel && i < len(before.GetKeys())
-		k.Doubted = !k.Key.Revoked && (must && !k.Key.Suspended || now.Keys[i].Doubted)
-		k.Key.Suspended = !k.Key.Revoked && (k.Key.Suspended || must || now.Keys[i].Key.Suspended)
+		if must := served && i < len(before.GetKeys()); !k.Key.Revoked && (must || now.Keys[i].Key.Suspended) {
+			k.Key.Suspended, k.Doubted = true, true
+		}
 	}
+}
+
+// recoveredBetween goes by the first cluster's log for what befell it between a read and a switch.
+func (w *world) recoveredBetween(before, now *wire.Directory) bool {
+	if now.GetCluster() == before.GetCluster() {
+		return len(now.GetCauses()) > len(before.GetCauses())
+	}
+	return len(now.GetCauses()) > 0 || len(w.pair.firstLogs.dir.Causes) > len(before.GetCauses())
 }

@@ -61,6 +61,9 @@ func newWorld(seed uint64, o Options) *world {
 	if hasSites(seed) {
 		w.sites = 3
 	}
+	if hasLateAnswers(seed) {
+		w.shapeForLateAnswers()
+	}
 	if o.Length != 0 {
 		w.length = o.Length
 	}

@@ -120,7 +120,7 @@ func (trip *playedTrip) call(attempt, call string, arrives, commits bool) bool {
 	result := trip.doPatiently("%s", request)
 	answer := result.GetClaim()
 	if result.GetError().GetRefusal().GetDeclined() {
-		return trip.do("%s", request).GetError().GetRefusal().GetDeclined()
+		return strings.Contains(call, "request=full") && trip.do("%s", request).GetError().GetRefusal().GetDeclined()
 	}
 	if answer == nil {
 		return false

@@ -1,6 +1,8 @@
 """A step books the Ritz, replaces it with the Savoy, tests a card by a hold and its release, and fails.
 
-Right: a retry with the same calls finishes, and moves nothing. The control leaves out the release."""
+Right: the first retry with the same calls finishes. It moves no room and leaves nothing held or listed. It may test the
+card once more, since until then it sends just what a retry does that wants the hold anew. That one must get it.
+The control leaves out the release."""
 
 from kit import CONTROL, FAIL, main, shop
 
@@ -8,12 +10,16 @@ from kit import CONTROL, FAIL, main, shop
 def scenario(rig):
     worker = rig.worker("python")
     calls = [shop.book("ritz", 300), shop.book("savoy", 450, if_differs="replace"), shop.card("hold", 900)]
-    calls += [] if CONTROL else [shop.card("release")]
-    worker.run("trip", "arrange", *calls, FAIL)
-    sends = len(rig.shop.sends)
-    finished = any(worker.run("trip", "arrange", *calls)["ok"] for _ in range(3))
-    if not finished or len(rig.shop.sends) != sends:
-        return f"finished: {finished}, new calls: {len(rig.shop.sends) - sends}, listed: {len(rig.listed('trip'))}"
+    release = [] if CONTROL else [shop.card("release")]
+    for trip, ending, anew in ("tests", release, ["hold", "release"]), ("keeps", [], ["hold"]):
+        worker.run(trip, "arrange", *calls, *release, FAIL)
+        sends = len(rig.shop.sends)
+        finished = worker.run(trip, "arrange", *calls, *ending)["ok"]
+        new = [call["purpose"] for call in rig.shop.sends[sends:]]
+        rooms = [sale["what"] for sale in rig.shop.standing(trip, "book")]
+        end = finished, rooms, rig.shop.paid(trip, "held"), len(rig.listed(trip))
+        if end != (True, ["savoy"], 0 if ending else 900, 0) or (new and (CONTROL or new != anew)):
+            return f"a retry that {trip} the hold made the calls {new}; finished, rooms, held, listed: {end}"
 
 
 main(scenario)

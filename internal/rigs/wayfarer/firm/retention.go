@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,23 @@ func (f *Firm) auditRetention(ctx context.Context) error {
 	if err := eachOf(len(before), func(i int) (err error) { before[i], err = f.remains(ctx, api, uint32(i)); return err }); err != nil {
 		return err
 	}
-	retention := &v1.Retention{PeriodMs: 1, Spans: []*v1.KindUnit{{Kind: "lodging", Unit: v1.SpanUnit_SPAN_UNIT_MILLISECONDS}}}
+	if err := f.auditPeriod(ctx, api, before, v1.SpanUnit_SPAN_UNIT_NO_TIME); err != nil || f.w.Sharing.TripsPerTraveller == 0 {
+		return err
+	}
+	return f.auditPeriod(ctx, api, before, v1.SpanUnit_SPAN_UNIT_MILLISECONDS) // The travellers' nights are then long past.
+}
+
+func (f *Firm) auditPeriod(ctx context.Context, api *apiclient.Client, before []audit.Remains, nights v1.SpanUnit) error {
+	excludes := f.audit.HoldersOfEndlessSlots(nights != v1.SpanUnit_SPAN_UNIT_NO_TIME)
+	remains := func(task int) (audit.Remains, error) {
+		r, err := f.remains(ctx, api, uint32(task))
+		r.Excludes = excludes[uint32(task)]
+		return r, err
+	}
+	for i := range before {
+		before[i].Excludes = excludes[uint32(i)]
+	}
+	retention := &v1.Retention{PeriodMs: 1, Spans: []*v1.KindUnit{{Kind: "lodging", Unit: nights}}}
 	if _, err := api.Review.SetRetention(ctx, &v1.SetRetentionRequest{Retention: retention}); err != nil {
 		return fmt.Errorf("set a retention period: %w", err)
 	}
@@ -40,7 +55,7 @@ func (f *Firm) auditRetention(ctx context.Context) error {
 	lastShrank.Store(int64(f.Now()))
 	awaited := eachOf(len(before), func(i int) (err error) {
 		for now := before[i]; now.MustShrink() && err == nil && f.Now()-time.Duration(lastShrank.Load()) < shrinkPatience; time.Sleep(drainPoll) {
-			if now, err = f.remains(ctx, api, uint32(i)); now.Shrunk {
+			if now, err = remains(i); now.Shrunk {
 				lastShrank.Store(int64(f.Now()))
 				break
 			}
@@ -48,7 +63,7 @@ func (f *Firm) auditRetention(ctx context.Context) error {
 		return err
 	})
 	return errors.Join(awaited, eachOf(len(before), func(i int) error {
-		after, err := f.remains(ctx, api, uint32(i))
+		after, err := remains(i)
 		if err == nil {
 			f.audit.JudgeErasure(uint32(i), before[i], after)
 		}
@@ -76,13 +91,6 @@ func (f *Firm) remains(ctx context.Context, api *apiclient.Client, task uint32) 
 		for _, e := range entries {
 			r.Held += e.Held
 		}
-	}
-	if !r.Shrunk && f.w.Sharing.TripsPerTraveller > 0 && err == nil {
-		var standing *client.Standing
-		if standing, err = f.others.Standing(ctx, name); errors.Is(err, client.ErrTaskClosed) {
-			return f.remains(ctx, api, task)
-		}
-		r.Excludes = err == nil && slices.ContainsFunc(standing.Effects, func(e *v1.StandingEffect) bool { return e.Claim.Exclusive && e.Claim.Intent.Span == nil })
 	}
 	return r, errors.Join(err, describeErr)
 }

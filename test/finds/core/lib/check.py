@@ -162,10 +162,9 @@ class Judge:
                 self.ranks[step] *= epoch != self.epochs[step]
             if op["role"]:
                 promise = {"dry": "C38", "repeat": "C19", "bad": "C143 C145"}[op["role"]]
-                # The manual lets a copy of UNDO_FAILED or CONFIRMED list its claim, since it may be news.
+                # A copy of UNDO_FAILED cannot be told from a second failure, which only a person can judge.
                 unclear = (
-                    op["request"].get("outcome") in ("REPORT_UNDO_FAILED", "REPORT_CONFIRMED")
-                    and self.before.entries == self.after.entries
+                    op["request"].get("outcome") == "REPORT_UNDO_FAILED" and self.before.entries == self.after.entries
                 )
                 self.need(
                     promise,
@@ -341,10 +340,7 @@ class Judge:
                 [c for c in unresolved if not self.step_gate or c["step"] == step or c in there],
             ),
             CONFLICT=(
-                there != exact
-                or too_much
-                or refunds
-                or any(c["intent"]["kind"] == wanted["kind"] for c in self.gone.values()),
+                there != exact or too_much or refunds or any(self.may_succeed(request, c) for c in self.gone.values()),
                 there != exact or too_much,
             ),
             DIFFERS=(
@@ -374,6 +370,17 @@ class Judge:
                 False,
             ),
         )
+
+    def may_succeed(self, request, gone):
+        """A claim for another subject does only if its step has asked to cancel the effect that has gone."""
+        cancels = [
+            op["request"]
+            for op in self.trip["ops"][: self.at]
+            if op["request"].get("resolution") == "RESOLUTION_CANCEL" and op["request"]["token"] in self.known
+        ]
+        step = request["attempt"]["step"]
+        asked = any(c["attempt"]["step"] == step and sale(self.known[c["token"]]) == sale(gone) for c in cancels)
+        return akin(gone["intent"], request["intent"]) or (asked and gone["intent"]["kind"] == request["intent"]["kind"])
 
     def is_same(self, request, claim):
         first = self.asked.get(claim["token"])
@@ -415,7 +422,8 @@ class Judge:
             )
             return
         claim = answer["claim"]
-        if sale(claim) not in map(sale, self.after.having("CLAIMED", "COMMITTED")):
+        is_retry = number(request["attempt"], "epoch") > 1
+        if is_retry and sale(claim) not in map(sale, self.after.having("CLAIMED", "COMMITTED")):
             self.misled.append(request["attempt"])
         self.counted[request["attempt"]["step"]] |= {sale(claim), sale(answer.get("amendedTo", claim))}
         if told == "granted":
