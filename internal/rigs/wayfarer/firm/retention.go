@@ -48,7 +48,11 @@ func (f *Firm) auditPeriod(ctx context.Context, api *apiclient.Client, before []
 		before[i].Excludes = excludes[uint32(i)]
 	}
 	retention := &v1.Retention{PeriodMs: 1, Spans: []*v1.KindUnit{{Kind: "lodging", Unit: nights}}}
-	if _, err := api.Review.SetRetention(ctx, &v1.SetRetentionRequest{Retention: retention}); err != nil {
+	last, err := api.Review.GetRetention(ctx, &v1.GetRetentionRequest{})
+	if err != nil {
+		return fmt.Errorf("read the retention period: %w", err)
+	}
+	if _, err := api.Review.SetRetention(ctx, &v1.SetRetentionRequest{Retention: retention, Version: last.Version}); err != nil {
 		return fmt.Errorf("set a retention period: %w", err)
 	}
 	var lastShrank atomic.Int64

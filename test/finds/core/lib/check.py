@@ -380,7 +380,9 @@ class Judge:
         ]
         step = request["attempt"]["step"]
         asked = any(c["attempt"]["step"] == step and sale(self.known[c["token"]]) == sale(gone) for c in cancels)
-        return akin(gone["intent"], request["intent"]) or (asked and gone["intent"]["kind"] == request["intent"]["kind"])
+        return akin(gone["intent"], request["intent"]) or (
+            asked and gone["intent"]["kind"] == request["intent"]["kind"]
+        )
 
     def is_same(self, request, claim):
         first = self.asked.get(claim["token"])
