@@ -295,9 +295,9 @@ def test_a_batch_that_a_node_could_not_read_is_invalid(task, bank):
         attempt.perform_all(payouts, pytest.fail, provider=bank.provider)
 
 
-@pytest.mark.parametrize("error", [TimeoutError, ValueError])
+@pytest.mark.parametrize("error", [asyncio.CancelledError, TimeoutError, ValueError])
 def test_a_search_by_token_frees_no_call_that_timed_out_without_one(ledger, task, error):
-    searches = []
+    searches, may_have_left = [], error in (TimeoutError, asyncio.CancelledError)
     check = il.checks.lookup(lambda claim: searches.append(claim.token))
     ledger.set_provider(shop := il.Provider(task, check=check, late_call_bound=0.05))
     ledger.serve(shop)
@@ -306,10 +306,10 @@ def test_a_search_by_token_frees_no_call_that_timed_out_without_one(ledger, task
     def charge(grant):
         raise RuntimeError("the charge failed") from error()
 
-    with pytest.raises(il.Parked if error is TimeoutError else il.NotPerformed):
-        ledger.run(task, "pay", lambda _: charge(), patience=3 if error is TimeoutError else 90)
+    with pytest.raises(il.Parked if may_have_left else il.NotPerformed):
+        ledger.run(task, "pay", lambda _: charge(), patience=3 if may_have_left else 90)
     eventually(lambda: searches)
-    assert [claim.state for claim in ledger.get_task(task).open] == ["in_doubt"] * (error is TimeoutError)
+    assert [claim.state for claim in ledger.get_task(task).open] == ["in_doubt"] * (may_have_left)
 
 
 def test_a_read_that_the_ledger_accepted_before_a_fence_hands_out_its_token(ledger, task, bank, monkeypatch):

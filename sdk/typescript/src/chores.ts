@@ -226,7 +226,7 @@ async function cancel(provider: Provider, claim: Claim, signal: AbortSignal): Pr
   let looked = false;
   const watched = new Proxy(amended, {
     get(parts, key): unknown {
-      if (key === "toJSON") return () => parts; // To log or copy the claim is not to use its parts.
+      if (key === "toJSON") return (name: string) => ((looked ||= name !== "amended"), parts); // To log or copy the claim is not to use its parts.
       looked = true;
       return Reflect.get(parts, key);
     },

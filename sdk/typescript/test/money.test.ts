@@ -184,3 +184,17 @@ test("a check is handed a refund with the amount of its grant", async () => {
   });
   assert.deepEqual([sent, total], [[80, 80], 220]);
 });
+
+test("a cancel that posts the earlier parts as JSON has undone them", async (t) => {
+  const { task } = await open();
+  const provider = { name: `poster-${task}`, cancel: ({ amended }: { amended: unknown }) => ({ outcome: "cancelled" as const, receipt: JSON.stringify({ parts: amended }) }) };
+  await ledger.setProvider(provider);
+  const worker = ledger.serve(provider);
+  t.after(() => worker.stop());
+  await ledger.run({ task, step: "pay" }, async (attempt) => {
+    const part = { intent: payment, provider, amount: 100, call: async (grant: Grant) => await grant.readToken() };
+    await attempt.perform({ ...part, purpose: "charge" });
+    await attempt.cancel((await attempt.perform({ ...part, purpose: "add", key: "night" })).claim.token);
+  });
+  assert.deepEqual((await ledger.standing(task)).effects, []);
+});

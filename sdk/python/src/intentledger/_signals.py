@@ -9,7 +9,7 @@ _NAMES = {
     *("ModelRetry", "ApprovalRequired", "CallDeferred"),  # Pydantic AI
 }
 _registered: set[type[BaseException]] = set()
-_LOST_REPLY = "Timeout", "ConnectionError", "TransportError", "ProtocolError", "Disconnected"
+_LOST_REPLY = "Timeout", "CancelledError", "ConnectionError", "TransportError", "ProtocolError", "Disconnected"
 
 
 def pass_through(*kinds: type[BaseException]) -> None:
@@ -32,7 +32,7 @@ def is_signal(error: BaseException) -> bool:
 
 
 def is_lost_reply(error: BaseException | None) -> bool:
-    """Whether it, or what caused it, is a timeout or a broken connection. HTTP libraries have classes of their own."""
+    """Whether it, or what caused it, is a timeout, a cancellation or a broken connection, of any library."""
     seen = set()
     while error is not None and id(error) not in seen:
         if any(word in kind.__name__ for kind in type(error).__mro__ for word in _LOST_REPLY):
