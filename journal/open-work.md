@@ -54,9 +54,7 @@ None of these has an expected failure.
 - All upkeep jobs at once [nearly stopped new work](pacing.md#the-present-pacer-at-full-size).
 - `TestDev` failed once: just after `dev` was ready, the first node heard from neither peer for at least 1.5 s. A stalled disk or unread sockets would both fit. It did not recur in 1,381 starts, some beside heavy use of the cores or the disk. A console test once saw four troubled groups just after a founding.
 - Twice, 24 nodes did not start within 90 s on two shared cores. On free cores they take 3 to 5 s.
-- Closing 11,000 cold tasks a second made a node of 1 GiB shed new tasks four times, for about a second each.
 - In the scale model, erasing the oldest thirtieth writes far more from 256 GB on.
-- A standby of 300 partitions on two starved cores had not caught up after a minute.
 
 ## Small faults that are known
 

@@ -115,5 +115,5 @@ The limit of two scans for each node dates from before nodes paced their own rea
 
 ## Left
 
-- `switch` copies beside a running `follow`, which doubles the standby's load. It waits until it is within a second, so a saturated standby never begins one.
+- `switch` copies beside a running `follow`, which doubles the standby's load. It waits until it is within a second, and gives up if a saturated standby comes no closer.
 - The cost to a cluster with no standby was not measured. It is a comparison for each request, and a look at the directory for each entry and tick.

@@ -50,6 +50,7 @@ type Config struct {
 	CacheFilled             func(bytes int64) // as in storage.Options
 	MendBytes               int               // as in replica.Tuning
 	IdleBytes               int               // for tasks with no work under way; 0 for the default
+	AfterSurgeBytes         int               // for more of those, just after many were busy; 0 for the default
 	MemoryShort             func() bool       // called from any goroutine; nil means never
 	GrowthPerS              func() int        // as in node.Config
 	Shards                  int               // 0 for one to every two cores

@@ -50,7 +50,7 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n.set = shard.NewSet(shard.Config{
 		Node: shardsNode{n}, Name: c.Self.Name, Run: c.Rand.Uint64(), Level: c.Level, Peers: &peers.Table{},
 		Probe: c.Probe, Log: c.Log, IdleBytes: c.IdleBytes, DozeAbove: c.DozeAbove, Ledger: c.Ledger, Replica: c.Replica, Sched: c.Sched,
-		AdmitForward: c.AdmitForward, Restored: c.Restored,
+		AdmitForward: c.AdmitForward, Restored: c.Restored, AfterSurgeBytes: c.AfterSurgeBytes,
 	}, lanes.New(c.Disk), c.Loops, uptime, c.Rand)
 	n.Shard = n.set.Shards[Control]
 	n.startClock(uptime, wallMs)

@@ -119,10 +119,12 @@ type Config struct {
 type Tuning struct {
 	// IdleBytes is the memory that a node spends on tasks with no work under way.
 	IdleBytes int
-	DozeAbove int // A shard with more replicas ticks them less often while all is calm.
-	Ledger    *ledger.Tuning
-	Replica   replica.Tuning
-	Sched     sched.Tuning
+	// AfterSurgeBytes is how much more it may spend on them just after many were busy.
+	AfterSurgeBytes int
+	DozeAbove       int // A shard with more replicas ticks them less often while all is calm.
+	Ledger          *ledger.Tuning
+	Replica         replica.Tuning
+	Sched           sched.Tuning
 	// SuspectEagerly is peers.Observer.Eager.
 	SuspectEagerly bool
 }
@@ -139,6 +141,7 @@ type Node struct {
 // disk, so it must already record every replica's doubts about it.
 func New(c Config, uptime time.Duration, wallMs int64) (*Node, error) {
 	c.IdleBytes = cmp.Or(c.IdleBytes, defaultIdleBytes)
+	c.AfterSurgeBytes = cmp.Or(c.AfterSurgeBytes, 2*defaultIdleBytes)
 	c.RepairAfter = cmp.Or(c.RepairAfter, DefaultRepairAfter)
 	c.ScrubEvery = cmp.Or(c.ScrubEvery, DefaultScrubEvery)
 	c.EraseWithin = cmp.Or(c.EraseWithin, DefaultEraseWithin)

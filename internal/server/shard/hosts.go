@@ -110,7 +110,12 @@ func (h partitionHost) IdleBytes(more int) int {
 	if h.s.Node.Condition().MemoryShort {
 		more = 0
 	}
-	return h.s.IdleBytes/h.s.partitionShards()/max(len(h.s.replicas), 1) + more*min(ordinaryTaskBytes, h.s.IdleBytes/idleTasks)
+	return h.s.idleShare(h.s.partitionShards()*max(len(h.s.replicas), 1), more)
+}
+
+// idleShare bounds the room for more tasks, since those that were busy may have taken far less than ordinary ones.
+func (c *Config) idleShare(replicas, more int) int {
+	return c.IdleBytes/replicas + min(more*min(ordinaryTaskBytes, c.IdleBytes/idleTasks), c.AfterSurgeBytes/replicas)
 }
 
 func (h partitionHost) DistrustsKeys() bool { return h.s.Node.Condition().DistrustsKeys }

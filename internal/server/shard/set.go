@@ -80,10 +80,12 @@ type Config struct {
 	AdmitForward AdmitForward
 	// IdleBytes is the memory that all shards together spend on tasks with no work under way.
 	IdleBytes int
-	DozeAbove int // replicas; see doze.go
-	Ledger    *ledger.Tuning
-	Replica   replica.Tuning
-	Sched     sched.Tuning
+	// AfterSurgeBytes is how much more they may spend on those just after many were busy.
+	AfterSurgeBytes int
+	DozeAbove       int // replicas; see doze.go
+	Ledger          *ledger.Tuning
+	Replica         replica.Tuning
+	Sched           sched.Tuning
 }
 
 // Set is the shards of a node, and what they have in common.

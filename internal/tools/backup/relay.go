@@ -26,6 +26,7 @@ type Relay struct {
 	stores  storeGate
 	// A scan has one page in flight, so a long link needs many. More catch-ups than first copies fit in the spool.
 	catchUps *semaphore.Weighted
+	inLine   atomic.Int64 // Links that wait for their turn to scan.
 
 	catalog atomic.Pointer[catalogCopy] // The newest that the standby has.
 	// sealing is closed once this relay has begun a switch. Clients then wait, so it rests no more.

@@ -74,9 +74,19 @@ func (s *link) rest(ctx context.Context, began time.Time, sealedFor uint64) erro
 	case <-ctx.Done():
 	case <-hurry:
 		time.Sleep(askForSealEvery)
-	case <-time.After(readLogEvery - time.Since(began)):
+	case <-time.After(s.readEvery() - time.Since(began)):
 	}
 	return ctx.Err()
+}
+
+// readEvery is longer while partitions wait in line for a scan. A scan is many calls in a row, and on busy
+// nodes each would wait behind the reads of all the partitions that are up to date already.
+func (r *Relay) readEvery() time.Duration {
+	const readsPerS, longest = 50, 10 * time.Second
+	if r.inLine.Load() == 0 {
+		return readLogEvery
+	}
+	return min(max(readLogEvery, time.Duration(len(r.links))*time.Second/readsPerS), longest)
 }
 
 // resume goes on from the target that has the least. The one that has the most is the first to show a loss.
@@ -139,10 +149,17 @@ func (s *link) catchUp(ctx context.Context) error {
 	if s.read.Index == 0 {
 		turns = s.first.scans
 	}
-	if err := turns.Acquire(ctx, 1); err != nil {
+	s.inLine.Add(1)
+	err := turns.Acquire(ctx, 1)
+	if s.inLine.Add(-1); err != nil {
 		return err
 	}
 	defer turns.Release(1)
+	if s.read.Index == 0 { // Another relay may have made the first copy meanwhile.
+		if err := s.resume(ctx); err != nil || s.read.Index > 0 {
+			return err
+		}
+	}
 	reached, files, err := s.first.scan(ctx, s.read)
 	if err != nil {
 		return err

@@ -13,9 +13,6 @@ import (
 	"intentledger/internal/tools/apiclient"
 )
 
-// A switch begins once the standby is no further behind than this.
-const closeEnough = time.Second
-
 // ErrCalledOff means that a switch has not happened, and that the first cluster has the ledger as before.
 var ErrCalledOff = errors.New("the switch was called off, and the first cluster serves again")
 
@@ -48,11 +45,7 @@ func until(ctx context.Context, done func() bool) (err error) {
 
 // seal begins the switch, when nothing is in the way that would make clients wait in vain.
 func (r *Relay) seal(ctx context.Context, pause time.Duration) (*v1.Departure, error) {
-	isClose := func() bool {
-		reached, of, at := r.tasksReached()
-		return reached == of && time.Since(at) < closeEnough
-	}
-	if err := until(ctx, isClose); err != nil {
+	if err := r.awaitClose(ctx); err != nil {
 		return nil, err
 	}
 	status, err := call(ctx, r.first.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.StatusResponse, error) {
@@ -66,7 +59,7 @@ func (r *Relay) seal(ctx context.Context, pause time.Duration) (*v1.Departure, e
 	}
 	found, err := r.standby.describe(ctx)
 	if err == nil {
-		err = errors.Join(r.copyCatalog(ctx), until(ctx, isClose))
+		err = errors.Join(r.copyCatalog(ctx), r.awaitClose(ctx))
 	}
 	if err != nil {
 		return nil, err
