@@ -1,9 +1,11 @@
-# A502: a guarded node after a yes is stale at every resume
+# A502: a guarded call after a yes is stale at every retry
 
-Status: open.
+Status: fixed.
 
-A model tester found it. A node's guard gets a yes, and its room is booked. The next node pays, with a guard that only checks a limit, and fails once. Every resume is STALE. So is plain code whose retry keeps the approved room. That breaks K98, K100, K16. 320b17fc does not have it.
+A model tester found it. An approved room was booked, and the paying node failed once. Its charge, whose guard only checks a limit, was then STALE at every resume.
 
-**Cause.** `cameBack` in `ledger/guarded.go` knows only of the live attempt, so `usesAnothersYes` waits for a call that an earlier try has made.
+**Cause.** A410's fix waited for the approved call in each attempt, although an earlier one had made it.
 
-**Script.** `test/finds/new-approvals/guarded_node_after_a_yes_is_stale.py`
+**Fix.** A call that has been committed since its question holds up no other slot.
+
+Tests: `test_a_yes_is_carried_out_after` in sdk/python/tests/test_guarded_nodes.py.

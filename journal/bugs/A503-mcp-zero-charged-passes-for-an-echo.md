@@ -1,9 +1,11 @@
-# A503: the proxy commits a charge whose answer says that 0 was charged
+# A503: the proxy commits `"charged": 0`
 
-Status: open.
+Status: fixed.
 
-A model tester found it. A tool has no `done`, and its idempotent bank answers a failure with `{"id": "try_1", "charged": 0}`. The call has a tip of 0. The charge is committed, and the agent is told that it took effect. That breaks K116, K43. 320b17fc does not have it.
+A model tester found it. A bank answered a failure with an id and `"charged": 0`. The call had a tip of 0, and was committed.
 
-**Cause.** `onlyNames` in `mcpproxy/verdict.go` takes a field for an echo if its value equals that of any argument, whatever their names.
+**Cause.** A408's fix took a field for an echo if any argument had its value.
 
-**Script.** `test/finds/new-approvals/mcp_zero_charged_passes_for_an_echo.py`
+**Fix.** The name must match too, or be `amount`, `total`, `price` or `currency` with a value other than 0.
+
+Tests: `TestAnIdempotentToolMayAnswerWithAnID`.

@@ -1,9 +1,11 @@
-# A504: a no to one hotel rejects the next at the same price
+# A504: a no to one hotel rejects the next
 
-Status: open.
+Status: fixed.
 
-A model tester found it. A node's guard gets a no to the Inn at 300, and a yes to the Harbour at 300. Every resume is WITHHELD, as rejected by a person. That breaks K92, K98. 320b17fc does not have it.
+A model tester found it. After a no to the Inn at 300, a yes to the Harbour at 300 was WITHHELD.
 
-**Cause.** `rejectGuarded` in `ledger/guarded.go` compares terms, which lack the request. LangGraph replays the first no, which then rejects the later question too.
+**Cause.** LangGraph replays the first no, and A412's fix applied it to the thread's later question.
 
-**Script.** `test/finds/new-approvals/no_to_one_hotel_rejects_the_next.py`
+**Fix.** A guard's no rejects only the step's other questions. Its own thread is given that answer at every run anyway.
+
+Tests: `test_a_yes_is_carried_out_after` in sdk/python/tests/test_guarded_nodes.py.

@@ -1,9 +1,11 @@
-# A505: a guard's failed check passes for a person's no
+# A505: a failed check passes for a person's no
 
-Status: open.
+Status: fixed.
 
-A model tester found it. A node's guard gets a yes, and then finds the card's balance too low. Once that is mended, every resume is WITHHELD, as rejected by a person. That breaks K21, K98. 320b17fc does not have it.
+A model tester found it. A guard got a yes and then found the balance too low. Every later resume was WITHHELD.
 
-**Cause.** `declined` in `langgraph/_guards.py` takes any refusal by a guard that has had an answer for a no.
+**Cause.** A412's fix took the refusal for a final no.
 
-**Script.** `test/finds/new-approvals/failed_check_passes_for_a_persons_no.py`
+**Fix.** That of A504.
+
+Tests: `test_a_yes_is_carried_out_after` in sdk/python/tests/test_guarded_nodes.py.

@@ -1,9 +1,11 @@
-# A506: a guarded call beside a question is stale at every yes
+# A506: a guarded call beside a question is stale
 
-Status: open.
+Status: fixed, with the limit below.
 
-A model tester found it. A step books a flight and a room in parallel. The room's guard pauses, and the flight's only checks a limit. In the run with the yes the flight comes first, and is STALE. Asking again repeats it all. turns.md now states the rule. That breaks K18, K21. 320b17fc does not have it.
+A model tester found it. A flight of 200, whose guard only checks a limit, came before the approved room of 900 in each run with a yes, and was STALE.
 
-**Cause.** `usesAnothersYes` in `ledger/guarded.go` refuses a guarded call of any kind until the approved one has come back, even while that is in its guard.
+**Cause.** A410's fix refused a guarded call of any kind until the approved one had come.
 
-**Script.** `test/finds/new-approvals/guard_beside_a_question_is_stale.py`
+**Fix.** A cheaper call of another kind goes. One of the same kind, or no cheaper, is still STALE if it comes first. The ledger sees the same in a run that has chosen it in the approved call's place, and paying that is worse. Such code must make the approved call first.
+
+Tests: "a cheaper call of another kind may overtake the approved one" in `approvals.test.ts`.

@@ -1,13 +1,11 @@
-# A512: a TypeScript cancel that posts its sale's parts is not believed
+# A512: a cancel that posts its parts is not believed
 
 Status: fixed.
 
-A model tester found it. A TypeScript cancel posts `claim.amended` as JSON, and its provider undoes the whole sale of 350. The step is told KEPT, and the ledger still has 350 paid. That breaks K55, K43. 320b17fc does not have it.
+A model tester found it. A TypeScript cancel sent `claim.amended` as JSON, and its step was told KEPT.
 
-**Cause.** Since K520, `cancel` in sdk/typescript/src/chores.ts counts no serialization of the list as a read, even of the list alone.
+**Cause.** K520's fix counted no serialization of the list as a use.
 
-**Script.** `test/finds/new-approvals/cancel_that_posts_its_parts_is_not_believed.py`
+**Fix.** Only serializing the whole claim does not count. That cannot be told from logging it, so such a cancel must say `coversAmendments`.
 
-**Fix.** Serializing the parts counts as using them, except under the name `amended`, where it looks just like a log of the claim. Such a cancel says `coversAmendments`.
-
-**Test.** "a cancel that posts the earlier parts" in `money.test.ts`.
+Tests: "a cancel that posts its parts is believed" in `approvals.test.ts`.

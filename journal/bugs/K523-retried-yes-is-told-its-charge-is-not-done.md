@@ -8,4 +8,4 @@ A model tester found it. An approved replacement of a charge was paid, and the r
 
 **Fix.** K502's fix adds them.
 
-Tests: `test_a_retried_yes_is_handed_its_follow_ups`.
+Tests: `test_a_retried_yes_is_handed_its_new_charge`.

@@ -22,6 +22,7 @@ func TestProxyRecordsMoneyAsTheFileStatesIt(t *testing.T) {
 	for name, scenario := range map[string]func(*world, *bank){
 		"a new capture leaves a refund refunded":   newPaymentAfterRefund(true),
 		"and so does a new charge":                 newPaymentAfterRefund(false),
+		"a sale's own refund stops no capture":     captureAfterOwnRefund,
 		"a hold is captured in part":               holdAndCapture,
 		"two sessions refund one return once":      refundsByKey,
 		"a capture with no answer is checked":      lostCapture,
@@ -224,4 +225,13 @@ func newPaymentAfterRefund(holds bool) func(*world, *bank) {
 			w.Fatalf("the task lists %v", listed)
 		}
 	}
+}
+
+func captureAfterOwnRefund(w *world, _ *bank) {
+	w.set("tools.capture.releases_rest", "")
+	w.set("tools.capture.key", `"{args.cents}"`)
+	a := w.bookAndHold()
+	a.expect(capture(42050), "ok")
+	a.expect(tool("refund", object{"id": "P1", "return_id": "R1", "cents": 2000}), "ok")
+	a.expect(capture(5000), "ok")
 }

@@ -81,12 +81,13 @@ func TestAnIdempotentToolMayAnswerWithAnID(t *testing.T) {
 		}
 	}
 	runWithCards(t, map[string]func(*world, *cards){
-		"alone":                          answers(`{"id": "S1"}`, "ok"),
-		"with what the call said":        answers(`{"bookingId": 7, "hotel": "Alpine", "total": 39000, "created": 1}`, "ok"),
-		"but not with another each time": answers(`{"id": "RANDOM"}`, unknown),
-		"nor a request's":                answers(`{"request_id": "R1"}`, unknown),
-		"nor beside a status":            answers(`{"id": "S1", "status": "sold_out"}`, unknown),
-		"nor beside other words":         answers(`{"id": "S1", "outcome": "sold_out"}`, unknown),
-		"nor beside other numbers":       answers(`{"id": "S1", "rooms_left": 0}`, unknown),
+		"alone":                                 answers(`{"id": "S1"}`, "ok"),
+		"with what the call said":               answers(`{"bookingId": 7, "hotel": "Alpine", "total": 39000, "created": 1}`, "ok"),
+		"but not with another each time":        answers(`{"id": "RANDOM"}`, unknown),
+		"nor a request's":                       answers(`{"request_id": "R1"}`, unknown),
+		"nor beside a status":                   answers(`{"id": "S1", "status": "sold_out"}`, unknown),
+		"nor beside other words":                answers(`{"id": "S1", "outcome": "sold_out"}`, unknown),
+		"nor the call's number by another name": answers(`{"id": "S1", "shortfall": 39000}`, unknown),
+		"nor beside other numbers":              answers(`{"id": "S1", "rooms_left": 0}`, unknown),
 	})
 }

@@ -45,14 +45,17 @@ func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTer
 	if slices.ContainsFunc(approved, func(then *wire.CallTerms) bool { return then.Id != "" || sameTerms(then, now) }) {
 		return false
 	}
-	mayHaveAsked, anyCameBack := guard == v1.Guard_GUARD_PASSED, slices.ContainsFunc(approved, u.cameBack)
+	isUsed := func(then *wire.CallTerms) bool { return u.cameBack(then) || u.wasMade(then, u.resumed()) }
+	mayHaveAsked := guard == v1.Guard_GUARD_PASSED
+	anyUsed := mayHaveAsked && slices.ContainsFunc(approved, isUsed)
 	return slices.ContainsFunc(approved, func(then *wire.CallTerms) bool {
 		likePriced := then.Amount != nil && then.Money.GetCurrency() == now.Money.GetCurrency()
+		isCheaper := likePriced && now.GetAmount() < then.GetAmount()
 		switch {
-		case !competes(then, now):
-			return mayHaveAsked && !u.cameBack(then) && (!anyCameBack || then.Unmade.Intent.Kind == now.Unmade.Intent.Kind)
+		case !competes(then, now): // A cheaper call of another kind is taken for a parallel one, whose guard asks nobody.
+			return mayHaveAsked && (then.Unmade.Intent.Kind == now.Unmade.Intent.Kind || !anyUsed && !isCheaper && now.GetAmount() != 0) && !isUsed(then)
 		case !u.cameBack(then):
-			return guard != v1.Guard_GUARD_ASKED_NOBODY || !likePriced || now.GetAmount() >= then.GetAmount()
+			return guard != v1.Guard_GUARD_ASKED_NOBODY || !isCheaper
 		case then.Amount == nil || then.Money.GetPurpose() != now.Money.GetPurpose():
 			return false
 		}
@@ -75,13 +78,14 @@ func (u stepTurns) wasTried(terms *wire.CallTerms) bool {
 	})
 }
 
-// rejectGuarded makes a no hold for each guard that has asked about the same terms, in any of the step's questions.
-func (x *call) rejectGuarded(s *step, rejected []*wire.CallTerms) {
+// rejectGuarded makes a no hold for each guard that has asked about the same terms, in the step's other questions.
+// The one that was answered is left open: its guard gets that answer at every run, and may have had another reason to refuse.
+func (x *call) rejectGuarded(s *step, answered *question, rejected []*wire.CallTerms) {
 	for i := 0; len(rejected) > 0 && i < len(s.turns.Paused); i++ {
 		q := x.turnsOf(s).questionAt(offset(s.turns.Paused[i].At))
 		for _, then := range q.termsFor("") {
 			isIt := func(no *wire.CallTerms) bool { return sameTerms(then, no) }
-			if name := guardedName(then); slices.ContainsFunc(rejected, isIt) && q.answerTo(name) != callRejected {
+			if name := guardedName(then); q.At != answered.At && slices.ContainsFunc(rejected, isIt) && q.answerTo(name) != callRejected {
 				x.recordTurn(s, callsMoved(q.At, &wire.CallProgress{Id: name, End: callRejected}))
 			}
 		}

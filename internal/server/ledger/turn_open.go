@@ -178,7 +178,7 @@ func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
 	}
 	if o.question != nil {
 		x.answerQuestion(s, o.question, o.turn.Calls)
-		x.rejectGuarded(s, told.Rejected)
+		x.rejectGuarded(s, o.question, told.Rejected)
 		if !passes {
 			told.Learned = lessonsOf(o.question.Calls, o.turn.Terms...)
 		}

@@ -13,7 +13,8 @@ func (c *call) refundLeftOut(g *client.Grant) (advice string) {
 	if !c.tool.pays() || c.effect.Purpose == client.Hold {
 		return ""
 	}
-	refunded := max(g.Refunded, c.refundsOfEndedSales())
+	own := c.refundsOfOwnSale(g)
+	refunded := max(g.Refunded-own, c.refundsOfEndedSales())
 	if refunded == 0 {
 		return ""
 	}
@@ -24,13 +25,23 @@ func (c *call) refundLeftOut(g *client.Grant) (advice string) {
 	_, due, err := client.TotalOfNeeds(client.Basis{Needs: bookings, Refunded: refunded})
 	isNet := c.effect.Amount == due
 	if c.effect.Purpose == client.Capture {
-		isNet = c.effect.Amount <= due-c.target.Part.GetPaid()
+		isNet = c.effect.Amount <= due-c.target.Part.GetPaid()-own
 	}
 	if isNet && err == nil {
 		return ""
 	}
 	return fmt.Sprintf("the customer was refunded %d (in the currency's smallest unit) of an earlier payment, and this amount may take that back. "+
 		"Unless that refund was for something which is no longer booked, take it off the amount, and call again.", refunded)
+}
+
+// refundsOfOwnSale is 0 unless the call is a capture. No capture takes those back.
+func (c *call) refundsOfOwnSale(g *client.Grant) int64 {
+	for _, part := range c.history {
+		if c.target != nil && part.Token == original(c.target).Token {
+			return max(g.Refunded-part.Refunded, 0)
+		}
+	}
+	return 0
 }
 
 // refundsOfEndedSales is for the call's kind and subject. The ledger carries none over from a sale that a proxy has

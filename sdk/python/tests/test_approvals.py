@@ -3,6 +3,7 @@
 The bank's books are the judge. They may show only the price that was in force when a question that got a yes was asked.
 """
 
+import dataclasses
 import itertools
 from contextlib import suppress
 
@@ -240,25 +241,31 @@ def test_a_plain_tool_beside_an_approved_charge_needs_no_second_yes(task, hotel,
 
 
 @pytest.mark.parametrize("framework", [scripted_agents.OpenAI, scripted_agents.Pydantic])
-def test_a_retried_yes_is_handed_its_follow_ups(ledger, task, bank, framework):
-    def tool(purpose, **options):
+def test_a_retried_yes_is_handed_its_new_charge(ledger, task, hotel, framework):
+    def undo(claim):
+        return il.Finding("cancelled", covers_amendments=True)
+
+    provider = dataclasses.replace(hotel.provider, name=f"{task}-shop", cancel=undo)
+    ledger.set_provider(provider)
+    ledger.serve(provider)
+
+    def tool(purpose, intent, **options):
         def call(grant) -> str:
-            return bank.charge(grant.token, grant.amount)
+            sent.append((purpose, grant.amount))
+            return grant.token
 
         call.__name__ = purpose
-        return il.protect(provider=bank.provider, intent=il.Intent("payment"), purpose=purpose, amount=100, **options)(
-            call
-        )
+        return il.protect(provider=provider, intent=intent, purpose=purpose, name=purpose, **options)(call)
 
-    def end() -> str:
-        if faults:
-            raise faults.pop()
-        return "ended"
+    def fail(_):
+        raise ConnectionError
 
-    ledger.run(task, "hold", lambda _: tool("hold")())
-    faults, script = [Death], [[("capture", {}), ("add", {})], [("end", {})], "Done."]
-    run = framework(task, False, [tool("capture"), tool("add", key="night"), end], script, approved=["add"])
+    sent, payment = [], il.Intent("payment")
+    charge = tool("charge", payment, amount=il.total, needs=[ROOM], if_differs="replace")
+    ledger.run(task, "book", lambda _: tool("book", ROOM, amount=400)() and charge())
+    tools = [tool("refund", payment, amount=20, key="noise"), tool("book", ROOM, amount=300, if_differs="swap"), charge]
+    run = framework(task, False, tools, [*([(t.__name__, {})] for t in tools), fail, "Done."], approved=["charge"])
     paused = run()
-    with pytest.raises((Death, BaseExceptionGroup)):
-        run(paused, [True, True])
-    assert run(paused, [True, True]).result == "Done." and len(bank.charges) == 3
+    with pytest.raises(ConnectionError):
+        run(paused, [True])
+    assert run(paused, [True]).result == "Done." and sent[2:] == [("refund", 20), ("book", 300), ("charge", 280)]

@@ -43,7 +43,7 @@ class Till:
 
         @protect
         async def acharge(grant, cents):
-            return bank.charge(grant.token, grant.amount)
+            return bank.charge(await grant.read_token(), grant.amount)
 
         def node(state):
             with suppress(il.NotPerformed):
@@ -114,3 +114,48 @@ def test_a_cheaper_call_that_needs_no_yes_follows_a_no(till, bank):
 def test_a_yes_that_is_delivered_twice_does_not_answer_the_second_question(till, bank):
     till.fee, yes = 600, Command(resume=True, update={"note": "fine by me"})
     assert till.asks(yes) == till.asks(yes) == [900] and bank.total() == 0
+
+
+def test_a_late_yes_on_the_same_thread_pays_nothing(ledger, task, bank):
+    protect = il.protect(provider=bank.provider, intent=il.Intent("payment"), before=lambda: interrupt("Pay?"))
+    graph = graph_of(lambda _: protect(lambda grant: bank.charge(grant.token, 300))(), InMemorySaver())
+    for given in {"cents": 0}, Command(resume=False), YES, None:
+        with suppress(il.NotPerformed):
+            run_graph(ledger, graph, given, CONFIG, task=task, step="pay")
+    assert bank.total() == 0
+
+
+@pytest.mark.parametrize("trouble", ["a no to another hotel", "a check fails once", "the next node fails once"])
+def test_a_yes_is_carried_out_after(ledger, task, hotel, bank, trouble):
+    troubles = {trouble}
+
+    def is_spared(name):
+        return name not in troubles or troubles.remove(name) or False
+
+    def ask(name):
+        return interrupt(name) and is_spared("a check fails once")
+
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), amount=300, before=ask)
+    def book(grant, name):
+        return hotel.book(grant, name)
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=300, before=lambda: True)
+    def charge(grant):
+        return bank.charge(grant.token, 300)
+
+    def offer(_):
+        if "a no to another hotel" in troubles:
+            with suppress(il.NotPerformed):
+                book("Inn")
+        book("Harbour")
+
+    def pay(_):
+        if not is_spared("the next node fails once"):
+            raise ConnectionError
+        charge()
+
+    graph = StateGraph(State).add_sequence([offer, pay]).add_edge(START, "offer").compile(InMemorySaver())
+    for given in {"cents": 0}, Command(resume="a no to another hotel" not in troubles), YES:
+        with suppress(il.NotPerformed, ConnectionError):
+            run_graph(ledger, graph, given, CONFIG, task=task, step="pay")
+    assert bank.total() == 300

@@ -226,12 +226,17 @@ async function cancel(provider: Provider, claim: Claim, signal: AbortSignal): Pr
   let looked = false;
   const watched = new Proxy(amended, {
     get(parts, key): unknown {
-      if (key === "toJSON") return (name: string) => ((looked ||= name !== "amended"), parts); // To log or copy the claim is not to use its parts.
       looked = true;
       return Reflect.get(parts, key);
     },
   });
   Object.defineProperty(claim, "amended", { value: watched });
+  // To log the claim, or a copy of it, is not to use its parts.
+  Object.assign(claim, {
+    toJSON(this: object) {
+      return { ...this, ...("amended" in this && { amended }), toJSON: undefined };
+    },
+  });
   const finding = (await provider.cancel?.(claim, signal)) ?? { outcome: "unknown" };
   return finding.outcome === "cancelled" && amended.length > 0 ? { coversAmendments: looked, ...finding } : finding;
 }

@@ -130,17 +130,31 @@ test("a step of one call books once if its provider is served while its Begin is
   assert.equal(await booked.finally(() => worker.close()), "room-1");
 });
 
-test("a cancel that only logs its claim has not undone the earlier parts", async (t) => {
-  const { step } = await trip();
-  const [worker, logged] = [new Ledger({ addrs: cluster.addrs }), [] as string[]];
-  t.after(() => worker.close());
-  const provider = { name: `logger-${step.task}`, cancel: (claim: object) => (logged.push(JSON.stringify({ ...claim })), { outcome: "cancelled" as const }) };
-  await worker.setProvider(provider);
-  worker.serve(provider);
-  await worker.run(step, async (a) => {
-    const part = { intent: payment, provider, amount: 100, call: async (grant: Grant) => await grant.readToken() };
-    await a.perform({ ...part, purpose: "charge" });
-    await assert.rejects(a.cancel((await a.perform({ ...part, purpose: "add", key: "night" })).claim.token), { code: "kept" });
+for (const [does, isBelieved] of [["only logs its claim", false], ["posts its parts", true]] as const) {
+  test(`a cancel that ${does} is ${isBelieved ? "" : "not "}believed`, async (t) => {
+    const { step } = await trip();
+    const [worker, sent] = [new Ledger({ addrs: cluster.addrs }), [] as string[]];
+    t.after(() => worker.close());
+    const cancel = (claim: { amended: unknown }) => (sent.push(JSON.stringify(isBelieved ? { amended: claim.amended } : { ...claim })), { outcome: "cancelled" as const });
+    const provider = { name: `logger-${step.task}`, cancel };
+    await worker.setProvider(provider);
+    worker.serve(provider);
+    await worker.run(step, async (a) => {
+      const part = { intent: payment, provider, amount: 100, call: async (grant: Grant) => await grant.readToken() };
+      await a.perform({ ...part, purpose: "charge" });
+      const cancelled = a.cancel((await a.perform({ ...part, purpose: "add", key: "night" })).claim.token);
+      await (isBelieved ? cancelled : assert.rejects(cancelled, { code: "kept" }));
+    });
+    assert.match(sent.join(), /"amended":\[\{/);
   });
-  assert.match(logged.join(), /"amended":\[\{/);
+}
+
+test("a cheaper call of another kind may overtake the approved one", async () => {
+  const { hotel, step, stay } = await trip();
+  const { approval } = (await ledger.run(step, (a) => a.perform({ ...stay, amount: 900, before: () => a.pause() })).catch((error: unknown) => error)) as LedgerError;
+  await ledger.run({ ...step, approval }, async (a) => {
+    await a.perform({ ...stay, intent: { kind: "flight" }, amount: 200, before: () => true });
+    await a.perform({ ...stay, amount: 900 });
+  });
+  assert.equal(hotel.calls, 2);
 });
