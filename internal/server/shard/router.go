@@ -138,13 +138,29 @@ func (s *Shard) giveUp(c *Call) {
 	}
 }
 
+// mostRetriedInVain bounds what one tick tries again for a group that awaits its leader. A crowd's calls would
+// otherwise take the whole loop, which must replay that group's log before it can have a leader.
+const mostRetriedInVain = 128
+
+func (s *Shard) awaitsLeader(g *group) bool {
+	return g.replica != nil && !g.replica.Serving() && (g.replica.Leader() == 0 || g.replica.Leader() == s.id)
+}
+
+// takeStranded returns the calls that have gone longest without a try.
+func (s *Shard) takeStranded(g *group, inVain bool) (calls []*Call) {
+	calls, g.waiting = g.waiting, nil
+	if inVain && len(calls) > mostRetriedInVain {
+		calls, g.waiting = calls[:mostRetriedInVain], calls[mostRetriedInVain:]
+		s.stranded = append(s.stranded, g)
+	}
+	return calls
+}
+
 func (s *Shard) tickRouter() {
 	stranded := s.stranded
 	s.stranded = nil
 	for _, g := range stranded {
-		waiting := g.waiting
-		g.waiting = nil
-		for _, c := range waiting {
+		for _, c := range s.takeStranded(g, s.awaitsLeader(g)) {
 			if s.clock.Now < c.resendAt {
 				s.strand(c)
 			} else {
