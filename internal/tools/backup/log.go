@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/facts"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -47,6 +48,7 @@ func (c *cluster) readLog(ctx context.Context, p *Partition, take func([]change)
 				return err
 			}
 			for _, one := range decoded {
+				p.level = max(p.level, facts.LevelOf(entry))
 				changes = append(changes, hashed(one))
 				c.Progress.Bytes.Add(int64(len(one.Facts)))
 			}

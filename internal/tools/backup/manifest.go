@@ -57,6 +57,7 @@ type Partition struct {
 	currentAt time.Time // As Time, but by this process's own clock.
 	// leader is the stamp of the leader that gave that entry. It is nil in a manifest that was read from a file.
 	leader *uint64
+	level  uint32 // The highest of the entries that this process has read.
 	// These are for a standby. See v1.ReadLogResponse.
 	floors    []*v1.RangeFloor
 	sealedFor uint64

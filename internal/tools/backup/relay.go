@@ -140,8 +140,12 @@ func (r *Relay) copyAll(ctx context.Context, spool string, beside func(context.C
 
 // copyCatalog returns errFinished once the ledger has moved, and the standby has been told.
 func (r *Relay) copyCatalog(ctx context.Context) error {
+	called := time.Now()
 	r.copying.Lock()
 	defer r.copying.Unlock()
+	if last := r.catalog.Load(); last != nil && last.time.After(called) {
+		return nil // Another link has done it meanwhile.
+	}
 	// The standby is asked first. So whoever has copied to it, the first cluster's answer must continue what it has.
 	has, err := r.standby.describe(ctx)
 	if err != nil {

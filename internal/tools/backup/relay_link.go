@@ -129,6 +129,11 @@ func (s *link) atTargets(ctx context.Context, do func(ctx context.Context, i int
 }
 
 func (s *link) loadPage(ctx context.Context, changes []change) error {
+	if s.read.level > s.catalog.Load().level { // That fails unless the standby can read the new level's facts.
+		if err := s.copyCatalog(ctx); err != nil {
+			return err
+		}
+	}
 	return s.load(ctx, func(tasks Range, visit func(change) error) error {
 		for _, c := range changes {
 			if !tasks.holds(c.hash) {
@@ -170,6 +175,9 @@ func (s *link) catchUp(ctx context.Context) error {
 		}
 	}()
 	if err := s.checkContinues(ctx, s.read.position()); err != nil {
+		return err
+	}
+	if err := s.copyCatalog(ctx); err != nil { // A scan does not show the level of its facts.
 		return err
 	}
 	s.read = reached
