@@ -92,7 +92,7 @@ func (t *turns) pass(now time.Time) {
 	}
 }
 
-// takeHandshakeTurn is the TLS configuration's GetConfigForClient, and changes no setting.
+// takeHandshakeTurn is the TLS configuration's GetConfigForClient. It changes no setting for a client.
 func (s *Server) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	time.Sleep(s.handshakeDelay(hello, time.Now()))
 	cs := s.connections
@@ -107,6 +107,9 @@ func (s *Server) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, err
 	_ = c.SetDeadline(time.Now().Add(headerTimeout)) // The time in line was not the client's.
 	// Otherwise each handshake would pass its core straight to the next, and a sleeping shard would not be woken.
 	cs.betweenHandshakes.Breathe()
+	if slices.Contains(hello.SupportedProtos, nodeProtocol) {
+		return s.certs.PeerTLS(), nil
+	}
 	return nil, nil
 }
 
