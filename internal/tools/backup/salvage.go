@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ type source struct {
 	member    uint64                // 0 if the record of it is lost.
 
 	served      servedRecords
-	lastBirthMs int64
+	lastBirthMs map[uint32]int64 // By space.
 
 	unreadable []error
 	pieces     pieceBuffer
@@ -99,7 +100,9 @@ func (f *Folder) Salvage(ctx context.Context, paths []string, progress *Progress
 		}
 		defer func() { _ = unlock() }()
 		for _, remains := range all {
-			s.sources = append(s.sources, &source{Remains: remains, holds: map[uint32]storedHold{}, pieces: pieceBuffer{to: scratch}, reached: map[ledger.Key]uint64{}})
+			s.sources = append(s.sources, &source{
+				Remains: remains, holds: map[uint32]storedHold{}, lastBirthMs: map[uint32]int64{}, pieces: pieceBuffer{to: scratch}, reached: map[ledger.Key]uint64{},
+			})
 		}
 	}
 	var reading errgroup.Group
@@ -178,7 +181,7 @@ func (from *source) take(record storage.FoundRecord) error {
 	case piece == nil:
 		from.reached[task] = max(from.reached[task], at+uint64(record.Size))
 	default:
-		from.noteBirth(at, piece)
+		from.noteBirth(record.Space, facts.Change{Offset: at, Facts: piece})
 		return from.pieces.add(facts.Change{Namespace: task.Namespace, Task: task.Name, Offset: at, Facts: exported(piece)})
 	}
 	return nil
@@ -194,9 +197,20 @@ func (s *salvager) chooseCluster() error {
 		at = slices.IndexFunc(s.sources, func(from *source) bool { return from.directory != nil })
 	}
 	if at < 0 {
-		return errors.Join(append(s.result.Unreadable, errors.New("no folder has a record of its cluster that can be read; restore a backup"))...)
+		s.doWithoutDirectory()
+	} else if err := s.keepClusterOf(s.sources[at]); err != nil {
+		return err
 	}
-	first := s.sources[at]
+	for _, from := range s.sources {
+		s.pieces = append(s.pieces, from.pieces.files...)
+		for task, end := range from.reached {
+			s.reached[task] = max(s.reached[task], end)
+		}
+	}
+	return checkLevel(s.level)
+}
+
+func (s *salvager) keepClusterOf(first *source) error {
 	foreign := func(from *source) bool {
 		return from.directory != nil && from.directory.Cluster != first.directory.Cluster
 	}
@@ -206,15 +220,9 @@ func (s *salvager) chooseCluster() error {
 		}
 	}
 	s.sources = slices.DeleteFunc(s.sources, foreign)
-	for _, from := range s.sources {
-		s.pieces = append(s.pieces, from.pieces.files...)
-		for task, end := range from.reached {
-			s.reached[task] = max(s.reached[task], end)
-		}
-	}
 	s.readDirectory()
 	s.level = directory.LevelOf(s.directory)
-	return checkLevel(s.level)
+	return nil
 }
 
 func (s *salvager) readBackup(path string) error {
@@ -223,7 +231,7 @@ func (s *salvager) readBackup(path string) error {
 		return err
 	}
 	defer earlier.Close()
-	if earlier.Manifest().Cluster != s.directory.Cluster {
+	if s.directory.Cluster = cmp.Or(s.directory.Cluster, earlier.Manifest().Cluster); earlier.Manifest().Cluster != s.directory.Cluster {
 		return errors.New("it is a backup of another cluster")
 	}
 	passOver := func(unread error) {
@@ -255,26 +263,37 @@ func (s *salvager) readBackup(path string) error {
 }
 
 func (s *salvager) writeTo(f *Folder) error {
-	dir := directory.NewMap(s.directory)
 	// It is no longer that cluster's history, so no backup of the cluster may go on in this folder.
 	m := Manifest{
-		Format: format, Cluster: fmt.Sprint(dir.Cluster, "-salvaged-", time.Now().UnixMilli()),
-		Level: s.level, Time: stamp(s.oldestLastWrite()), CatalogVersion: dir.Version,
+		Format: format, Cluster: fmt.Sprint(cmp.Or(s.directory.Cluster, "unknown"), "-salvaged-", time.Now().UnixMilli()),
+		Level: s.level, Time: stamp(s.oldestLastWrite()), CatalogVersion: s.directory.Version,
 	}
-	for i, tasks := range rangesOf(dir.Routes) {
-		p := Partition{ID: dir.Routes[i].Partition, Range: tasks}
-		files, err := s.salvagePartition(f, &m, &p, dir)
-		if err != nil {
-			return fmt.Errorf("partition %d: %w", p.ID, err)
-		}
-		m.Partitions, m.Files = append(m.Partitions, p), append(m.Files, files...)
-		s.progress.Partitions.Add(1)
+	salvage := s.salvagePartitions
+	if len(s.directory.Placements) == 0 {
+		salvage = s.salvageAsOnePartition
+	}
+	if err := salvage(f, &m); err != nil {
+		return err
 	}
 	var err error
 	if m.Catalog, err = f.writeCatalog(wire.Encode(directory.JoinCatalogs(s.catalogs))); err != nil {
 		return err
 	}
 	return f.update(func(empty *Manifest) { *empty = m })
+}
+
+func (s *salvager) salvagePartitions(f *Folder, m *Manifest) error {
+	dir := directory.NewMap(s.directory)
+	for i, tasks := range rangesOf(dir.Routes) {
+		p := Partition{ID: dir.Routes[i].Partition, Range: tasks}
+		files, err := s.salvagePartition(f, m, &p, dir)
+		if err != nil {
+			return fmt.Errorf("partition %d: %w", p.ID, err)
+		}
+		m.Partitions, m.Files = append(m.Partitions, p), append(m.Files, files...)
+		s.progress.Partitions.Add(1)
+	}
+	return nil
 }
 
 // salvagePartition also corrects what the manifest says of the writes that it has.
@@ -293,6 +312,9 @@ func (s *salvager) salvagePartition(f *Folder, m *Manifest, p *Partition, dir *d
 	}
 	if inDoubt || doubt.Lacked != "" {
 		s.result.Doubts = append(s.result.Doubts, doubt)
+	}
+	if lackedSince.IsZero() {
+		lackedSince = s.lastLogged(p, logs)
 	}
 	if !lackedSince.IsZero() && lackedSince.Before(m.Time) {
 		m.Time = stamp(lackedSince)

@@ -27,6 +27,7 @@ type groupLogs struct {
 	lastMissing uint64     // The highest index that readLogs has not had the facts of.
 	hold        *wire.Hold // The last that readLogs has met.
 	holdIndex   uint64
+	lastBirthMs int64
 }
 
 func logsOf(sources []*source, group uint32) *groupLogs {
@@ -80,6 +81,9 @@ func (s *salvager) readLogs(logs *groupLogs) ([]File, error) {
 		lookupErr = errors.Join(lookupErr, err)
 		return history
 	})
+	if s.directory.Cluster == "" { // Tokens follow from that.
+		judge = nil
+	}
 	for index := logs.first; index <= logs.last; index++ {
 		entries := logs.entries(index)
 		if len(entries) == 0 {
@@ -89,6 +93,7 @@ func (s *salvager) readLogs(logs *groupLogs) ([]File, error) {
 			changes, err := logs.changesOf(e, judge)
 			for _, c := range changes {
 				err = errors.Join(err, pieces.add(c))
+				logs.lastBirthMs = max(logs.lastBirthMs, birthIn(c))
 			}
 			if err := errors.Join(err, lookupErr, s.ctx.Err()); err != nil {
 				return nil, err
@@ -110,7 +115,7 @@ func (logs *groupLogs) changesOf(e *pb.Entry, judge *format1.Judge) ([]facts.Cha
 			logs.hold, logs.holdIndex = hold, e.GetIndex()
 		}
 		return decode(e.Data)
-	case e.GetIndex() > logs.highestMark && logs.highestMark > 0 && logs.lastMissing <= logs.highestMark:
+	case judge != nil && e.GetIndex() > logs.highestMark && logs.highestMark > 0 && logs.lastMissing <= logs.highestMark:
 		return judge.Convert(e.GetTerm(), e.Data)
 	default:
 		logs.lastMissing = max(logs.lastMissing, e.GetIndex())

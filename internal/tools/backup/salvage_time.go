@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -44,22 +47,43 @@ func (from *source) noteTime(record storage.FoundRecord) {
 }
 
 // noteBirth takes a piece of a history. Births are all that dates a folder which has no record of the time.
-func (from *source) noteBirth(offset uint64, piece []byte) {
-	if offset == 0 && !ledger.IsTombstone(piece) {
-		from.lastBirthMs = max(from.lastBirthMs, ledger.BornAtMs(piece))
-	}
+func (from *source) noteBirth(space uint32, piece facts.Change) {
+	from.lastBirthMs[space] = max(from.lastBirthMs[space], birthIn(piece))
 }
 
-// lastWrite is a time at which the node still ran, or zero.
-func (from *source) lastWrite() time.Time {
-	unixMs := from.lastBirthMs
-	if seen := timeRecord(from.ClockRecord); seen != nil {
-		unixMs = clock.LastSeenMs(seen)
+// birthIn is 0 unless the piece begins a history.
+func birthIn(piece facts.Change) (unixMs int64) {
+	if piece.Offset > 0 || len(piece.Facts) == 0 || ledger.IsTombstone(piece.Facts) {
+		return 0
 	}
+	return ledger.BornAtMs(piece.Facts)
+}
+
+// lastLogged follows readLogs. It is the time of a late entry of the partition, or zero. Whatever was acknowledged before
+// then is in earlier entries. That its nodes ran on shows nothing: the logs may have lost their ends, or be old copies.
+func (s *salvager) lastLogged(p *Partition, logs *groupLogs) time.Time {
+	unixMs := logs.lastBirthMs
+	for _, from := range s.sources {
+		if group, found := from.groups[p.ID]; found {
+			unixMs = max(unixMs, from.lastBirthMs[group.Space])
+		}
+	}
+	return timeOrZero(cmp.Or(timeRecord(p.Served).GetNowMs(), unixMs))
+}
+
+func timeOrZero(unixMs int64) time.Time {
 	if unixMs == 0 {
 		return time.Time{}
 	}
 	return time.UnixMilli(unixMs)
+}
+
+// lastWrite is a time at which the node still ran, or zero.
+func (from *source) lastWrite() time.Time {
+	if seen := timeRecord(from.ClockRecord); seen != nil {
+		return timeOrZero(clock.LastSeenMs(seen))
+	}
+	return timeOrZero(slices.Max(slices.AppendSeq([]int64{0}, maps.Values(from.lastBirthMs))))
 }
 
 // servedBy returns a partition's latest record in any state or log, encoded. A standby has only its sources'.
