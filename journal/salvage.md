@@ -39,5 +39,4 @@ Nine bad blocks of 100 KB first took a minute, since Pebble searches each for a 
 
 ## What is left
 
-It was not run on a large store. It writes every folder's pieces once before it joins them, and holds one task's whole history in memory. The simulator's disks have no tables, so it does not cover this.
-If no folder has a readable directory, it refuses.
+It was not run on a large store. It writes every folder's pieces once before it joins them. The simulator's disks have no tables, so it does not cover this.

@@ -49,7 +49,7 @@ func TestASalvageIsDatedBeforeTheZeroedEndOfALog(t *testing.T) {
 	began := time.Now()
 	old.onAll((*localcluster.Node).Start)
 	old.awaitWhole()
-	saved := time.Now().Add(clockSavedAfter + 500*time.Millisecond)
+	saved := time.Now().Add(clockSavedAfter + 4*time.Second)
 	time.Sleep(time.Until(began.Add(clockSavedAfter - time.Second)))
 	logs := filepath.Join(old.Nodes[0].Data, "log")
 	shorter := copyOf(t, logs) // Its files have zeros where the next frames go.
