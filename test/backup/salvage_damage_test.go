@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func TestASalvageIsDatedByItsPartitionsLastEntries(t *testing.T) {
 func TestASalvageIsDatedBeforeTheZeroedEndOfALog(t *testing.T) {
 	t.Parallel()
 	old := newSite(t, onePartition)
-	old.mustBook("stored", 10)
+	stored := old.mustBook("stored", 10)
 	old.store("stored")
 	old.onAll((*localcluster.Node).Terminate)
 	began := time.Now()
@@ -53,20 +54,19 @@ func TestASalvageIsDatedBeforeTheZeroedEndOfALog(t *testing.T) {
 	time.Sleep(time.Until(began.Add(clockSavedAfter - time.Second)))
 	logs := filepath.Join(old.Nodes[0].Data, "log")
 	shorter := copyOf(t, logs) // Its files have zeros where the next frames go.
-	missed := old.mustBook("missed", 10)
-	for n := 0; time.Now().Before(saved); n++ { // No checkpoint saves a task that is still at work.
-		_, err := old.book(t.Context(), "missed", fmt.Sprint("step-", n), nil)
-		must(t, err)
-		time.Sleep(100 * time.Millisecond)
+	var bookings []booking
+	for ; time.Now().Before(saved); time.Sleep(50 * time.Millisecond) {
+		bookings = append(bookings, old.mustBook(fmt.Sprint("trip-", len(bookings)), 10))
 	}
 	old.onAll((*localcluster.Node).Kill)
 	must(t, os.RemoveAll(logs))
 	must(t, os.CopyFS(logs, os.DirFS(shorter)))
 
 	dir, done := salvage(t, old.folders()...)
-	if done.want(0); timeOf(t, dir).After(missed.at) { // A checkpoint may have saved it.
-		restore(t, dir, oneNode, "--replicas", "1").wantBookings([]booking{missed})
-	}
+	done.want(0)
+	wholeBefore := timeOf(t, dir)
+	promised := slices.DeleteFunc(bookings, func(b booking) bool { return !b.at.Before(wholeBefore) })
+	restore(t, dir, oneNode, "--replicas", "1").wantBookings(append(promised, stored))
 }
 
 func TestASalvageDoesWithoutADirectory(t *testing.T) {

@@ -74,9 +74,6 @@ type groupMigration struct {
 }
 
 func (m *groupMigration) run() error {
-	if err := m.carryHolesOver(); err != nil {
-		return err
-	}
 	bigTasks, err := m.copyHistories()
 	if err != nil {
 		return err
@@ -89,22 +86,31 @@ func (m *groupMigration) run() error {
 	if err := m.write(); err != nil {
 		return err
 	}
+	copiesAreSound := m.group.Whole(newKeys)
+	loss, err := m.carryHolesOver()
+	if err != nil {
+		return err
+	}
 	// A crash loses only the latest writes, so this one cannot last without the copies.
 	m.batch.Purge(oldKeys)
-	return m.write()
+	if err := m.write(); err != nil || len(loss) == 0 || !copiesAreSound {
+		return err
+	}
+	return m.group.NoteHoles(loss.encode())
 }
 
 // carryHolesOver keeps a lost task from passing for one that never was. Peers mend the new holes.
-func (m *groupMigration) carryHolesOver() error {
+func (m *groupMigration) carryHolesOver() (loss Loss, _ error) {
 	for _, hole := range m.group.Holes() {
 		if !hole.Overlaps(oldKeys) {
 			continue
 		}
-		if err := m.group.MarkHole(rewrittenRange(hole.Intersect(oldKeys))); err != nil {
-			return err
+		loss = append(loss, hole.Intersect(oldKeys))
+		if err := m.group.MarkHole(rewrittenRange(loss[len(loss)-1])); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return loss, nil
 }
 
 // copyHistories returns the tasks that have other records as well. It leaves out the chunks that follow a

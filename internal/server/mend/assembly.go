@@ -21,6 +21,7 @@ type Assembly struct {
 	ends        map[ledger.Key]uint64
 
 	readable  []storage.KeyRange // In some recent store.
+	sieves    []sieve
 	histories map[ledger.Key]*history
 	tasks     []ledger.Key // The keys of histories, in a fixed order.
 	records   []*wire.Record
@@ -48,6 +49,9 @@ func (a *Assembly) Add(request *wire.SalvageRequest, page *wire.Salvage) (next [
 	if recent {
 		a.records = append(a.records, page.Records...)
 		a.readable = append(a.readable, fromWire(page.Readable)...)
+		if len(page.Migrated) > 0 {
+			a.addMigrated(page)
+		}
 	}
 	if len(page.Next) == 0 {
 		return nil

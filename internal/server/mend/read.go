@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
@@ -15,8 +16,30 @@ func Read(state *storage.GroupState, request *wire.SalvageRequest, maxBytes int)
 	view := state.ExportOnLane()
 	defer func() { err = errors.Join(err, view.Close()) }()
 
+	note, err := view.HoleNote()
+	if err != nil {
+		return nil, err
+	}
+	if note == nil {
+		return readPage(view, request, maxBytes)
+	}
+	if page, err = readPage(view.Overlooking(format1.TaskKeys()), request, maxBytes); err != nil {
+		return nil, err
+	}
+	page.Migrated, page.MigrationLoss, page.Readable = page.Readable, note, ToWire(view.Readable(fromWire(page.Readable)))
+	loss := format1.DecodeLoss(note)
+	for _, piece := range page.Pieces {
+		following := storage.OneKey(ledger.ChunkKey(taskOf(piece), endOf(piece)))
+		if loss.Touches(taskOf(piece)) && len(view.Readable([]storage.KeyRange{following})) == 0 {
+			piece.Last = false
+		}
+	}
+	return page, nil
+}
+
+func readPage(view *storage.Export, request *wire.SalvageRequest, maxBytes int) (*wire.Salvage, error) {
 	mark := view.Mark()
-	page = &wire.Salvage{Id: request.Id, Index: mark.Index, Term: mark.Term, Config: mark.Config}
+	page := &wire.Salvage{Id: request.Id, Index: mark.Index, Term: mark.Term, Config: mark.Config}
 	size := 0
 	readable := view.Readable(fromWire(request.Keys))
 	for _, keys := range readable {

@@ -34,6 +34,7 @@ func (g *GroupState) markHoles(ranges []KeyRange) error {
 	b := g.state.kv.NewBatch()
 	b.Put(groupKey(g.id), v.encode())
 	g.putHoles(b, old.holes, v.holes)
+	b.Delete(holeNoteKey(g.id))
 	if err := g.state.commitDurably(b); err != nil {
 		return fmt.Errorf("mark a hole in group %d: %w", g.id, err)
 	}

@@ -21,6 +21,7 @@ import (
 //	'f' space  number    a historyFile
 //	'g' group            space, index, term, config
 //	'h' group  lo        the end of a hole
+//	'm' group            a note of what its holes lack
 //	'n' 0      key       a second copy of a record of OwnGroup
 //	'o'                  the id of the log that this state belongs to
 //	'p'                  the ScrubRecord
@@ -29,15 +30,16 @@ import (
 // A group's records lie in one numbered space. An import fills another, so that one write to the
 // group's key installs it. A space that no group names is garbage.
 const (
-	ownerKey      = "o"
-	scrubKey      = "p"
-	tableDebtKey  = "d"
-	filePrefix    = 'f'
-	groupPrefix   = 'g'
-	holePrefix    = 'h'
-	ownCopyPrefix = 'n'
-	spacePrefix   = 's'
-	prefixSize    = 5
+	ownerKey       = "o"
+	scrubKey       = "p"
+	tableDebtKey   = "d"
+	filePrefix     = 'f'
+	groupPrefix    = 'g'
+	holePrefix     = 'h'
+	holeNotePrefix = 'm'
+	ownCopyPrefix  = 'n'
+	spacePrefix    = 's'
+	prefixSize     = 5
 )
 
 // Vital is the KV's keys that are not records. No peer can supply them, so a KV must take more

@@ -52,6 +52,7 @@ func parsePage(data []byte) (page, error) {
 
 // Export is a frozen view of a group's state.
 type Export struct {
+	group    uint32
 	snapshot Snapshot
 	version  *version
 	run      uint64
@@ -73,7 +74,7 @@ func (g *GroupState) export(holes func(Reader, uint32) (rangeSet, error)) *Expor
 	snapshot, err := g.state.kv.Snapshot()
 	g.must(err)
 	// The lane may be in the middle of a Write, so the mark must come from the snapshot too.
-	e := &Export{snapshot: snapshot, version: &version{}, run: g.state.run}
+	e := &Export{snapshot: snapshot, version: &version{}, run: g.state.run, group: g.id}
 	b, err := snapshot.Get(groupKey(g.id))
 	if b != nil {
 		e.version, err = parseVersion(b)

@@ -134,13 +134,16 @@ type Salvage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"` // Of the request.
 	// The store's mark.
-	Index         uint64          `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64          `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Config        []byte          `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
-	Readable      []*KeyRange     `protobuf:"bytes,5,rep,name=readable,proto3" json:"readable,omitempty"` // The store has no history or record here but those below.
-	Pieces        []*HistoryPiece `protobuf:"bytes,6,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	Records       []*Record       `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"` // Those that belong to no task.
-	Next          []byte          `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`       // The key at which the next page starts. Empty after the last.
+	Index    uint64          `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term     uint64          `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Config   []byte          `protobuf:"bytes,4,opt,name=config,proto3" json:"config,omitempty"`
+	Readable []*KeyRange     `protobuf:"bytes,5,rep,name=readable,proto3" json:"readable,omitempty"` // The store has no history or record here but those below.
+	Pieces   []*HistoryPiece `protobuf:"bytes,6,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Records  []*Record       `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"` // Those that belong to no task.
+	Next     []byte          `protobuf:"bytes,8,opt,name=next,proto3" json:"next,omitempty"`       // The key at which the next page starts. Empty after the last.
+	// As readable, but the store may lack the tasks that an encoded format1.Loss touches.
+	Migrated      []*KeyRange `protobuf:"bytes,9,rep,name=migrated,proto3" json:"migrated,omitempty"`
+	MigrationLoss []byte      `protobuf:"bytes,10,opt,name=migration_loss,json=migrationLoss,proto3" json:"migration_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +230,20 @@ func (x *Salvage) GetRecords() []*Record {
 func (x *Salvage) GetNext() []byte {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *Salvage) GetMigrated() []*KeyRange {
+	if x != nil {
+		return x.Migrated
+	}
+	return nil
+}
+
+func (x *Salvage) GetMigrationLoss() []byte {
+	if x != nil {
+		return x.MigrationLoss
 	}
 	return nil
 }
@@ -370,7 +387,7 @@ const file_wire_repair_proto_rawDesc = "" +
 	"\x02hi\x18\x02 \x01(\fR\x02hi\"Q\n" +
 	"\x0eSalvageRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.wire.KeyRangeR\x04keys\"\x96\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1b.intentledger.wire.KeyRangeR\x04keys\"\xf6\x02\n" +
 	"\aSalvage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -379,7 +396,10 @@ const file_wire_repair_proto_rawDesc = "" +
 	"\breadable\x18\x05 \x03(\v2\x1b.intentledger.wire.KeyRangeR\breadable\x127\n" +
 	"\x06pieces\x18\x06 \x03(\v2\x1f.intentledger.wire.HistoryPieceR\x06pieces\x123\n" +
 	"\arecords\x18\a \x03(\v2\x19.intentledger.wire.RecordR\arecords\x12\x12\n" +
-	"\x04next\x18\b \x01(\fR\x04next\"\x82\x01\n" +
+	"\x04next\x18\b \x01(\fR\x04next\x127\n" +
+	"\bmigrated\x18\t \x03(\v2\x1b.intentledger.wire.KeyRangeR\bmigrated\x12%\n" +
+	"\x0emigration_loss\x18\n" +
+	" \x01(\fR\rmigrationLoss\"\x82\x01\n" +
 	"\fHistoryPiece\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x16\n" +
@@ -415,11 +435,12 @@ var file_wire_repair_proto_depIdxs = []int32{
 	0, // 1: intentledger.wire.Salvage.readable:type_name -> intentledger.wire.KeyRange
 	3, // 2: intentledger.wire.Salvage.pieces:type_name -> intentledger.wire.HistoryPiece
 	4, // 3: intentledger.wire.Salvage.records:type_name -> intentledger.wire.Record
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 4: intentledger.wire.Salvage.migrated:type_name -> intentledger.wire.KeyRange
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_wire_repair_proto_init() }
