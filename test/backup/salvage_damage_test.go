@@ -50,7 +50,7 @@ func TestASalvageIsDatedBeforeTheZeroedEndOfALog(t *testing.T) {
 	began := time.Now()
 	old.onAll((*localcluster.Node).Start)
 	old.awaitWhole()
-	saved := time.Now().Add(clockSavedAfter + 4*time.Second)
+	saved := time.Now().Add(clockSavedAfter + 100*time.Millisecond)
 	time.Sleep(time.Until(began.Add(clockSavedAfter - time.Second)))
 	logs := filepath.Join(old.Nodes[0].Data, "log")
 	shorter := copyOf(t, logs) // Its files have zeros where the next frames go.
