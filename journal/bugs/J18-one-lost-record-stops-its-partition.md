@@ -18,4 +18,4 @@ It was weighed again and left, with no attempt. Neither cure is small, and one s
 
 **The way out** is now [salvage](../salvage.md), which needs no backup. It closes the one task, and saves the others. Test: `TestASalvageClosesOnlyTheTasksThatHaveNoGoodCopy`.
 
-**Still open.** One bad record stops every task of its partition. The way out stops the whole cluster, and ends in a hold. The trigger: No replica has a good copy. It has no failing test yet.
+**Still open.** One bad record stops every task of its partition. The way out stops the whole cluster, and ends in a hold. The trigger: No replica has a good copy. `test/finds/admitted/one_lost_record_stops_its_partition.py` shows it.

@@ -21,4 +21,4 @@ A replica that has also lost entries of its log is not bounded, since no snapsho
 
 Test: `TestATaskThatIsTooLargeToMendWaitsForOneNodeWithMoreMemory`.
 
-**Still open.** Mending waits for ever for more memory. A replica that has also lost log entries is not bounded by `--memory`. The trigger: A damaged task of over a 24th of `--memory`, and no whole replica. It has no failing test yet.
+**Still open.** Mending waits for ever for more memory. A replica that has also lost log entries is not bounded by `--memory`. The trigger: A damaged task of over a 24th of `--memory`, and no whole replica. `test/finds/admitted/mending_a_large_task_passes_the_memory.py` shows it.
