@@ -9,6 +9,7 @@ A tester (a model) cut every file of three stopped nodes to two thirds, as a fai
 **The time.** A log whose end was replaced by zeros from the start of a frame has the very bytes of an older copy of the folder. Nothing in the folders can tell either from a node that stopped then.
 So `salvage` speaks only for the writes before the time that it prints. That was the time until which the nodes had run, which after such zeros was too late.
 It is now no later than any partition's last logged record of its time served. A log has every earlier write before that entry. Folders from before level 6 have no such record, so their partitions' last births count.
+A first version also trusted the record in a state, and the test caught that: a partial checkpoint saves it without the busy tasks. Now a state that is ahead of the logs does not count.
 The cost: the time can be a minute earlier, and for a quiet cluster of 0.7.0 much earlier, so there is more to reconcile. A partition with neither a record nor a task sets no bound.
 
 Tests: `TestASalvageDoubtsLogsThatWereCutShort` and `TestASalvageIsDatedBeforeTheZeroedEndOfALog`.

@@ -25,7 +25,7 @@ type FoundRecord struct {
 // A FoundGroup says how far a group's state had come, and where records may be missing beyond those that were found as lost.
 type FoundGroup struct {
 	Space   uint32 // Of its present records.
-	Mark    Point
+	Mark    Mark
 	Unknown []KeyRange
 }
 
@@ -170,7 +170,7 @@ func (s *stateReader) groups() (map[uint32]FoundGroup, error) {
 		case record.deleted:
 		case key[0] == groupPrefix:
 			if v, err := parseVersion(record.value); err == nil {
-				groups[id] = FoundGroup{v.space, v.mark.Point, lost.inSpace(v.space)}
+				groups[id] = FoundGroup{v.space, v.mark, lost.inSpace(v.space)}
 			}
 		case bytes.Equal(hole.Hi, OneKey(hole.Lo).Hi):
 			if err := s.visit(FoundRecord{Key: hole.Lo, Size: 1}); err != nil {

@@ -310,11 +310,11 @@ func (s *salvager) salvagePartition(f *Folder, m *Manifest, p *Partition, dir *d
 	if lackedSince, doubt.Lacked = lackOf(dir, p.ID, hold); doubt.Lacked == "" && s.owesHold(p.ID, hold) {
 		doubt.Lacked = "a folder was put back or vouched for, and it has not served since"
 	}
+	if lackedSince.IsZero() && doubt.Lacked == "" {
+		lackedSince, doubt.Lacked = s.lastLogged(p, logs)
+	}
 	if inDoubt || doubt.Lacked != "" {
 		s.result.Doubts = append(s.result.Doubts, doubt)
-	}
-	if lackedSince.IsZero() {
-		lackedSince = s.lastLogged(p, logs)
 	}
 	if !lackedSince.IsZero() && lackedSince.Before(m.Time) {
 		m.Time = stamp(lackedSince)

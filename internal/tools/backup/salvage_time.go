@@ -61,14 +61,25 @@ func birthIn(piece facts.Change) (unixMs int64) {
 
 // lastLogged follows readLogs. It is the time of a late entry of the partition, or zero. Whatever was acknowledged before
 // then is in earlier entries. That its nodes ran on shows nothing: the logs may have lost their ends, or be old copies.
-func (s *salvager) lastLogged(p *Partition, logs *groupLogs) time.Time {
-	unixMs := logs.lastBirthMs
+//
+// Nor does a state that shows entries past the logs' end only in part, since a checkpoint may leave busy tasks out.
+func (s *salvager) lastLogged(p *Partition, logs *groupLogs) (at time.Time, whyUnknown string) {
+	bornMs, shownInPart := logs.lastBirthMs, uint64(0)
 	for _, from := range s.sources {
 		if group, found := from.groups[p.ID]; found {
-			unixMs = max(unixMs, from.lastBirthMs[group.Space])
+			bornMs = max(bornMs, from.lastBirthMs[group.Space])
+			if config := new(wire.Config); config.UnmarshalVT(group.Mark.Config) == nil {
+				shownInPart = max(shownInPart, config.AheadUntil)
+			}
 		}
 	}
-	return timeOrZero(cmp.Or(timeRecord(p.Served).GetNowMs(), unixMs))
+	if shownInPart <= max(logs.last, logs.highestMark) {
+		return timeOrZero(cmp.Or(timeRecord(p.Served).GetNowMs(), bornMs)), ""
+	}
+	if at = timeOrZero(cmp.Or(logs.lastServed().GetNowMs(), logs.lastBirthMs)); at.IsZero() {
+		return at, "its logs have lost their ends, and nothing shows since when"
+	}
+	return at, ""
 }
 
 func timeOrZero(unixMs int64) time.Time {
