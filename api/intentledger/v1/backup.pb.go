@@ -170,7 +170,8 @@ func (x *CatalogProvider) GetCanCancel() bool {
 type CatalogKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"` // SHA-256 of the secret.
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`        // SHA-256 of the secret.
+	Doubted       bool                   `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"` // A loss has suspended it, and no operator.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +218,13 @@ func (x *CatalogKey) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *CatalogKey) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 type ReadCatalogRequest struct {
@@ -1585,11 +1593,12 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2#.intentledger.v1.SetProviderRequestR\bsettings\x12#\n" +
 	"\n" +
 	"can_cancel\x18\xaa\x01 \x01(\bH\x00R\tcanCancel\x88\x01\x01B\r\n" +
-	"\v_can_cancel\"H\n" +
+	"\v_can_cancel\"b\n" +
 	"\n" +
 	"CatalogKey\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted\"S\n" +
 	"\x12ReadCatalogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12#\n" +
 	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xc7\x02\n" +

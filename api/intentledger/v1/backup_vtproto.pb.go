@@ -100,6 +100,7 @@ func (m *CatalogKey) CloneVT() *CatalogKey {
 	}
 	r := new(CatalogKey)
 	r.Key = m.Key.CloneVT()
+	r.Doubted = m.Doubted
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -700,6 +701,9 @@ func (this *CatalogKey) EqualVT(that *CatalogKey) bool {
 		return false
 	}
 	if string(this.Hash) != string(that.Hash) {
+		return false
+	}
+	if this.Doubted != that.Doubted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1483,6 +1487,16 @@ func (m *CatalogKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doubted {
+		i--
+		if m.Doubted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Hash) > 0 {
 		i -= len(m.Hash)
@@ -2836,6 +2850,9 @@ func (m *CatalogKey) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Doubted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3778,6 +3795,26 @@ func (m *CatalogKey) UnmarshalVT(dAtA []byte) error {
 				m.Hash = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Doubted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7309,6 +7346,26 @@ func (m *CatalogKey) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Hash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Doubted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

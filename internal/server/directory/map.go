@@ -160,7 +160,7 @@ func (m *Map) Catalog() *v1.Catalog {
 	}
 	catalog.Retentions = m.Retentions
 	for _, k := range m.Keys {
-		catalog.Keys = append(catalog.Keys, &v1.CatalogKey{Key: k.Key, Hash: k.Hash})
+		catalog.Keys = append(catalog.Keys, &v1.CatalogKey{Key: k.Key, Hash: k.Hash, Doubted: k.Doubted})
 	}
 	return catalog
 }

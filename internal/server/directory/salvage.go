@@ -20,7 +20,7 @@ func OfCatalog(c *v1.Catalog, version uint64) *wire.Directory {
 		d.Providers = append(d.Providers, StoredProvider(p))
 	}
 	for _, k := range c.Keys {
-		d.Keys = append(d.Keys, &wire.StoredKey{Key: k.Key, Hash: k.Hash})
+		d.Keys = append(d.Keys, &wire.StoredKey{Key: k.Key, Hash: k.Hash, Doubted: k.Doubted})
 	}
 	return d
 }

@@ -40,7 +40,7 @@ func (d draft) copyCatalog(r *v1.CopyCatalogRequest) *v1.Result {
 		d.extend(d.Directory)
 	}
 	for _, k := range r.Catalog.GetKeys() {
-		d.Keys = put(d.Keys, d.ofKey, k.Key.Name, &wire.StoredKey{Key: k.Key, Hash: k.Hash})
+		d.Keys = put(d.Keys, d.ofKey, k.Key.Name, &wire.StoredKey{Key: k.Key, Hash: k.Hash, Doubted: k.Doubted})
 		d.extend(d.Directory)
 	}
 	audit := r.Catalog.GetAudit()
