@@ -51,3 +51,14 @@ func TestARefundWithAnotherKeyDoesNotMatch(t *testing.T) {
 	s.reconcile(lines + "case-1").want(0)
 	s.reconcile(lines+"case-2").want(1, "has another key")
 }
+
+func TestAPendingRefundKeepsNoCancelledSaleStanding(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	token := old.sell("trip", "book", client.Effect{Amount: 300, Purpose: client.Book}, `"H-1"`).Token
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile("id,purpose,of,amount,status\nH-1,book,,300,paid\nC-1,cancel,H-1,220,paid\nR-1,refund,H-1,80,pending", "--apply").want(1, "not final yet")
+	s.start("claim show "+token).want(0, "COMPENSATED")
+	s.wantPaid("trip", 0)
+}

@@ -111,7 +111,7 @@ func (x fixer) cancel(ctx context.Context, f *Finding) error {
 		return err
 	}
 	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true)}
-	if l := f.Line; l.purpose == purposeCancel && l.Amount != nil {
+	if l := f.Line; l.purpose == purposeCancel && l.Amount != nil && !x.awaitsFollowUp(f) {
 		if finding.Amount = new(s.paid + *l.Amount); *finding.Amount < 0 {
 			return unfit{fmt.Errorf("it gives back %d, and the ledger has %d as paid", -*l.Amount, s.paid)}
 		}

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"intentledger/internal/tools/backup"
@@ -29,7 +30,7 @@ func (c *Comparison) checkOrder(f *Finding) error {
 	others := c.unrecorded[c.saleNameOf(f)]
 	for _, other := range others[:min(len(others), mostCandidates)] {
 		switch {
-		case other == f:
+		case other == f, f.Fix == Cancel && other.Line.status == pending: // That may take days, and the sale must not stand meanwhile.
 		case !other.Fixed && (f.Fix == Cancel || f.Line.purpose == purposeRelease && other.Line.purpose == purposeCapture):
 			return unfit{fmt.Errorf("line %d of its sale must be put right first", other.Line.Number)}
 		case c.madeAt(f.Line).Equal(c.madeAt(other.Line)) && c.dependOnOrder(f.Line, other.Line):
@@ -39,6 +40,11 @@ func (c *Comparison) checkOrder(f *Finding) error {
 		}
 	}
 	return nil
+}
+
+// awaitsFollowUp reports whether a line of a finding's sale is pending. Its cancellation's fee cannot be worked out then.
+func (c *Comparison) awaitsFollowUp(f *Finding) bool {
+	return slices.ContainsFunc(c.unrecorded[c.saleNameOf(f)], func(other *Finding) bool { return other.Line.status == pending })
 }
 
 // dependOnOrder reports whether both lines give their sale a span, and one gives up what it had before.
