@@ -15,7 +15,10 @@ type Reading struct {
 }
 
 // Doubt is how far the time may be wrong. It is zero unless the clocks disagree, and no two have agreed since the node started.
-type Doubt struct{ Ahead, Behind time.Duration }
+type Doubt struct {
+	Ahead, Behind time.Duration
+	Lasting       bool // Every neighbour has been heard, so only setting a clock can end it.
+}
 
 // Time is what a node knows of the time. Its loops are given copies, which they only read.
 type Time struct {
@@ -154,7 +157,7 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 	k.confirmed = agreeing >= 2 || isConfirmed && !k.agreed.Outvotes(tieBreaker)
 	k.Doubt = Doubt{}
 	if !k.confirmed {
-		k.Doubt = Doubt{Ahead: time.Duration(k.agreed - earliest), Behind: time.Duration(latest - k.agreed)}
+		k.Doubt = Doubt{Ahead: time.Duration(k.agreed - earliest), Behind: time.Duration(latest - k.agreed), Lasting: len(peers) >= neighbours}
 	}
 }
 

@@ -94,7 +94,8 @@ func (l *leadership) watchShutOut() {
 	if s.shutOut {
 		s.countedUntil = l.host.Now()
 	}
-	s.shutOut = s.keysSuspended || l.host.DistrustsKeys() || l.host.ClockDoubt() != clock.Doubt{}
+	doubt := l.host.ClockDoubt()
+	s.shutOut = s.keysSuspended || l.host.DistrustsKeys() || doubt != clock.Doubt{} && !doubt.Lasting
 }
 
 // uncounted is how long the partition has served since its record.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"intentledger/client"
+	"intentledger/internal/common/durable"
 )
 
 // A call that cannot reach the ledger cannot leave its note there. But a host starts all of its proxies on one
@@ -31,11 +32,11 @@ func (p *Proxy) spoolOf(task string) (string, error) {
 func (p *Proxy) spoolFailure(task string, intent *client.Intent) {
 	folder, err := p.spoolOf(task)
 	if err == nil {
-		err = os.MkdirAll(folder, 0o700)
+		err = durable.MakeDir(folder)
 	}
 	if err == nil {
 		note := encode(spooledNote{failureNote{p.session.id}, intent.Kind})
-		err = os.WriteFile(filepath.Join(folder, fmt.Sprintf("%x", sha256.Sum256(note))), note, 0o600)
+		err = durable.WriteFile(filepath.Join(folder, fmt.Sprintf("%x", sha256.Sum256(note))), note, 0o600)
 	}
 	if err != nil {
 		p.warnUnjournaled(task, err)
