@@ -55,3 +55,15 @@ func TestATurnPassesOnlyIfAllOfItFitsTheCard(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfAClaimThatACardRefusedIsRefusedAlikeWhileTheCardIsFull(t *testing.T) {
+	t.Parallel()
+	for _, verb := range []string{"claim", "group"} {
+		trip, line := newCardTrip(t), verb+" s/1 B car amount=200 accounts=card seq=2"
+		trip.do("begin s a; claim s/1 R room amount=900 accounts=card; %s", line)
+		whileFull := verdict(trip.do("%s", line))
+		if later := trip.do("fail s/1 R declined; %s", line); whileFull != "OVER_BUDGET" || !later.GetError().GetRefusal().GetMayPass() {
+			t.Error(strings.Join(trip.log, "\n"))
+		}
+	}
+}

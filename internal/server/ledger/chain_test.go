@@ -26,6 +26,9 @@ func TestACancellationGetsEveryReceiptThatFitsInAMessage(t *testing.T) {
 		}
 		s.play("cancel book/1 A10")
 		chore := s.Claim(s.token("A10"))
+		if given := s.run(s.request(words{"finding", "A10", "UNKNOWN", "hands-out"})).GetSettle().Claims[0]; !given.EqualVT(chore) {
+			t.Errorf("a chore of %d bytes is handed out as one of %d", chore.SizeVT(), given.SizeVT())
+		}
 		for i, part := range chore.Amended {
 			if lacks := slices.Contains(c.lacking, i); part.ReceiptLeftOut != lacks || (len(part.Receipt) == 0) != lacks {
 				t.Errorf("part %d has %d of %d bytes of its receipt, and says that it was left out: %v", i, len(part.Receipt), c.receiptBytes, part.ReceiptLeftOut)

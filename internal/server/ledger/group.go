@@ -94,6 +94,11 @@ func (x *call) claimAll(r *v1.ClaimAllRequest) *v1.Result {
 	if i := x.ruleOnGroupsAccounts(r.Claims, verdicts); i >= 0 {
 		return x.actOnClaim(r.Claims[i], &verdicts[i], grantedInGroup)
 	}
+	for i, member := range r.Claims {
+		if verdicts[i].refuseIfLateCopy(member) {
+			return x.actOnClaim(member, &verdicts[i], grantedInGroup)
+		}
+	}
 	response := &v1.ClaimAllResponse{}
 	for i, member := range r.Claims {
 		response.Claims = append(response.Claims, x.actOnClaim(member, &verdicts[i], grantedInGroup).GetClaim())

@@ -12,17 +12,21 @@ import (
 // flagUnsent says that a claim is being cancelled for a replacement, and that no worker has been handed that yet.
 const flagUnsent flags = 1 << 61
 
-// handOut refuses unless a worker may have a claim's cancellation now.
-func (x *call) handOut(c *claim) (refusal *v1.Result, refused bool) {
+// handOut answers with a claim as its chore shows it, if a worker may have that cancellation now.
+func (x *call) handOut(c *claim) *v1.Result {
 	if x.env.Held {
-		return x.errorf(connect.CodeUnavailable, "no cancellation goes out while the ledger is held"), true
+		return x.errorf(connect.CodeUnavailable, "no cancellation goes out while the ledger is held")
 	}
 	if c.flags.has(flagUnsent) && !x.env.Restored(x.key.Name, c.fence) { // A restore may have lost the hand-out.
 		x.stopReplacement(c)
 	}
 	if c = x.claimAt(c.at); c.state != cancelling && c.state != stray {
-		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%v, so there is nothing to cancel", c), true
+		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%v, so there is nothing to cancel", c)
 	}
 	x.setFlags(c, c.flags&^flagUnsent)
-	return nil, false
+	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.showForChore(x.claimAt(c.at))}}}}
+}
+
+func (t rulebook) showForChore(c *claim) *v1.Claim {
+	return t.showWithChain(t.asSent(c), t.chainForChore(c))
 }

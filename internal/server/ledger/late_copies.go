@@ -31,12 +31,13 @@ func (x *call) noteRefusal(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 }
 
-// unlessRefusedBefore keeps a copy of a refused claim from being granted, and from cancelling its base.
-func (v *claimVerdict) unlessRefusedBefore(r *v1.ClaimRequest, ruling claimRuling) claimRuling {
-	if (ruling == claimGranted || ruling == claimCancelsFirst) && v.step.hasRefused(r) {
-		return claimRefusedBefore
+// refuseIfLateCopy keeps a copy of a refused claim from being granted, and from cancelling its base. It is the last test, so
+// that the first refusal is given again for as long as it holds.
+func (v *claimVerdict) refuseIfLateCopy(r *v1.ClaimRequest) (refused bool) {
+	if (v.ruling == claimGranted || v.ruling == claimCancelsFirst) && v.step.hasRefused(r) {
+		v.ruling = claimRefusedBefore
 	}
-	return ruling
+	return v.ruling == claimRefusedBefore
 }
 
 // refuseLateCopy has the caller ask anew, if it never heard the first refusal and is still waiting.

@@ -31,7 +31,7 @@ func (t *Task) Claim(token string) *v1.Claim {
 	t.enter()
 	defer t.leave()
 	if c := t.findClaimByText(token); c != nil {
-		return t.presenter().showWithChain(t.rulebook().asSent(c), t.presenter().chainForChore(c))
+		return t.rulebook().showForChore(c)
 	}
 	return nil
 }

@@ -24,9 +24,7 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 			return refusal
 		}
 	} else if s.HandsOut {
-		if refusal, refused := x.handOut(c); refused {
-			return refusal
-		}
+		return x.handOut(c)
 	} else if s.NeverHandedOut {
 		x.stopReplacement(c)
 	} else if !x.comesTooLate(c, finding) && !x.answersEarlierCancel(c, finding) {
