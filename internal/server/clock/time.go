@@ -158,6 +158,9 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 	k.Doubt = Doubt{}
 	if !k.confirmed {
 		k.Doubt = Doubt{Ahead: time.Duration(k.agreed - earliest), Behind: time.Duration(latest - k.agreed), Lasting: len(peers) >= neighbours}
+		if k.Doubt.Lasting && len(peers) >= 2 { // Most clocks are wrong. Going by the earliest would stop all upkeep for good.
+			k.Doubt.Ahead = 0
+		}
 	}
 }
 
