@@ -20,4 +20,7 @@ A first version held back while a peer wanted no leaderships. In a surge every f
 What is left is the calls that clients had already sent to the starved node. It must read and forward those at a tenth of its speed, since its keep-alives hold the clients there.
 Ending its streams too gave 0.3, 1.7 and 0.8 s, and the first of those runs fenced 18 attempts. That was too uneven to keep, and its code was lost.
 
+Leaders now also spare leases while another node is starved ([VC6](VC6-a-late-answer-to-begin-fences-its-attempt.md)). Five runs on three cores then fenced none of 656,585 attempts, and bystanders waited at most 444 ms.
+The earlier build was not run on those cores, where the load is weaker. Nothing was done for the waits, so they may still show on a larger machine.
+
 **Test.** `test/known/run.py RD1`.
