@@ -8,4 +8,7 @@ A model tester found it on real nodes. After 64,000 finished trips whose first c
 
 **Test.** `TestTasksThatOnlyWaitLeaveMemoryAndAreStillListed` and `TestAShelvedTaskIsFollowedAndMetOnceByANewLeader`.
 
-**What is left.** The leader still keeps a record for each watched claim. By arithmetic, about a million of those in a day would still make nodes of 1 GiB shed new tasks.
+The find's script now books all 90,000 trips, and new tasks still begin. A first run shared its cores with builds, and ran out of time at 86,634.
+
+**What is left.** The leader still keeps a record for each watched claim: 500,000 take 307 MiB. So about a million in a day would make nodes of 1 GiB shed new tasks. `TestKnownL201WatchedClaimsTakeBoundedMemory` shows it.
+No fix for that has been tried. Smaller records would only move the limit. A bound needs rechecks that are driven from the store, and replicas that keep no name of a shelved task.
