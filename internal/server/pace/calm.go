@@ -7,9 +7,10 @@ import (
 
 const (
 	// Stalls that no job causes come in some windows and not in others, so it takes many to know of them.
-	calmWindows = 16
-	// Once there are this many, the worst is taken for chance.
-	enoughForAnOutlier = 12
+	calmWindows = 32
+	// Among fewer windows, stalls that come in every other one may show only once. Beyond these, one of the worst
+	// is taken for chance with every four windows.
+	tooFewForAnOutlier, windowsPerOutlier = 20, 4
 	// Stalls leave the median alone. A window whose median was this many times the latest had a heavier load.
 	heavierLoad = 1.5
 )
@@ -28,13 +29,12 @@ func (c *calm) learn(latest calmWindow) {
 		c.windows = slices.Delete(c.windows, 0, 1)
 	}
 	c.windows = append(c.windows, latest)
-	var medians, worst, second time.Duration
+	var medians time.Duration
+	var tails []time.Duration
 	for _, w := range c.windows {
-		worst, second = max(worst, w.p99), max(second, min(worst, w.p99))
-		medians += w.median
+		medians, tails = medians+w.median, append(tails, w.p99)
 	}
-	c.median = medians / time.Duration(len(c.windows))
-	if c.p99 = worst; len(c.windows) >= enoughForAnOutlier {
-		c.p99 = second
-	}
+	slices.Sort(tails)
+	outliers := max(len(tails)-tooFewForAnOutlier, 0) / windowsPerOutlier
+	c.median, c.p99 = medians/time.Duration(len(tails)), tails[len(tails)-1-outliers]
 }

@@ -34,22 +34,34 @@ func shareOfTime(partitions int, wait func(p *Pacer, busy float64) time.Duration
 	return float64(worked) / float64(span/2)
 }
 
-func TestAJobTakesTheTimeThatDelaysNoWrites(t *testing.T) {
-	const usual = 4 * time.Millisecond
-	dice, stalls := rand.New(rand.NewPCG(1, 2)), 0
-	stallsNowAndThen := func(*Pacer, float64) time.Duration { // In about every other window, for 20 ms.
+// stallsNowAndThen does so in about every other window, for 20 ms.
+func stallsNowAndThen(seed uint64, usual time.Duration) func(*Pacer, float64) time.Duration {
+	dice, stalls := rand.New(rand.NewPCG(seed, 2)), 0
+	return func(*Pacer, float64) time.Duration {
 		if stalls--; dice.IntN(5000) == 0 {
 			stalls = 200
 		}
 		return usual + time.Duration(max(stalls, 0))*100*time.Microsecond
 	}
+}
+
+func TestStallsThatFewPausesHaveShownAreNotBlamedOnAJob(t *testing.T) {
+	for seed := range uint64(70) {
+		if share := shareOfTime(1, stallsNowAndThen(seed, 4*time.Millisecond)); share < 0.75 {
+			t.Errorf("with seed %d the job takes %.2f of the time", seed, share)
+		}
+	}
+}
+
+func TestAJobTakesTheTimeThatDelaysNoWrites(t *testing.T) {
+	const usual = 4 * time.Millisecond
 	for name, c := range map[string]struct {
 		wait        func(*Pacer, float64) time.Duration
 		least, most float64
 	}{
 		"no writes":                       {func(*Pacer, float64) time.Duration { return 0 }, 0.97, 3.01},
 		"writes that are slow anyway":     {func(*Pacer, float64) time.Duration { return 20 * usual }, 0.8, 0.9},
-		"writes that stall by themselves": {stallsNowAndThen, 0.75, 0.9},
+		"writes that stall by themselves": {stallsNowAndThen(1, usual), 0.75, 0.9},
 		"writes that it delays":           {func(_ *Pacer, busy float64) time.Duration { return usual + time.Duration(2*busy*float64(usual)) }, 0.15, 0.4},
 		"writes that any work delays":     {func(_ *Pacer, busy float64) time.Duration { return usual * time.Duration(1+min(1000*busy, 9)) }, 0.08, 0.11},
 		"writes that are shed":            {func(p *Pacer, _ float64) time.Duration { p.Observe(1, usual, true); return usual }, 0.08, 0.11},

@@ -189,7 +189,8 @@ class Task:
         if base and c["follows"]["how"] == "AMEND":
             need(
                 "C75/C81",
-                self.claims[base]["state"] == "COMMITTED" and not self.claims[base].get("pending"),
+                self.claims[base]["state"] == "COMMITTED"
+                and (not self.claims[base].get("pending") or self.claims[base]["part"]["purpose"] == "REFUND"),
                 "a follow-up of a sale that is not final",
                 e,
             )
@@ -389,6 +390,17 @@ class Task:
             return "dry" in q or (c["state"] == "CLAIMED" and c.get("trace_id") == trace(q) and self.shows(c))
         return c["state"] != "CLAIMED" and self.shows(c, r.get("amended_to"))
 
+    def heirs(self, step, epoch):
+        """The last parts of a step's earlier sales, where others' amendments have kept the amount and the intent."""
+        parts = {t for t in self.made_by[step] if self.claims[t]["epoch"] < epoch}
+        for token, c in self.claims.items():
+            follows = c.get("follows", {})
+            if follows.get("how") == "AMEND" and follows["token"] in parts and c["step"] != step:
+                base = self.claims[follows["token"]]
+                if (c.get("amount"), c["intent"]) == (base.get("amount"), base["intent"]):
+                    parts.add(token)
+        return {t for t in parts if self.claims[t]["state"] == "COMMITTED"}
+
     def fits(self, op):
         m, q, r, x = op["m"], op["q"], op.get("r"), op.get("x")
         a = q.get("attempt") or q.get("claims", [{}])[0].get("attempt")
@@ -431,6 +443,7 @@ class Task:
                     for t in self.made_by[q["step"]]
                     if self.claims[t]["state"] not in FREE and self.claims[t]["epoch"] < epoch
                 )
+                and left >= self.heirs(q["step"], epoch)
                 and all(self.decided.get((q["step"], d["key"])) == d["value"] for d in r.get("decisions", ()))
                 and ("claim" not in r or self.answers(q["claim"], r["claim"]))
             )
