@@ -187,10 +187,11 @@ class Task:
             )
             self.keys[key] = token
         if base and c["follows"]["how"] == "AMEND":
+            last = self.claims[base]
+            gives_back = last["part"].get("purpose") == "REFUND" or last["part"].get("amount", 0) < 0
             need(
                 "C75/C81",
-                self.claims[base]["state"] == "COMMITTED"
-                and (not self.claims[base].get("pending") or self.claims[base]["part"]["purpose"] == "REFUND"),
+                last["state"] == "COMMITTED" and (gives_back or not last.get("pending")),
                 "a follow-up of a sale that is not final",
                 e,
             )
@@ -391,13 +392,14 @@ class Task:
         return c["state"] != "CLAIMED" and self.shows(c, r.get("amended_to"))
 
     def heirs(self, step, epoch):
-        """The last parts of a step's earlier sales, where others' amendments have kept the amount and the intent."""
+        """The last parts of a step's earlier sales, unless another step has changed their price or their intent."""
         parts = {t for t in self.made_by[step] if self.claims[t]["epoch"] < epoch}
         for token, c in self.claims.items():
             follows = c.get("follows", {})
             if follows.get("how") == "AMEND" and follows["token"] in parts and c["step"] != step:
                 base = self.claims[follows["token"]]
-                if (c.get("amount"), c["intent"]) == (base.get("amount"), base["intent"]):
+                same = (c.get("amount"), c["intent"]) == (base.get("amount"), base["intent"])
+                if same or c["part"].get("purpose") in ("CAPTURE", "RELEASE"):
                     parts.add(token)
         return {t for t in parts if self.claims[t]["state"] == "COMMITTED"}
 
