@@ -39,3 +39,5 @@ The count of attempts also swung, since the heap could double between two collec
 | It is short sooner by 200 ms of its growth, and assumes growth at its start | 34, 42, 32, 40 | 9.7, 11.7, 7.1, 10.9 |
 
 Tests: `TestOnlyAGrowingHeapIsCollectedWhereItWouldBeShort`, `TestAHeapThatGrowsFastIsShortSooner` and `TestAnIdleTaskIsSavedAtOnceOnlyWhileMemoryIsShort`.
+
+On 0.8.0, one run with `-pin=false` on three cores let in 37,433 attempts, which finished in 10.4 s. CI does not run this timed case.

@@ -21,7 +21,7 @@ Leaving the note only after C has been silent for minutes would make that rarer 
 
 **The way out.** An empty node under the lost one's name and addresses answers for it. A tester (a model) measured 0.9 s until the partitions served, and 24 of 24 open claims committed. After torn writes 35 of 36 served,
 and one was held. That is as safe as trusting the two disks, and a copied folder is now [noticed](J32-two-copies-go-back-across-a-reboot.md). Waiting, `remove` and a node under a new name do not help.
-`vouch` fences every attempt, and the next reboot stops the cluster again. Five replicas do not help either.
+`vouch` fences every attempt, and the next reboot stops the cluster again. Five replicas serve through one reboot beside a dead node, but not after a power cut of all.
 
 `status`, `vouch --help` and the manual now name it. Test: `TestAnEmptyNodeInALostOnesPlaceLetsARebootedNodeServeWithNoHold`.
 

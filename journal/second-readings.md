@@ -1,0 +1,60 @@
+# Second readings of changed checks in 0.8.0
+
+The reader was a model that wrote none of these changes. A *plant* is a bug that was put in for one run. Those marked * are kept in `test/planted`.
+
+## Looser, and tightened
+
+| Check | What it let through | Now | Fails on |
+| --- | --- | --- | --- |
+| `sim/office.go` | Any suspension of keys at a switch. It took `doubted` from the answer. | Only a recovery in one of the two logs may suspend a key, and it must at every level. | A planned switch that suspends the keys * |
+| Holds, in `sim/history.go` and `model.go` | An attempt that acts before a long hold has come to it. The model runs the same rules, and agreed. | No attempt outlives a change of its task during a hold. A scene has 600 attempts. | That plant *, which passes without the new check |
+| `audit/erasure.go`, and `wayfarer`'s unit | The ledger's own word exempted a task, and no span was timeless. | The providers' books say who holds a slot. Nights are timeless in a first round, and past in a second. | A task with a timeless exclusive span that is erased |
+| `finds/core/lib/check.py` | CONFLICT once anything of that kind had gone, STALE for a first attempt that was handed what had gone, and a copy of CONFIRMED that lists its claim | The step must have asked to cancel that effect, and only a retry is misled. The copy may change nothing. | Of 709 forged CONFLICTs, 320b17fc caught 631, the loose checker 597 and this one 624. All three catch the same number of STALE, UNMET and KEPT. |
+| `backup/recheck_test.go`, deleted | A run's check is stricter, but nothing showed that `--follow` comes to every partition. | `TestARunAndAPatrolReadEveryPartition` | A patrol that stays at one partition. `TestADamagedBackupCreatesNothing` fails on a run that skips one. |
+| The mask of `searched` in `sim/model.go` | Any value, since no other check of the simulator judged it | `TestAGrantSaysWhetherASearchCouldVoidIt` | A grant that never says so |
+| `sim/clocks.go` | Any row with no provider | It must have an attempt's token too. | Not planted |
+
+## As strict
+
+| Check | Why | Fails on |
+| --- | --- | --- |
+| `trip_worker.py` | A stop or kill of one thread still stops the process, and now exactly at its point. | A fence that voids calls in flight, in the story `refused_refund` |
+| The declines in `retries_test.go` | They add trips, and the old ones keep their dice. Its worker took `declined` for any call, and now only for one that was. No trip has a decline before a rollback. | A retry that is granted its declined call. It misses a decline for *another* call, since its retries never differ. |
+| The model of `test/promises`: old attempt ids, and stopped steps | At level 6 it demands one answer. Only a task that began below that may change its rules, once. | A record of 0.7.0 with its level forged to 6, at a `Begin` that passes at level 5 |
+| `sales_agency_test.go`, three changes | They mend the agency's own sums. The comparison with the bank is the same. | Refunds that some sales forget, tried before the third change |
+| `checkHistory` in `closing_test.go` | It had pinned a bug. | VB5, put back |
+
+## Only read
+
+These were not run against a plant.
+
+- **Only wider, or new words and columns:** `listing_test.go`, `crowds_test.go`, `calendar_test.go`, `test_approvals.py`, `doubts.test.ts`, the tests of search and the console, `--allow all`, and the fake hosts.
+- **Another exact answer, for a fix:** `spelled.txt`, `stopped.txt`, `outside_events.txt`, `failed_parts.txt`, `split_halves.txt`, `card_test.go`, `test_observe_only.py`, `test_money.py`, and MCP's `noQuestionAfterTimeout` and `cancelWithOpenCapture`.
+- **`TestAPromotionIsARestore`** waits for a restarted node to listen. That comes after the fault, and no assertion has changed.
+- **The same assertions on a narrower case, since the product has changed:** the lost question in `test_after_a_yes.py` has an amount, the rooms of `backup/accounts_test.go` and `standby_test.go` have nights, and only the observer serves the failed call of `observe_only.txt`.
+- **`wayfarer` sets `SendsToken`.** Its requests are as before, so no fault run has the marks of PY4.
+
+## Changed by this reader
+
+Another model read and accepted the first two. The third awaits a reader.
+
+- [R410's script](bugs/R410-release-at-the-end-passes-for-a-rollback.md).
+- The person of `test/promises` [always comes by the fifth check](bugs/VF12-the-outside-check-fails-with-no-fault.md).
+- `finds/record/lib/check.py` lets a follow-up pass a pending refund or negative `add`, as the manual does since VC12. Any other pending part still fails it.
+
+## Promises that are back in the manual
+
+| Promise | Test |
+| --- | --- |
+| A stored revocation outlasts any crash, and silent nodes are named. | `TestARevocationOutlastsACrashOfEveryNode`, `TestANodeThatMissedARevocationLearnsItFromItsPeersFirst` |
+| A revoked key changes no key at a node that is cut off. Its waiting calls end. | `TestRevokedKeyMakesNoKeyAtANodeThatIsBehind`, `TestSecuredCluster` |
+| Strangers shut no client out. | `TestStrangersWhoWithholdTheirBodiesShutNobodyOut` |
+| DNS rebinding, TLS 1.2 and mode 0700 | `TestKeylessCluster`, `TestAClientNeedsTLS12OrLater` (new), `TestAFreshVolumeIsTakenAndMadePrivateAndStaysSmall` |
+| A repair deletes no last good copy. | `TestACrashAtEveryStepOfARepair`, `TestLostMarksAreBeyondRepairAndNothingIsDeleted` |
+| A backup holds only committed writes. | `TestABackupIsGivenNoWriteThatIsNotCommitted` (new) |
+| A backup may be stopped in any way. | `TestAKilledBackupLeavesTheLastOneUsable`. For a power cut there is only `TestNothingIsRemovedUntilTheManifestsNameIsSynced`. |
+| `restore` takes no damaged backup and no cluster in use. Nothing is issued again. | `TestADamagedBackupCreatesNothing`, `TestARestoreRefusesAClusterInUse`, `TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing` |
+| Real ages, a bound through a failover, and a close past a provider that cannot cancel | `TestOneWrongClockRepeatsNothingAndHidesNoAge`, `TestFailoversKeepThePartOfABoundThatHasPassed`, `TestACloseGetsPastAProviderWithNoCancel` |
+| An ended part frees no slot. Many dependents take many commands. | `amend.txt`, `TestTheLossOfABaseIsSpreadOverManyCommands` |
+
+Both new tests failed on a plant. The old pages on the protocol, providers, SDKs, MCP and frameworks were not compared.
