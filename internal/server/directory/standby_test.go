@@ -12,7 +12,7 @@ func TestAStandbyKnowsWhichSuspendedKeysStopDeadlines(t *testing.T) {
 		key := &wire.StoredKey{Key: &v1.Key{Name: "workers", Role: v1.Role_ROLE_AGENT, Suspended: true}, Doubted: doubted}
 		second := newDraft(&wire.Directory{Origin: &v1.Origin{}}, newPlaces())
 		refusal := second.copyCatalog(&v1.CopyCatalogRequest{Version: 1, Catalog: catalogOf(&wire.Directory{Keys: []*wire.StoredKey{key}})})
-		if refusal != nil || StopsWorkers(second.Directory) != doubted {
+		if refusal != nil || (StopsWorkersUntil(second.Directory) > 0) != doubted {
 			t.Errorf("%v is copied as %v: %v", key, second.Keys, refusal)
 		}
 	}

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -46,9 +48,15 @@ func (d draft) suspendKeysAfterLoss(causes []uint64) {
 	})
 }
 
-// StopsWorkers reports whether some key that could pay still waits to be confirmed after a loss.
-func StopsWorkers(d *wire.Directory) bool {
-	return slices.ContainsFunc(d.GetKeys(), func(k *wire.StoredKey) bool {
-		return k.Doubted && k.Key.Suspended && k.Key.Role >= v1.Role_ROLE_AGENT && !IsFirstKey(k.Key)
-	})
+// StopsWorkersUntil is when the last key expires that could pay, and still waits to be confirmed after a loss. It is 0 if none waits.
+func StopsWorkersUntil(d *wire.Directory) (unixMs int64) {
+	for _, k := range d.GetKeys() {
+		if k.Doubted && k.Key.Suspended && k.Key.Role >= v1.Role_ROLE_AGENT && !IsFirstKey(k.Key) {
+			unixMs = max(unixMs, ExpiryOf(k.Key))
+		}
+	}
+	return unixMs
 }
+
+// ExpiryOf is the end of time for a key that does not expire.
+func ExpiryOf(key *v1.Key) (unixMs int64) { return cmp.Or(key.GetExpiresAtMs(), math.MaxInt64) }

@@ -176,10 +176,11 @@ func warnOfHold(status *v1.StatusResponse) {
 
 // warnOfKeys names no key, since any caller may ask for the status.
 func (n *control) warnOfKeys(status *v1.StatusResponse) {
-	if slices.ContainsFunc(directory.Keys(n.dir.Directory), func(k *wire.StoredKey) bool { return k.Key.GetSuspended() }) {
+	waits := func(k *wire.StoredKey) bool { return k.Key.GetSuspended() && n.UnixMs() < directory.ExpiryOf(k.Key) }
+	if slices.ContainsFunc(directory.Keys(n.dir.Directory), waits) {
 		status.Warnings = append(status.Warnings, "some API keys are suspended; see intentledger key list, and confirm or revoke each")
 	}
-	if directory.StopsWorkers(n.dir.Directory) {
+	if n.UnixMs() < directory.StopsWorkersUntil(n.dir.Directory) {
 		status.Warnings = append(status.Warnings, "deadlines and retention periods stand still until each suspended key is confirmed or revoked")
 	}
 }

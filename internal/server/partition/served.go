@@ -54,8 +54,9 @@ type service struct {
 	countedUntil time.Duration
 	stallsAt     time.Duration // Unless a record that is on its way has been committed by then. 0 if none is.
 
-	directory              *wire.Directory // The copy that keysSuspended is of.
-	keysSuspended, shutOut bool
+	directory        *wire.Directory // The copy that suspendedUntilMs is of.
+	suspendedUntilMs int64
+	shutOut          bool
 }
 
 func (p *Partition) loadServed(record []byte) {
@@ -89,13 +90,13 @@ func (l *leadership) serves() bool {
 func (l *leadership) watchShutOut() {
 	s := &l.service
 	if d := l.host.Directory(); d != s.directory {
-		s.directory, s.keysSuspended = d, directory.StopsWorkers(d)
+		s.directory, s.suspendedUntilMs = d, directory.StopsWorkersUntil(d)
 	}
 	if s.shutOut {
 		s.countedUntil = l.host.Now()
 	}
 	doubt := l.host.ClockDoubt()
-	s.shutOut = s.keysSuspended || l.host.DistrustsKeys() || doubt != clock.Doubt{} && !doubt.Lasting
+	s.shutOut = l.host.UnixMs() < s.suspendedUntilMs || l.host.DistrustsKeys() || doubt != clock.Doubt{} && !doubt.Lasting
 }
 
 // uncounted is how long the partition has served since its record.

@@ -31,3 +31,20 @@ func TestAPeriodStandsStillWhileWorkersKeysAreNotTaken(t *testing.T) {
 		})
 	}
 }
+
+func TestASuspendedKeyStopsNoPeriodOnceItHasExpired(t *testing.T) {
+	g := newGroup(t)
+	leader := g.leader()
+	g.closeTask(&v1.CloseTaskRequest{Task: "trip", RetentionMs: 10_000})
+	shrunk := func() bool {
+		return leader.partition.tasks.Get(ledger.Key{Namespace: namespace, Name: "trip"}).Task.Shrunk()
+	}
+	key := &v1.Key{Name: "workers", Role: v1.Role_ROLE_AGENT, Suspended: true, ExpiresAtMs: leader.UnixMs() + 15_000}
+	leader.directory = &wire.Directory{Keys: []*wire.StoredKey{{Key: key, Doubted: true}}}
+	if g.run(20 * time.Second); shrunk() {
+		t.Error("the period ran while the key could still be confirmed")
+	}
+	if g.run(10 * time.Second); !shrunk() {
+		t.Error("the period waits for a key that has expired")
+	}
+}
