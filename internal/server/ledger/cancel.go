@@ -21,6 +21,9 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 	if !c.stands() {
 		return t.cancelledDuringPause(s, c, seen)
 	}
+	if c.flags.has(flagOvertaken) {
+		return &objection{kind: mayHaveSuccessor, claims: []*claim{c}}
+	}
 	if o := t.outdated(s, seen); o != nil {
 		return o
 	}

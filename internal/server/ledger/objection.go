@@ -32,6 +32,7 @@ const (
 	viewStale                                // These effects were changed or added since its view.
 	priceStale                               // These are its needs now, which may be none, and it was priced on others.
 	hasSuccessor                             // It would cancel the first of these, whose place the second has taken.
+	mayHaveSuccessor                         // It would cancel this, whose place a call of a lost history may have taken.
 )
 
 // waitable is safe on nil.
@@ -79,6 +80,9 @@ func (x *call) wordObjection(s *step, o *objection) *v1.Result {
 			task, s.name, o.laterStep, first)
 	case laterChange:
 		return x.refuseUndone(s, o.claims, "%s/%s may not claim what a later step has changed: %v; to do so, reopen it or use a new step", task, s.name, first)
+	case mayHaveSuccessor:
+		return x.refuse(v1.Reason_REASON_CONFLICT, o.claims, "%v, and cannot be cancelled: a call that a restore has forgotten may have taken its place; "+
+			"a person must import that, or settle this", first)
 	case hasSuccessor:
 		result := x.refuse(v1.Reason_REASON_CONFLICT, o.claims[:1], "%v, and another step has put this in its place: %v", first, o.claims[1])
 		result.GetError().Refusal.Standing = x.showList(o.claims[1:], 1, MaxRefusalPayloadBytes)

@@ -281,8 +281,8 @@ func (x *call) makeWayFor(c *claim, amount int64) {
 // passOnDoubts gives an amendment what has been learnt of its base while its call was under way.
 func (x *call) passOnDoubts(base, c *claim) {
 	doubts := base.flags & ofTheWholeSale &^ c.flags
-	if base.state != committed || base.flags.has(flagDisputed) {
-		doubts |= flagDisputed // The call has changed an effect that ended meanwhile, wholly or in part.
+	if base.state != committed || base.flags.has(flagDisputed) && !x.explainsDispute(c, base) {
+		doubts |= flagDisputed | base.flags&flagOvertaken // The call has changed an effect that ended meanwhile, wholly or in part.
 	}
 	if doubts != 0 {
 		f := x.move(c, c.state, causeNoted)
