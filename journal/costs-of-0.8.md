@@ -12,6 +12,15 @@ Only the first row was measured. The others follow from the code. The headline f
 | A backup is checked whole (Z203) | Each run reads its whole folder, and `--follow` reads for a tenth of its time. |
 | Keys are copied strictly | After `--restored` or a vouch, workers wait for `key confirm`. A standby shows up to 0.5 s more lag. |
 | Waiting tasks are shelved (L201) | A new leader reads them all before chores go out. Deadlines and retention are late while memory is short. |
+| No search frees a call without its token (PY4) | Two more writes for each call at a provider with a bound and no `needs_token`. A worker that dies between them needs a hit or a person. |
+| Cancellations are checked as they go out (H10) | A round trip and a commit for each. None goes out while its task's partition is down. |
+| Late copies are known (VE6) | A small write for each final refusal of a claim |
+| Limits log their periods and changes (VB14, F206) | A record for each period. No limit changes while the directory is down. |
+| Keys are trusted for an hour (J21) | A secured cluster stops after an hour without its directory. After a loss, an unconfirmed key stops all deadlines and retention. |
+| Guards and the MCP proxy | A fact for each approved call. The proxy reads a folder for each call, and repeats a call twice if its answer is only an id. |
+| The log has a ceiling (S205) | A rebuild may begin again and shed new tasks. Over a link slower than the writes, it ends only once they ease. |
+| Leases overrun in an overload (VC6) | A dead attempt that nobody waits for is noticed up to 5 s later. |
+| `salvage` prints a safe time (SG2) | Up to a minute more to reconcile, or much more from quiet folders of 0.7.0 |
 
 ## Rulings that do not wait for level 6
 

@@ -4,26 +4,30 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 ## First
 
-1. The wrong money that has a script: observe-only mode, and what testers found in the fixes themselves (the ids from 401).
-2. The unsafe defaults, and a failing test for each known issue that has none.
-3. The console, and the weakened checks at the end of this page.
+1. A tester for the fixes that have had none. They are in the next section.
+2. The wrong money that has a fix left to try: R514, R516, and the rest of A502, which also needs its expected failure.
+3. All the finds' scripts on one commit, 5,000 generated trips, and the roll from 0.7.0. Each held at some point of the release, but not on its last commit.
+4. What the fixes cost in throughput, and whether the README's figures still hold.
+5. A check of all three SDKs' recorded requests under every kind of fault, with its rig in the tree.
 
 ## Least tested in 0.8.0
 
-- **No tester has tried the fixes of time, standbys, backups, salvage, `reconcile` or `import`,** nor mending or the Go client's recovery.
-- A second reader found three checks looser than before. `sim/office.go` accepts a suspension of keys after a lossless switch. `audit/erasure.go` exempts tasks with an endless exclusive slot by the ledger's own word,
-  and `wayfarer`'s lodging changed its unit to keep clear of that exemption. `backup/recheck_test.go` went with the partial check that it tested, and nobody has compared its successor.
-- Two failures were seen once on overloaded cores, and are not traced: a fenced attempt in Python's `test_reads_that_race_the_mark`, and a refused connection in TypeScript's conformance run.
+- **No tester has tried these fixes:** O524, O525, SG2, QA8, VC14, VC5, J16, S205, VC2, VC4, VC6, VC8, VC9, VF1, VF9, CI1 to CI5, and those of A501 to A512, R511 to R515 and U501 to U505.
+- The testers of the other fixes had no time for the console, search, wrong clocks, `vouch`, VC10, G214, K80, T210, OR8, VB9, VB10, VB14, U406 or U407.
+- The fixes of the finds from 501 on caused 19 more bugs, so expect some in the list above.
+- [The second readings](second-readings.md) say which changed tests have had one. `wayfarer` sets `SendsToken`, so its fault runs leave out PY4's writes.
+- Three failures on overloaded cores are not traced: a fenced attempt in Python's `test_reads_that_race_the_mark` (seen twice), a refused connection in TypeScript's conformance run,
+  and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered, where the rig's proxy is suspected.
 - `wayfarer`'s twenty generated workloads of 5 s had clean audits, but their generator is not in the tree.
-- No tester has tried the last fixes: those of R405, R408, R410, M229, C308's second form, and the ids from A401 and U401. Nor has one run the Go and TypeScript halves of the approvals, or TypeScript's Stripe provider.
-- The new tests of the stalls' fixes, most of those for requests and keys, and those of VD5, J27, Z204 and Z205 were not seen to fail without their fixes. Most of those bugs have a script that was.
-- The scripts of L201, L203, L205, S203 and S207 have not run on their fixes. Nor have 20 million tasks, the saturated fleet, `--single` of S201, `--deleted` of Z203 or `--confirm` of F201.
-- Of the generated tests, that of retries has passed 100,000 fresh seeds, and that of shares 10,000. That of sales failed 3 of 20,000: one was M229, and 1005688 and 1019342 look like mistakes of its own agency.
-- No clean run of 100,000 fresh seeds of the simulator is on record.
+- Many tests of the first fixes of stalls, requests, keys and time were not seen to fail without them. Nor were the scenarios of K502, K510, K518, K526 to K528, R512, R513 and U502. Their scripts were.
+- 20 million tasks and the saturated fleet have not run again. No clean run of 100,000 fresh seeds of the simulator is on record.
+- The generated sales and shares have each passed 100,000 fresh seeds. The generated retries did so before they had declines.
+- `observed_trips_match_their_twins.py` and `workers_recover_from_an_outage.py`, in `test/finds/clients`, are not in CI.
 - [The model](model.md) runs at level 5, and knows neither stated purposes nor the call book. Seven transcripts of `replay.txt` are pinned to that level.
-- `test/promises` with seed 5 failed 7 of 25 runs with no fault. Its model does not expect a repeat of a claim whose effect has gone, or a replacement on other nights.
-- The record check of `test/finds/core` covers about 80 of 152 core promises, and has three false alarms.
+- The record check of `test/finds/core` judges 143 of 152 core promises, many only in their main case, and none of the clients'. It still objects to turns that pass and are half made.
+- Steps that began on 0.7.0 have no call book, and 15 of 250 such trips booked again on a retry.
 - The store's and the sockets' buffer pools have not been reviewed for ownership. A claim that needs 1,000 receipts of 1 MiB reads them all.
+- Scripts for 0.7.0 that run `key create --role agent` need `--allow all`. The copies in `test/finds` have it.
 - Each README in `test/finds` ends with its tester's leads.
 
 ## Outside checks that do not hold as written
@@ -50,18 +54,10 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 None of these has an expected failure.
 
-- `test/promises` reported one violation in the last check: a Begin that was answered as cancelled.
 - All upkeep jobs at once [nearly stopped new work](pacing.md#the-present-pacer-at-full-size).
 - `TestDev` failed once: just after `dev` was ready, the first node heard from neither peer for at least 1.5 s. A stalled disk or unread sockets would both fit. It did not recur in 1,381 starts, some beside heavy use of the cores or the disk. A console test once saw four troubled groups just after a founding.
 - Twice, 24 nodes did not start within 90 s on two shared cores. On free cores they take 3 to 5 s.
 - In the scale model, erasing the oldest thirtieth writes far more from 256 GB on.
-
-## Small faults that are known
-
-None of these has an expected failure either.
-
-- A task that is shed keeps no place in the line, so in a lasting overload [a few wait 20 s or more](large-store.md#waits-of-22-s-while-filling).
-- `review.proto` says that an event shows its claim as it was afterwards. An ACCOUNTED event shows it as at its commit.
 
 ## Goals that are missed or not measured
 
@@ -81,5 +77,4 @@ None of these has an expected failure either.
 
 ## Tests that cover less than they did
 
-- Random seeds no longer catch the planted read that joins an old round of confirmation. A staged scene does.
 - The benchmark of upkeep gives the backup its own cores, and times erasure on warm nodes.

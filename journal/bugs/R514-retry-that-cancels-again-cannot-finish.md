@@ -1,6 +1,6 @@
 # R514: retry that cancels again cannot finish
 
-Status: fixed.
+Status: open in Python, whose own record of the lost effect no cancel makes good. Fixed in Go and TypeScript.
 
 A model tester found it on real nodes. A step charges a deposit, books, cancels the deposit and is killed. Its retry picks another room, goes on after the STALE, and cancels the deposit too. Its `Finish` is STALE, and the next attempt charges and refunds a second deposit. All three SDKs. That breaks C18. At 320b17fc it was right in Go and TypeScript.
 

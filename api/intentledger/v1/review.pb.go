@@ -1906,8 +1906,8 @@ type ImportRequest struct {
 	Accounts  []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Exclusive bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	MadeAtMs  int64    `protobuf:"varint,112,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Unix time, which picks the accounts' periods and the statement that should show it. 0: now.
-	// The rest go with claimed_amount, from level 6 on. With amount_unknown and no receipt such a call has ended unclearly, and is IN_DOUBT.
-	SentAmount    *int64    `protobuf:"varint,113,opt,name=sent_amount,json=sentAmount,proto3,oneof" json:"sent_amount,omitempty"`                       // That of a call which ended unclearly. Default: claimed_amount.
+	// The rest go with claimed_amount, from level 6 on. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
+	SentAmount    *int64    `protobuf:"varint,113,opt,name=sent_amount,json=sentAmount,proto3,oneof" json:"sent_amount,omitempty"`                       // That of a call which ended unclearly.
 	TokenRead     bool      `protobuf:"varint,114,opt,name=token_read,json=tokenRead,proto3" json:"token_read,omitempty"`                                // That call carried its token, so a check's miss counts.
 	AmountIsZero  bool      `protobuf:"varint,115,opt,name=amount_is_zero,json=amountIsZero,proto3" json:"amount_is_zero,omitempty"`                     // As in a ClaimRequest.
 	IfDiffers     IfDiffers `protobuf:"varint,116,opt,name=if_differs,json=ifDiffers,proto3,enum=intentledger.v1.IfDiffers" json:"if_differs,omitempty"` // A call that would have replaced or swapped its slot's holder is recorded, as a DUPLICATE.

@@ -31,7 +31,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		x.verdict = x.verdictOnObserved(r, known)
 	}
 	switch observed := asksForVerdict(r) && x.atStrictLevel(); {
-	case observed && known == nil && (r.SentAmount != nil || !endedUnclearly(r)): // A claim in doubt needs its amount.
+	case observed && known == nil:
 		return x.importObserved(r, k)
 	case observed && known.imported() && known.provider == r.Provider:
 		return x.imported(known)

@@ -32,7 +32,9 @@ func (r *replica) openInWords() string {
 }
 
 func TestNoObservedCallIsForgottenOrTakenAsMade(t *testing.T) {
-	lost := func(c observedCall) { c.Receipt, c.Amount, c.AmountUnknown, c.TokenRead = nil, 0, true, true }
+	lost := func(c observedCall) {
+		c.Receipt, c.Amount, c.AmountUnknown, c.TokenRead, c.SentAmount = nil, 0, true, true, c.ClaimedAmount
+	}
 	noToken := func(c observedCall) { c.TokenRead = false }
 	swapping := func(c observedCall) { c.IfDiffers = v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP }
 	room := func(letter string, amount int64, changes ...func(observedCall)) observedCall {

@@ -17,7 +17,10 @@ func asksForVerdict(r *v1.ImportRequest) bool {
 	return r.Observed && r.Token != "" && r.ClaimedAmount != nil && r.Follows == nil
 }
 
-func endedUnclearly(r *v1.ImportRequest) bool { return r.AmountUnknown && len(r.Receipt) == 0 }
+// endedUnclearly is false unless the import says what was sent, since a claim in doubt needs its amount.
+func endedUnclearly(r *v1.ImportRequest) bool {
+	return r.AmountUnknown && len(r.Receipt) == 0 && r.SentAmount != nil
+}
 
 // claimFor returns what a protected worker would have asked.
 func claimFor(r *v1.ImportRequest) *v1.ClaimRequest {

@@ -1115,9 +1115,9 @@ export type ImportRequest = Message<"intentledger.v1.ImportRequest"> & {
   madeAtMs: bigint;
 
   /**
-   * The rest go with claimed_amount, from level 6 on. With amount_unknown and no receipt such a call has ended unclearly, and is IN_DOUBT.
+   * The rest go with claimed_amount, from level 6 on. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
    *
-   * That of a call which ended unclearly. Default: claimed_amount.
+   * That of a call which ended unclearly.
    *
    * @generated from field: optional int64 sent_amount = 113;
    */

@@ -1392,9 +1392,9 @@ class ImportRequest(Message[_ImportRequestFields]):
             int64 made_at_ms = 112;
             ```
         sent_amount:
-            The rest go with claimed_amount, from level 6 on. With amount_unknown and no receipt such a call has ended unclearly, and is IN_DOUBT.
+            The rest go with claimed_amount, from level 6 on. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
 
-            That of a call which ended unclearly. Default: claimed_amount.
+            That of a call which ended unclearly.
 
             ```proto
             optional int64 sent_amount = 113;
