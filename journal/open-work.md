@@ -14,14 +14,14 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 - **No tester has tried these fixes:** O524, O525, SG2, QA8, VC14, VC5, J16, S205, VC2, VC4, VC6, VC8, VC9, VF1, VF9, CI1 to CI5, and those of A501 to A512, R511 to R515 and U501 to U505.
 - The testers of the other fixes had no time for the console, search, wrong clocks, `vouch`, VC10, G214, K80, T210, OR8, VB9, VB10, VB14, U406 or U407.
-- The fixes of the finds from 501 on caused 19 more bugs, so expect some in the list above.
+- The fixes of the finds from 501 on caused over 20 more bugs, so expect some in the list above.
 - [The second readings](second-readings.md) say which changed tests have had one. `wayfarer` sets `SendsToken`, so its fault runs leave out PY4's writes.
 - Three failures on overloaded cores are not traced: a fenced attempt in Python's `test_reads_that_race_the_mark` (seen twice), a refused connection in TypeScript's conformance run,
   and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered, where the rig's proxy is suspected.
 - `wayfarer`'s twenty generated workloads of 5 s had clean audits, but their generator is not in the tree.
 - Many tests of the first fixes of stalls, requests, keys and time were not seen to fail without them. Nor were the scenarios of K502, K510, K518, K526 to K528, R512, R513 and U502. Their scripts were.
 - 20 million tasks and the saturated fleet have not run again. No clean run of 100,000 fresh seeds of the simulator is on record.
-- The generated sales and shares have each passed 100,000 fresh seeds. The generated retries did so before they had declines.
+- The generated sales, shares and retries have each passed 100,000 fresh seeds, but not on the last commit.
 - `observed_trips_match_their_twins.py` and `workers_recover_from_an_outage.py`, in `test/finds/clients`, are not in CI.
 - [The model](model.md) runs at level 5, and knows neither stated purposes nor the call book. Seven transcripts of `replay.txt` are pinned to that level.
 - The record check of `test/finds/core` judges 143 of 152 core promises, many only in their main case, and none of the clients'. It still objects to turns that pass and are half made.
