@@ -40,7 +40,7 @@ func TestSalesAgreeWithTheBank(t *testing.T) {
 
 func TestSalesThatOnceDisagreedWithTheBank(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1005688, 1019342, 2008480, 2061065, 3010149, 3015556, 3016961, 3037154, 3057766, 3076508, 3085972, 3088340} {
+	for _, seed := range []uint64{1005688, 1019342, 2008480, 2061065, 3010149, 3015556, 3016961, 3037154, 3057766, 3076508, 3085972, 3088340, 5000267} {
 		trip := newSalesTrip(t, seed, map[string]int{})
 		if problem := trip.run(); problem != "" {
 			t.Errorf("seed %d: %s\n%s", seed, problem, strings.Join(trip.log, "\n"))
