@@ -22,13 +22,14 @@ The reader was a model that wrote none of these changes. A *plant* is a bug that
 | The declines in `retries_test.go` | They add trips, and the old ones keep their dice. Its worker took `declined` for any call, and now only for one that was. No trip has a decline before a rollback. | A retry that is granted its declined call. It misses a decline for *another* call, since its retries never differ. |
 | The model of `test/promises`: old attempt ids, and stopped steps | At level 6 it demands one answer. Only a task that began below that may change its rules, once. | A record of 0.7.0 with its level forged to 6, at a `Begin` that passes at level 5 |
 | `sales_agency_test.go`, three changes | They mend the agency's own sums. The comparison with the bank is the same. | Refunds that some sales forget, tried before the third change |
+| `judgeFirstEntry`, after CI5 | It excuses only an index that a client asked to turn off, and that the standby turned off after the move. | A feed that starts a tick late * |
 | `checkHistory` in `closing_test.go` | It had pinned a bug. | VB5, put back |
 
 ## Only read
 
 These were not run against a plant.
 
-- **Only wider, or new words and columns:** `listing_test.go`, `crowds_test.go`, `calendar_test.go`, `test_approvals.py`, `doubts.test.ts`, the tests of search and the console, `--allow all`, and the fake hosts.
+- **Only wider, or new words and columns:** `listing_test.go`, `crowds_test.go`, `calendar_test.go`, `test_approvals.py`, `doubts.test.ts`, the tests of search and the console, `--allow all`, the store's `SetNeed`, and the fake hosts.
 - **Another exact answer, for a fix:** `spelled.txt`, `stopped.txt`, `outside_events.txt`, `failed_parts.txt`, `split_halves.txt`, `card_test.go`, `test_observe_only.py`, `test_money.py`, and MCP's `noQuestionAfterTimeout` and `cancelWithOpenCapture`.
 - **`TestAPromotionIsARestore`** waits for a restarted node to listen. That comes after the fault, and no assertion has changed.
 - **The same assertions on a narrower case, since the product has changed:** the lost question in `test_after_a_yes.py` has an amount, the rooms of `backup/accounts_test.go` and `standby_test.go` have nights, and only the observer serves the failed call of `observe_only.txt`.
@@ -36,7 +37,7 @@ These were not run against a plant.
 
 ## Changed by this reader
 
-Another model read and accepted the first two. The third awaits a reader.
+Another model read and accepted all three.
 
 - [R410's script](bugs/R410-release-at-the-end-passes-for-a-rollback.md).
 - The person of `test/promises` [always comes by the fifth check](bugs/VF12-the-outside-check-fails-with-no-fault.md).
