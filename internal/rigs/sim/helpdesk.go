@@ -16,8 +16,13 @@ func (a *actor) switchIndex() {
 		setting := &v1.StoredFeed{Namespace: wire.IndexName(a.namespace)}
 		if turn%2 == 0 {
 			setting.KeepMs = 1
+		} else {
+			a.turningOff = setting.Namespace
 		}
 		a.insist(&wire.Command{Kind: &wire.Command_SetFeed{SetFeed: setting}})
+		if a.pair == nil || !a.pair.moved {
+			a.turningOff = ""
+		}
 	}
 }
 

@@ -43,6 +43,9 @@ type world struct {
 
 	result Result
 	ended  bool
+
+	// turningOff names an index that the help desk has asked to turn off, unless that was answered before any move.
+	turningOff string
 }
 
 func newWorld(seed uint64, o Options) *world {
