@@ -18,6 +18,7 @@ type Reading struct {
 type Doubt struct {
 	Ahead, Behind time.Duration
 	Lasting       bool // Every neighbour has been heard, so only setting a clock can end it.
+	ByMiddle      bool // It is lasting, among three clocks or more. Upkeep and accounts go by the middle one, as they did before the start.
 }
 
 // Time is what a node knows of the time. Its loops are given copies, which they only read.
@@ -159,7 +160,7 @@ func (k *Keeper) Vote(heard []uint64, neighbours int) {
 	if !k.confirmed {
 		k.Doubt = Doubt{Ahead: time.Duration(k.agreed - earliest), Behind: time.Duration(latest - k.agreed), Lasting: len(peers) >= neighbours}
 		if k.Doubt.Lasting && len(peers) >= 2 { // Most clocks are wrong. Going by the earliest would stop all upkeep for good.
-			k.Doubt.Ahead = 0
+			k.Doubt.Ahead, k.Doubt.ByMiddle = 0, true
 		}
 	}
 }

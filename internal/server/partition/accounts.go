@@ -121,7 +121,8 @@ const clocksDisagree = "the nodes' clocks disagree, so the ledger cannot tell wh
 
 // cannotDate reports that an ask is for money, and that the nodes' clocks would count it at different places.
 func (d *accountDesk) cannotDate(ask ledger.Ask) bool {
-	return !ask.IsSlot() && ask.Amount > 0 && earliestUnixMs(d.p.host)/ledger.QuarterMs != latestUnixMs(d.p.host)/ledger.QuarterMs
+	return !ask.IsSlot() && ask.Amount > 0 && !d.p.host.ClockDoubt().ByMiddle &&
+		earliestUnixMs(d.p.host)/ledger.QuarterMs != latestUnixMs(d.p.host)/ledger.QuarterMs
 }
 
 func (d *accountDesk) endPetition(q *call.Request) {
