@@ -1,4 +1,4 @@
-# journal/bugs/CI5: the simulator wants an index that was turned off
+# CI5: the simulator wants an index that was turned off
 
 Status: fixed. The check was wrong, and the server is unchanged.
 
