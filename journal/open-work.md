@@ -20,6 +20,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
   and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered, where the rig's proxy is suspected.
 - `wayfarer`'s twenty generated workloads of 5 s had clean audits, but their generator is not in the tree.
 - Many tests of the first fixes of stalls, requests, keys and time were not seen to fail without them. Nor were the scenarios of K502, K510, K518, K526 to K528, R512, R513 and U502. Their scripts were.
+  The same goes for most tests of C501 to C521, and for those of VB14, VB18, C313, N106 and H10. Nobody has compared the successor of `TestAViewThatTheLogOutrunsPinsItNoLonger`.
 - 20 million tasks and the saturated fleet have not run again. No clean run of 100,000 fresh seeds of the simulator is on record.
 - The generated sales, shares and retries have each passed 100,000 fresh seeds, but not on the last commit.
 - `observed_trips_match_their_twins.py` and `workers_recover_from_an_outage.py`, in `test/finds/clients`, are not in CI.
