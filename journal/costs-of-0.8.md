@@ -1,6 +1,15 @@
 # What the fixes of 0.8.0 cost
 
-Only the first row was measured. The others follow from the code. The headline figures have not been taken again.
+The headline workloads ran three times each, in turn, on 32 cores. The host was quiet only for the first pair, so the others say little. None shows a cost beyond the noise.
+
+| Runs 1, 2 and 3 | 0.7.0 | c8778065 |
+| --- | --- | --- |
+| A fleet's p99 wait before a rack loss, in ms | 25, 71, 124 | 27, 27, 197 |
+| The same after it | 61, 104, 173 | 56, 217, 148 |
+| The nodes' CPU for an effect, in µs | 596, 600, 581 | 595, 604, 604 |
+| Thousands of batched effects a second at the peak | 88, 87, 72 | 86, 64, 80 |
+
+That fleet sets `SendsToken`, so it does not pay for PY4. Of the costs below, only the first was measured.
 
 | Fix | Cost |
 | --- | --- |

@@ -135,6 +135,7 @@ var bugs = append([]bug{
 	}},
 	{"a cancellation that goes out during a hold", []edit{
 		{"partition/events.go", "if cancels && l.committedHold", "if false && cancels && l.committedHold"},
+		{"ledger/hand_out.go", "if x.env.Held {", "if false {"},
 	}},
 
 	// The protocol. The simulator's model shares these bugs, so only the outside checks see them.

@@ -4,6 +4,7 @@ package main
 var ruleBugs = []bug{
 	{"an unread claim that falls in doubt", []edit{
 		{"ledger/attempt.go", "c.flags.has(flagUnread) &&", "false &&"},
+		{"ledger/unsent.go", "return c != nil &&", "return false && c != nil &&"},
 	}},
 	{"a late unread that undoes a read", []edit{
 		{"ledger/mark.go", "case !c.flags.has(flagRead | flagConfirmed):", "default:"},

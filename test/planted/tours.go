@@ -27,13 +27,14 @@ var tourBugs = []bug{
 		{"ledger/outcome.go", "if c.state != found || !r.Pending {", "if !r.Pending {"},
 	}},
 	{"report: one that comes before the commit is dropped", []edit{
-		{"ledger/report.go", "c.state != claimed && !c.flags.has(flagPending):", "!c.flags.has(flagPending):"},
+		{"ledger/report.go", "case c.flags.has(flagConfirmed) || c.state != claimed &&", "case c.state == claimed:\nreturn\ncase c.flags.has(flagConfirmed) ||"},
 	}},
 	{"group: the members before a refusal are granted", []edit{
 		{"ledger/group.go", "last := len(verdicts) - 1\n", "last := len(verdicts) - 1\nfor i := range last {\nx.actOnClaim(r.Claims[i], &verdicts[i], grantedInGroup)\n}\n"},
 	}},
 	{"group: a check may repeat an item that has no key", []edit{
 		{"partition/leadership.go", "unkeyed := c.Grouped &&", "unkeyed := false &&"},
+		{"chores/batch.go", "if c.claim.Grouped && !s.KeysPerItem {", "if false {"},
 	}},
 	{"standing: an amended effect is counted twice", []edit{
 		{"ledger/standing.go", "c.state.holds() &&", "(c.state.holds() || c.state == amended) &&"},
