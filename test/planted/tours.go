@@ -27,7 +27,8 @@ var tourBugs = []bug{
 		{"ledger/outcome.go", "if c.state != found || !r.Pending {", "if !r.Pending {"},
 	}},
 	{"report: one that comes before the commit is dropped", []edit{
-		{"ledger/report.go", "case c.flags.has(flagConfirmed) || c.state != claimed &&", "case c.state == claimed:\nreturn\ncase c.flags.has(flagConfirmed) ||"},
+		{"ledger/report.go", "c.state != claimed && !c.flags.has(flagPending):", "!c.flags.has(flagPending):"},
+		{"ledger/unclear.go", "remembers && !c.flags", "remembers && c.state != claimed && !c.flags"},
 	}},
 	{"group: the members before a refusal are granted", []edit{
 		{"ledger/group.go", "last := len(verdicts) - 1\n", "last := len(verdicts) - 1\nfor i := range last {\nx.actOnClaim(r.Claims[i], &verdicts[i], grantedInGroup)\n}\n"},
