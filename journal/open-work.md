@@ -5,7 +5,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 ## First
 
 1. A tester for the fixes that have had none. They are in the next section.
-2. The wrong money that has a fix left to try: R514, R516, and the rest of A502, which also needs its expected failure.
+2. The wrong money that has a fix left to try: R516, and the rest of A502, which also needs its expected failure.
 3. All the finds' scripts on one commit, 5,000 generated trips, and the roll from 0.7.0. Each held at some point of the release, but not on its last commit.
 4. The README's figures on a quiet host. [The last runs](costs-of-0.8.md) were noisy.
 5. A check of all three SDKs' recorded requests under every kind of fault, with its rig in the tree.

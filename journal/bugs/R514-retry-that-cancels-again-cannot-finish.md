@@ -1,6 +1,6 @@
 # R514: retry that cancels again cannot finish
 
-Status: open in Python, whose own record of the lost effect no cancel makes good. Fixed in Go and TypeScript.
+Status: fixed.
 
 A model tester found it on real nodes. A step charges a deposit, books, cancels the deposit and is killed. Its retry picks another room, goes on after the STALE, and cancels the deposit too. Its `Finish` is STALE, and the next attempt charges and refunds a second deposit. All three SDKs. That breaks C18. At 320b17fc it was right in Go and TypeScript.
 
@@ -8,6 +8,6 @@ A model tester found it on real nodes. A step charges a deposit, books, cancels 
 
 **Test.** `test/finds/new-rules/retry_that_cancels_again_cannot_finish.py`.
 
-**Fix.** A cancel tells the attempt that its effect has gone, even once the book is abandoned.
+**Fix.** A cancel tells the attempt that its effect has gone, even once the book is abandoned. Python then drops its own record of the loss.
 
 **Test.** `second_choices.txt` in `test/conformance/scenarios`.
