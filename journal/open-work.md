@@ -12,7 +12,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 ## Least tested in 0.8.0
 
-- **No tester has tried these fixes:** O524, O525, SG2, QA8, VC14, VC5, J16, S205, VC2, VC4, VC6, VC8, VC9, VF1, VF9, CI1 to CI5, and those of A501 to A512, R511 to R515 and U501 to U505.
+- **No tester has tried these fixes:** O524, O525, SG2, QA8, VC14, VC5, J16, S205, VC2, VC4, VC6, VC8, VC9, VF1, VF9, CI1 to CI7, and those of A501 to A512, R511 to R515 and U501 to U505.
 - The testers of the other fixes had no time for the console, search, wrong clocks, `vouch`, VC10, G214, K80, T210, OR8, VB9, VB10, VB14, U406 or U407.
 - The fixes of the finds from 501 on caused over 20 more bugs, so expect some in the list above.
 - [The second readings](second-readings.md) say which changed tests have had one. `wayfarer` sets `SendsToken`, so its fault runs leave out PY4's writes.

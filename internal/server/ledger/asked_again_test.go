@@ -60,3 +60,17 @@ func TestTheReleaseOfALaterHoldDoesNotShowThatACaptureHasGone(t *testing.T) {
 		t.Errorf("it has finished with nothing paid:\n%s", strings.Join(trip.log, "\n"))
 	}
 }
+
+func TestALateBeginIsFencedAfterAStepWasReopenedBeforeAndAfterItsFinish(t *testing.T) {
+	trip := playSteps(t, nil)
+	for _, line := range []string{
+		"begin s early", "release s/1", "begin s second reopen=1", "claim s/2 R room", "commit s/2 R", "finish s/2",
+		"begin drop a", "cancel drop/1 R", "finish drop/1",
+	} {
+		trip.do("%s", line)
+	}
+	reopened, late := trip.do("begin s third reopen=2"), trip.do("begin s early")
+	if reopened.GetError() != nil || verdict(late) != "FENCED" {
+		t.Error(strings.Join(trip.log, "\n"))
+	}
+}

@@ -56,18 +56,43 @@ func (t rulebook) attemptIDsOfFinished(s *step) (ids []uint64) {
 	t.readKind(s.result, factEnded, &ended)
 	t.readKind(ended.attempt, factBegan, &last)
 	// The note of an earlier reopening follows the first attempt at once.
-	for at, n := s.first, 0; at != 0 && (at < last.at || n < 2) && at < s.first+attemptSearchBytes; n++ {
+	first := t.firstAttemptSinceFinish(s)
+	for at, n := first, 0; at != 0 && (at < last.at || n < 2) && at < s.first+attemptSearchBytes; n++ {
 		var f fact
 		switch at = t.read(at, &f); {
 		case f.kind == factBegan && f.name == s.name && f.at != last.at:
 			ids = append(ids, f.attemptID)
-		case f.kind == factNoted && f.attempt == s.first:
+		case f.kind == factNoted && f.attempt == first:
 			var note wire.Note
 			decodeNote(&f, &note)
 			ids = append(note.EarlierAttempts, ids...)
 		}
 	}
 	return append(ids[max(len(ids)-maxEarlierAttempts, 0):], last.attemptID)
+}
+
+// firstAttemptSinceFinish is s.first, unless that attempt reopened the step while it was unfinished.
+func (t rulebook) firstAttemptSinceFinish(s *step) offset {
+	first := s.first
+	if first == 0 {
+		return 0
+	}
+	var f fact
+	t.read(first, &f)
+	epoch := f.epoch
+	for at := range t.factsBeyond(first, true) {
+		if epoch <= 1 || at+attemptSearchBytes < s.first {
+			break
+		}
+		var f fact
+		if t.read(at, &f); f.kind == factEnded && f.cause == causeFinished && t.stepNameOf(f.attempt) == s.name {
+			break
+		}
+		if f.kind == factBegan && f.name == s.name {
+			first, epoch = at, f.epoch
+		}
+	}
+	return first
 }
 
 // maxEarlierAttempts bounds what each reopening of a step writes.
