@@ -60,7 +60,7 @@ class Story:
         told = gist(got) if isinstance(got, dict) and isinstance(right[0], str) else got
         self.ops[-1]["due"].append(dict(promises=self.promises, got=told, right=right))
         if told not in right:
-            raise Astray
+            raise Astray(self.ops[-1])
         return got
 
     def must(self, method, **fields):
