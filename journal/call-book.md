@@ -20,7 +20,7 @@ Each guess mended one pattern, and a generator found another: RU17, RU18, RU28 a
 - **That refusal abandons the book.** Without this, a program that was changed between two attempts would be misled in every retry.
   So does a `Finish` that lacks what the step itself has cancelled. The first version missed that, and refused the retry that came to mend it.
 - **A decline is an answer too,** if a second choice followed it (R406). Granting the call again would let a `replace` cancel that choice first, and turning it into a swap would hold two rooms
-  where the caller asked for one. The answer is a flag on DIFFERS, so that older clients get a refusal that they know. A retry that gives up there is taken to want nothing else.
+  where the caller asked for one. The answer is a flag on DIFFERS, so that older clients get a refusal that they know. A retry that gives up there is listed. At first it was taken to want nothing else, which cancelled the second choice after any failure between the two calls (R516).
 - **Turns are not answered from the book.** A model is briefed on what stands, so its call for the Ritz is a wish to change back.
 - **1,000 calls.** The book is stored whole with its step. With 10,000, the test of big tasks' cost showed each save growing with the step.
 

@@ -54,15 +54,11 @@ func (x *call) refuseAsDeclined(v *claimVerdict) *v1.Result {
 	return result
 }
 
-// forgetSecondChoices is for an attempt that gives up. If it was told of a decline and went no further, it may want nothing else.
-func (x *call) forgetSecondChoices(s *step) {
-	for _, b := range slices.Clone(s.book.all()) {
-		if b.reachedBy != s.began || b.note > s.began || !x.wasDeclined(b) {
-			continue
-		}
+// stoppedAtDecline reports whether the live attempt was told of a decline and went no further. It may want nothing else, or
+// only have failed on its way to the second choice.
+func (t rulebook) stoppedAtDecline(s *step) bool {
+	return slices.ContainsFunc(s.book.all(), func(b *bookedCall) bool {
 		wentOn := func(later *bookedCall) bool { return later.reachedBy == s.began && later.overlaps(b.region) }
-		if !slices.ContainsFunc(s.book.from(b.place+1), wentOn) {
-			x.bookPassingOver(s, x.claimAt(b.part), nil)
-		}
-	}
+		return b.reachedBy == s.began && b.note < s.began && t.wasDeclined(b) && !slices.ContainsFunc(s.book.from(b.place+1), wentOn)
+	})
 }

@@ -29,5 +29,11 @@ func (t rulebook) handedParts(s *step) (parts []*claim) {
 
 // partsFailedSince returns those that a finished step was handed, and that have failed since it finished.
 func (t rulebook) partsFailedSince(s *step) []*claim {
-	return slices.DeleteFunc(t.handedParts(s), func(part *claim) bool { return part.last < s.result || !t.failedForGood(part) })
+	parts := t.handedParts(s)
+	for _, c := range take(t.activeClaims(1<<duplicate, oldestFirst), MaxNeeds) { // A step has no link to a hold that it has released.
+		if c.purpose() == purposeRelease && c.stepName == s.name && t.atStrictLevel() {
+			parts = append(parts, c)
+		}
+	}
+	return slices.DeleteFunc(parts, func(part *claim) bool { return part.last < s.result || !t.failedForGood(part) })
 }

@@ -28,3 +28,7 @@ func (t rulebook) partsBeside(sale *claim) (late []*claim) {
 	}
 	return late
 }
+
+func (t rulebook) leavesOutAPart(sale *claim) bool {
+	return sale.state == committed && len(t.partsBeside(sale)) > 0
+}

@@ -121,6 +121,7 @@ func (x *call) followMove(c *claim, was *status) {
 	switch {
 	case c.state == committed && was.state != committed:
 		x.clearIfMadeAnew(c)
+		x.endDisputeOver(c)
 		x.keepSlotOfBase(c)
 		x.relistAll(x.placesTakenBy(c))
 		x.relistDependents(c)

@@ -33,6 +33,9 @@ func (s *status) looseEnds() flags {
 	case committed:
 		return s.flags & (flagDisputed | onceSettled | flagCancelRefused | flagAmountUnknown | flagPartFailed | flagRefundUnclear)
 	case compensated, void:
+		if s.flags.has(flagOvertaken) {
+			return s.flags & (flagDisputed | onceSettled)
+		}
 		return s.flags & onceSettled
 	}
 	return s.flags & flagDisputed

@@ -126,7 +126,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 		if stands {
 			return "Its tool returned without reading its token, so the call may not have been made. Or a report from " + p +
-					" gave another amount or id than was on record, or it was imported with the token of another task's claim.",
+					" gave another amount or id than was on record, or told of a lost dispute. Or it was imported with the token of another task's claim.",
 				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +
 					"Otherwise settle it as CANCELLED."
 		}

@@ -81,8 +81,7 @@ func (x *call) wordObjection(s *step, o *objection) *v1.Result {
 	case laterChange:
 		return x.refuseUndone(s, o.claims, "%s/%s may not claim what a later step has changed: %v; to do so, reopen it or use a new step", task, s.name, first)
 	case mayHaveSuccessor:
-		return x.refuse(v1.Reason_REASON_CONFLICT, o.claims, "%v, and cannot be cancelled: a call that a restore has forgotten may have taken its place; "+
-			"a person must import that, or settle this", first)
+		return x.refuse(v1.Reason_REASON_CONFLICT, o.claims, "%v, and cannot be cancelled: %s", first, mayBeOvertaken)
 	case hasSuccessor:
 		result := x.refuse(v1.Reason_REASON_CONFLICT, o.claims[:1], "%v, and another step has put this in its place: %v", first, o.claims[1])
 		result.GetError().Refusal.Standing = x.showList(o.claims[1:], 1, MaxRefusalPayloadBytes)

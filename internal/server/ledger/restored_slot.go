@@ -49,13 +49,31 @@ func (t rulebook) slotLeftBy(parts []*claim) (like, failure *claim) {
 		}
 		switch {
 		case part.restoresSlot(), part.heldSlot() == parts[i].heldSlot():
-		case !part.failed() || part.purpose() != purposeAdd:
+		case part.purpose() != purposeAdd:
 			like, failure = part, nil
+		case !part.failed():
+			like = movedLike(like, parts[i], part)
 		case !slices.ContainsFunc(parts, undoesIt):
 			failure = part
 		}
 	}
 	return like, failure
+}
+
+// movedLike returns a copy of an addition with the span that it leaves at the provider, which had that of like. An end that
+// the addition shares with the part before it has not moved.
+func movedLike(like, before, add *claim) *claim {
+	moved := *add
+	if add.from == before.from {
+		moved.from = like.from
+	}
+	if add.to == before.to {
+		moved.to = like.to
+	}
+	if !like.spanned || !add.spanned || moved.from >= moved.to {
+		return add
+	}
+	return &moved
 }
 
 // withinBoth returns a copy of an earlier part with only that of its span which its sale still has. If there is none, it returns the sale.

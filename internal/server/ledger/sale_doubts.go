@@ -30,7 +30,7 @@ func (t rulebook) endedWhole(last *claim) bool {
 // staysPending reports whether a part is still checked in a status in which it no longer stands. The cancellation of its
 // sale has counted on it, so its failure would leave money behind.
 func (t rulebook) staysPending(c *claim, next *status) bool {
-	return isFollowUp(c.purpose()) && c.purpose() != purposeRelease && next.commitSeq != 0 && !next.failed() && t.atStrictLevel() &&
+	return isFollowUp(c.purpose()) && (c.purpose() != purposeRelease || t.onlyHeld(c)) && next.commitSeq != 0 && !next.failed() && t.atStrictLevel() &&
 		(next.state == c.state || next.byHand == c.byHand) // A person who has undone it has seen what was there.
 }
 

@@ -21,6 +21,6 @@ func (x *call) noteIfStuck(r *v1.ClaimRequest, v *claimVerdict) {
 }
 
 // mayBeStuck reports whether the live attempt was refused over its step's own work, or is misled about it.
-func (s *step) mayBeStuck() bool {
-	return s.book != nil && (s.book.refused == s.began || len(s.misleadingCalls()) > 0)
+func (t rulebook) mayBeStuck(s *step) bool {
+	return s.book != nil && (s.book.refused == s.began || len(s.misleadingCalls()) > 0 || t.stoppedAtDecline(s))
 }

@@ -63,7 +63,7 @@ func (t rulebook) whyUnclear(base *claim, how relation, s slot) string {
 	case base.origin == importedWithoutRequest && mayRepeat:
 		return "it was imported without its request, so it may be what is asked for; keep it, or cancel it first"
 	case base.flags.has(flagOvertaken):
-		return "a call that a restore has forgotten may have taken its place; a person must import that, or settle this"
+		return mayBeOvertaken
 	case base.flags.has(flagDisputed) && how == relAmends:
 		return "a part of it has ended, so its amount is in doubt until a person settles it"
 	}

@@ -1,0 +1,47 @@
+package ledger
+
+import "slices"
+
+// One night makes up for no lost week, and a tip for no lost charge, although each lies in its slot.
+
+// onlyPartlyMadeUp reports whether all that has come in place of a wanted effect is less, and may have been made with no thought of it.
+func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
+	if !t.atStrictLevel() {
+		return false
+	}
+	later := slices.DeleteFunc(t.firstHolders(new(gone.heldSlot()), MaxNeeds), func(c *claim) bool { return c.state != committed || c.at == gone.at })
+	if last := t.lastMade(t.graph.latestOf(gone.at)); last != nil && last.at > gone.at && !hasClaim(later, last) {
+		later = append(later, last)
+	}
+	if slices.ContainsFunc(later, func(c *claim) bool { return t.wasMeantFor(gone, c) }) {
+		return false
+	}
+	if w == wantedItself {
+		return isLongerThan(gone, later)
+	}
+	unpaid, _ := t.unpaidBy(gone)
+	otherCurrency := func(c *claim) bool { return !sameCurrency(c.currency(), gone.currency()) }
+	unpriced := func(c *claim) bool { return c.amount == 0 }
+	return totalOf(later) < min(gone.amount, totalOf(unpaid)-t.refundedOf(gone)) &&
+		!slices.ContainsFunc(later, otherCurrency) && !slices.ContainsFunc(later, unpriced)
+}
+
+// wasMeantFor reports whether a later effect names the one that has gone, says what it pays for, or is of a step that dealt with it.
+func (t rulebook) wasMeantFor(gone, later *claim) bool {
+	first := t.firstPart(later)
+	return t.graph.at(first.at).follows == gone.at || t.hasNeeds(later) ||
+		first.stepName == t.cancellerOf(gone) || first.stepName == t.firstPart(gone).stepName
+}
+
+// isLongerThan reports whether an effect's span is longer than those of some others together.
+func isLongerThan(c *claim, others []*claim) bool {
+	left := uint64(c.to - c.from)
+	for _, other := range others {
+		length := uint64(other.to - other.from)
+		if !other.spanned || length >= left {
+			return false
+		}
+		left -= length
+	}
+	return c.spanned
+}
