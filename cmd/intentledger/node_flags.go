@@ -110,7 +110,6 @@ func (o *nodeOptions) divideMemory(text string) error {
 	o.memory = memory.Divide(int64(limit), runtime.GOMAXPROCS(0))
 	o.host.StoreCacheBytes, o.host.IdleBytes = o.memory.StoreCache, int(o.memory.IdleTasks)
 	o.host.AfterSurgeBytes = int(o.memory.AfterSurge)
-	o.host.MendBytes = int(o.memory.Mending)
 	return nil
 }
 

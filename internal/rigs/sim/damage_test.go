@@ -418,10 +418,10 @@ func TestEachLogLosesASectorAtAnotherPlace(t *testing.T) {
 	})
 }
 
-func TestATaskThatIsTooLargeToMendWaitsForOneNodeWithMoreMemory(t *testing.T) {
+func TestALargeTaskThatIsDamagedEverywhereNeedsNoOperator(t *testing.T) {
 	play(t, set(3, 3, 1), func(s scene) {
 		for _, m := range s.machines {
-			m.tuning.Replica.PageBytes, m.tuning.Replica.MendBytes = 200, 1000
+			m.tuning.Replica.PageBytes = 200
 		}
 		s.restart(s.machines...)
 		s.settle()
@@ -432,13 +432,10 @@ func TestATaskThatIsTooLargeToMendWaitsForOneNodeWithMoreMemory(t *testing.T) {
 		}
 		s.restart(s.machines...)
 		each(s.machines, (*machine).scrub)
-		s.refuses(15*time.Second, b.trips[0], s.machines...)
+		s.sleep(15 * time.Second)
 		for _, m := range s.machines {
-			s.expect(strings.Contains(s.waitsFor(m, m), "more --memory"), "it waits for %s", s.waitsFor(m, m))
+			s.expect(s.waitsFor(m, m) == "", "it waits for %s", s.waitsFor(m, m))
 		}
-		roomy := pick(s.dice, s.machines...)
-		roomy.tuning.Replica.MendBytes = 0
-		s.restart(roomy)
 		s.mendsItself(b)
 	})
 }

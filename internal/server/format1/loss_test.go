@@ -16,18 +16,28 @@ import (
 func mendFirst(t *testing.T, stores []*storage.GroupState, pageBytes int) {
 	own := stores[0]
 	for todo := mend.Widen(own.Holes()); len(todo) > 0; {
-		assembly := mend.NewAssembly(todo, own.Mark().Index, nil)
-		for _, source := range stores {
+		assembly := mend.NewAssembly(todo, own.Mark().Index, nil, pageBytes/4)
+		for i, source := range stores {
 			for keys := assembly.Lacking(); len(keys) > 0; {
 				request := &wire.SalvageRequest{Keys: mend.ToWire(keys)}
 				page, err := mend.Read(source, request, pageBytes)
 				check(t, err)
-				keys = assembly.Add(request, page)
+				keys = assembly.Add(mend.Source(i), request, page)
 			}
 		}
 		batch := own.NewBatch()
-		check(t, assembly.Write(batch, ledger.Env{}))
+		large, err := assembly.Write(batch, ledger.Env{})
+		check(t, err)
 		check(t, own.Write(batch, own.Mark()))
+		for _, task := range large {
+			for goesOn := true; goesOn && !task.Done(); {
+				source, keys := task.Next()
+				page, err := mend.Read(stores[source], &wire.SalvageRequest{Keys: mend.ToWire(keys)}, pageBytes)
+				check(t, err)
+				goesOn, err = task.Write(own, own.Mark(), page)
+				check(t, err)
+			}
+		}
 		todo = storage.Subtract(todo, assembly.Keys())
 	}
 }

@@ -48,7 +48,6 @@ type Config struct {
 	Restored                bool              // the data folder was put back from a copy
 	StoreCacheBytes         int64             // 0 for the default
 	CacheFilled             func(bytes int64) // as in storage.Options
-	MendBytes               int               // as in replica.Tuning
 	IdleBytes               int               // for tasks with no work under way; 0 for the default
 	AfterSurgeBytes         int               // for more of those, just after many were busy; 0 for the default
 	MemoryShort             func() bool       // called from any goroutine; nil means never

@@ -10,7 +10,6 @@ import (
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/node"
-	"intentledger/internal/server/replica"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
@@ -73,7 +72,7 @@ func (r *nodeRun) startNode() (err error) {
 		ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Restored: r.restored.Load(),
 		Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log, AdmitForward: r.admitForward,
 		MemoryShort: c.MemoryShort, GrowthPerS: c.GrowthPerS, HandshakeWait: r.handshakeWait, DistrustsKeys: r.distrustsKeys,
-		Tuning: node.Tuning{IdleBytes: c.IdleBytes, AfterSurgeBytes: c.AfterSurgeBytes, Replica: replica.Tuning{MendBytes: c.MendBytes}},
+		Tuning: node.Tuning{IdleBytes: c.IdleBytes, AfterSurgeBytes: c.AfterSurgeBytes},
 	}, 0, r.began.UnixMilli())
 	if err != nil {
 		return err

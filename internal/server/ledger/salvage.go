@@ -46,6 +46,43 @@ func Rebuild(env Env, key Key, history []byte, w Writer) error {
 	})
 }
 
+// A Rebuilder is Rebuild for a history that comes in parts. It holds no more of the task than a follower does.
+type Rebuilder struct{ task *Task }
+
+// NewRebuilder takes a store that has none of the task's records, but for its chunks.
+func NewRebuilder(env Env, key Key, store Store) Rebuilder {
+	return Rebuilder{New(&Env{Cluster: env.Cluster, Tuning: env.Tuning, Store: store}, key)}
+}
+
+// Add folds the next chunks, and writes the records that follow from them. The caller writes the chunks.
+// The store must show both before the next call.
+func (r Rebuilder) Add(chunks []byte, last bool, w Writer) error {
+	return CatchCorruption(func() error {
+		t := r.task
+		if t.End() > 0 {
+			t.Saved()
+		}
+		if err := t.Follow(t.End(), chunks); err != nil {
+			return err
+		}
+		t.enter()
+		defer t.leave()
+		t.saveHistory(noChunks{w})
+		// A chunk may end among the facts of one command, and no task is loaded from a summary that does.
+		if t.archivist().summaryDue() || last && t.summarized() > 0 {
+			t.archivist().spill(w)
+		}
+		if last {
+			t.archivist().saveUpkeep(w)
+		}
+		return nil
+	})
+}
+
+type noChunks struct{ Writer }
+
+func (noChunks) PutLasting([]byte, [][]byte) {}
+
 type emptyStore struct{}
 
 func (emptyStore) Get([]byte) []byte                              { return nil }

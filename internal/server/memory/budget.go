@@ -33,8 +33,6 @@ type Budget struct {
 	IdleTasks int64
 	// AfterSurge is how much more those may take just after many were busy, since their next steps may follow.
 	AfterSurge int64
-	// Mending is the most of one damaged task that may be gathered. Putting it together takes about three times as much.
-	Mending int64
 	// RoomyHeap is how far garbage may swell the heap, if that makes collections rarer.
 	RoomyHeap int64
 }
@@ -55,7 +53,7 @@ func Divide(limit int64, cores int) Budget {
 	roomy := min(counted*roomyHeapPerCore, heap*3/4)
 	return Budget{
 		Limit: limit, StoreCache: cache, Heap: heap,
-		IdleTasks: min(limit/24, counted*idleTasksPerCore), AfterSurge: limit / 12, Mending: limit / 8, RoomyHeap: roomy,
+		IdleTasks: min(limit/24, counted*idleTasksPerCore), AfterSurge: limit / 12, RoomyHeap: roomy,
 	}
 }
 

@@ -19,6 +19,7 @@ type Assembly struct {
 	keys        []storage.KeyRange
 	recentIndex uint64
 	ends        map[ledger.Key]uint64
+	mostBytes   int
 
 	readable  []storage.KeyRange // In some recent store.
 	sieves    []sieve
@@ -28,9 +29,9 @@ type Assembly struct {
 }
 
 // NewAssembly starts on keys, whose bounds must lie between tasks. ends, which may be nil, says where
-// some histories ended at recentIndex.
-func NewAssembly(keys []storage.KeyRange, recentIndex uint64, ends map[ledger.Key]uint64) *Assembly {
-	return &Assembly{keys: keys, recentIndex: recentIndex, ends: ends, histories: map[ledger.Key]*history{}}
+// some histories ended at recentIndex. Of a task whose pieces pass mostBytes, it notes only where they are.
+func NewAssembly(keys []storage.KeyRange, recentIndex uint64, ends map[ledger.Key]uint64, mostBytes int) *Assembly {
+	return &Assembly{keys: keys, recentIndex: recentIndex, ends: ends, mostBytes: mostBytes, histories: map[ledger.Key]*history{}}
 }
 
 // Keys returns the ranges, which Add may have shortened.
@@ -41,10 +42,10 @@ func (a *Assembly) Keys() []storage.KeyRange { return a.keys }
 //
 // A page that ends past a task's last key shortens the ranges, so that an assembly holds about one
 // page of each store, or one task.
-func (a *Assembly) Add(request *wire.SalvageRequest, page *wire.Salvage) (next []storage.KeyRange) {
+func (a *Assembly) Add(source Source, request *wire.SalvageRequest, page *wire.Salvage) (next []storage.KeyRange) {
 	recent := page.Index >= a.recentIndex
 	for _, piece := range page.Pieces {
-		a.history(taskOf(piece)).add(piece, recent)
+		a.history(taskOf(piece)).add(source, piece, recent, a.mostBytes)
 	}
 	if recent {
 		a.records = append(a.records, page.Records...)
@@ -90,27 +91,30 @@ func (a *Assembly) Lacking() []storage.KeyRange {
 }
 
 // Write adds to b all that is known: it replaces those parts of the ranges, and closes their holes.
-// env is that of the partition's tasks.
-func (a *Assembly) Write(b *storage.Batch, env ledger.Env) error {
+// env is that of the partition's tasks. It leaves the large tasks alone, and returns what will mend those that are known.
+func (a *Assembly) Write(b *storage.Batch, env ledger.Env) (large []*LargeTask, err error) {
 	known := storage.Subtract(a.keys, a.Lacking())
 	isKnown := func(key []byte) bool {
 		return slices.ContainsFunc(known, func(keys storage.KeyRange) bool { return keys.Contains(key) })
-	}
-	for _, keys := range known {
-		b.Mend(keys)
 	}
 	for _, record := range a.records {
 		if isKnown(record.Key) {
 			b.Put(record.Key, record.Value)
 		}
 	}
+	var leftAlone []storage.KeyRange
 	for _, task := range a.tasks {
 		if !isKnown(keysOf(task).Lo) {
 			continue
 		}
-		if err := ledger.Rebuild(env, task, a.histories[task].join(), b); err != nil {
-			return fmt.Errorf("mend task %q: %w", task.Name, err)
+		if h := a.histories[task]; h.large() {
+			large, leftAlone = append(large, newLargeTask(env, task, h)), append(leftAlone, keysOf(task))
+		} else if err := ledger.Rebuild(env, task, h.join(), b); err != nil {
+			return nil, fmt.Errorf("mend task %q: %w", task.Name, err)
 		}
 	}
-	return nil
+	for _, keys := range storage.Subtract(known, leftAlone) {
+		b.Mend(keys)
+	}
+	return large, nil
 }

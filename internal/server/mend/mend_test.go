@@ -79,19 +79,35 @@ func (r replica) bounds(rng *rand.Rand, count int) [][]byte {
 
 // mendFrom makes one pass over the holes, as a replica does.
 func (r replica) mendFrom(t *testing.T, pageBytes int, peers ...replica) {
+	r.mendUntil(t, pageBytes, func() bool { return false }, peers...)
+}
+
+// mendUntil asks after each page of a large task whether to give that task up.
+func (r replica) mendUntil(t *testing.T, pageBytes int, givesUp func() bool, peers ...replica) {
+	sources := append([]replica{r}, peers...)
 	for todo := mend.Widen(r.Holes()); len(todo) > 0; {
-		assembly := mend.NewAssembly(todo, r.Mark().Index, nil)
-		for _, source := range append([]replica{r}, peers...) {
+		assembly := mend.NewAssembly(todo, r.Mark().Index, nil, 2*pageBytes)
+		for i, source := range sources {
 			for keys := assembly.Lacking(); len(keys) > 0; {
 				request := &wire.SalvageRequest{Keys: mend.ToWire(keys)}
 				page, err := mend.Read(source.GroupState, request, pageBytes)
 				must(t, err)
-				keys = assembly.Add(request, page)
+				keys = assembly.Add(mend.Source(i), request, page)
 			}
 		}
 		batch := r.NewBatch()
-		must(t, assembly.Write(batch, r.env))
+		large, err := assembly.Write(batch, r.env)
+		must(t, err)
 		must(t, r.Write(batch, r.Mark()))
+		for _, task := range large {
+			for goesOn := true; goesOn; goesOn = goesOn && !task.Done() && !givesUp() {
+				source, keys := task.Next()
+				page, err := mend.Read(sources[source].GroupState, &wire.SalvageRequest{Keys: mend.ToWire(keys)}, pageBytes)
+				must(t, err)
+				goesOn, err = task.Write(r.GroupState, r.Mark(), page)
+				must(t, err)
+			}
+		}
 		todo = storage.Subtract(todo, assembly.Keys())
 	}
 }
@@ -141,6 +157,62 @@ func TestWhateverTheHolesATaskIsTrueOrStaysAHole(t *testing.T) {
 	}
 	if mended == 0 || leftOpen == 0 {
 		t.Errorf("%d tasks were mended and %d left, so one outcome was never tried", mended, leftOpen)
+	}
+}
+
+func TestLargeTasksWhoseMendingIsCutShortLoseNothing(t *testing.T) {
+	tasks, cuts := histories(), 0
+	for seed := range uint64(150) {
+		var counts [2]int
+		for cutShort := range counts {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			var rs []replica
+			for range 3 {
+				r := newReplica(t, rng, tasks, mark)
+				for hole := range slices.Chunk(r.bounds(rng, 8), 2) {
+					must(t, r.MarkHole(storage.KeyRange{Lo: hole[0], Hi: hole[len(hole)-1]}))
+				}
+				rs = append(rs, r)
+			}
+			for i := range 6 * cutShort {
+				rs[i%3].mendUntil(t, 1+rng.IntN(200), func() bool { cuts++; return rng.IntN(3) == 0 }, rs[(i+1)%3], rs[(i+2)%3])
+				rs[i%3].readable(t, tasks)
+			}
+			rs[0].mendFrom(t, 1<<20, rs[1:]...)
+			counts[cutShort] = rs[0].readable(t, tasks)
+		}
+		if counts[1] < counts[0] {
+			t.Fatalf("seed %d: %d tasks could be mended, and after the cuts only %d", seed, counts[0], counts[1])
+		}
+	}
+	if cuts == 0 {
+		t.Error("no task was large")
+	}
+}
+
+func TestAHalfMendedTaskShowsNoFalseEnd(t *testing.T) {
+	tasks, rng, looks := histories(), rand.New(rand.NewPCG(1, 0)), 0
+	beginnings := map[ledger.Key][]byte{}
+	for key, history := range tasks {
+		beginnings[key] = ledger.CutHistory(history, 1)[0]
+	}
+	r := newReplica(t, rng, beginnings, mark)
+	for key := range tasks {
+		must(t, r.MarkHole(storage.OneKey(ledger.ChunkKey(key, 0))))
+	}
+	r.mendUntil(t, 1, func() bool {
+		looks++
+		page, err := mend.Read(r.GroupState, &wire.SalvageRequest{Keys: []*wire.KeyRange{{}}}, 1<<30)
+		must(t, err)
+		for _, p := range page.Pieces {
+			if end, want := int(p.Offset)+len(p.Facts), len(tasks[ledger.Key{Namespace: p.Namespace, Name: p.Task}]); p.Last && end != want {
+				t.Fatalf("%s is said to end at %d of %d", p.Task, end, want)
+			}
+		}
+		return false
+	}, newReplica(t, rng, tasks, mark+1))
+	if count := r.readable(t, tasks); count != taskCount || looks == 0 {
+		t.Errorf("%d tasks were mended, with %d looks between pages", count, looks)
 	}
 }
 

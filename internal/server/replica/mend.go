@@ -36,7 +36,7 @@ func (r *Replica) startRenewal(index uint64) {
 }
 
 func (r *Replica) mendingConfig() mending.Config {
-	return mending.Config{Self: r.self, Replica: mendingOwner{r}, State: r.state, Tasks: r.tasks, PageBytes: r.tuning.PageBytes, MostBytes: r.tuning.MendBytes}
+	return mending.Config{Self: r.self, Replica: mendingOwner{r}, State: r.state, Tasks: r.tasks, PageBytes: r.tuning.PageBytes}
 }
 
 func (r *Replica) tickDamage() {

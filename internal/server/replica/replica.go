@@ -157,7 +157,6 @@ type Config struct {
 // Tuning sizes what a leader sends, and spaces checkpoints. Zero is the default.
 type Tuning struct {
 	MessageBytes, PageBytes int
-	MendBytes               int // the most of one task's pieces that a mending may gather, or 0 for any number
 	CheckpointEvery         time.Duration
 	CopyBytesPerS           int // for the host's MayCopy
 }
@@ -248,7 +247,6 @@ func Open(c Config, build func(*Replica) Machine) *Replica {
 		tuning: Tuning{
 			MessageBytes:    cmp.Or(c.Tuning.MessageBytes, maxMessageBytes),
 			PageBytes:       cmp.Or(c.Tuning.PageBytes, pageBytes),
-			MendBytes:       c.Tuning.MendBytes,
 			CheckpointEvery: cmp.Or(c.Tuning.CheckpointEvery, checkpointEvery),
 		},
 	}

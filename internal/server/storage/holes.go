@@ -24,8 +24,14 @@ func (g *GroupState) Holes() []KeyRange { return g.version.Load().holes }
 // Whole reports whether no hole overlaps r.
 func (g *GroupState) Whole(r KeyRange) bool { return len(g.version.Load().holes.overlapping(r)) == 0 }
 
-// MarkHole durably makes a hole. The records in it stay until it is mended. LANE.
-func (g *GroupState) MarkHole(r KeyRange) error { return g.markHoles([]KeyRange{r.clone()}) }
+// MarkHole durably makes a hole of each range. The records in it stay until it is mended. LANE.
+func (g *GroupState) MarkHole(ranges ...KeyRange) error {
+	holes := make([]KeyRange, len(ranges))
+	for i, r := range ranges {
+		holes[i] = r.clone()
+	}
+	return g.markHoles(holes)
+}
 
 func (g *GroupState) markHoles(ranges []KeyRange) error {
 	old := g.version.Load()

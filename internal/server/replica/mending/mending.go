@@ -37,8 +37,8 @@ const (
 	passesBeforeLog = 4
 	// A lost file of values leaves a hole for each, so one request asks for many.
 	maxRangesAtOnce = 512
-	// A task is put together in memory, which takes several times its size. So at one of more than this many pages
-	// the replica would rather have a snapshot. It goes on only once none has been on its way for snapshotWait.
+	// A task is put together in memory, which takes several times its size. One of more than this many pages is read twice
+	// instead, so the replica would rather have a snapshot. It goes on only once none has been on its way for snapshotWait.
 	largeTaskPages, snapshotWait = 32, 5 * time.Second
 	// So it would with more holes than this. A snapshot copies whole files, many times faster than their tasks can be mended.
 	manyHoles = 20_000
@@ -82,7 +82,6 @@ type Config struct {
 	State     *storage.GroupState
 	Tasks     ledger.Env // for laying out the tasks; it needs no store
 	PageBytes int
-	MostBytes int // of one task's pieces in memory, or 0 for any number
 }
 
 // Mending works through ranges of keys in passes, and through a pass one assembly at a time.
@@ -108,12 +107,12 @@ type Mending struct {
 	taken    []storage.KeyRange // what it began with
 	sources  []uint64           // the stores that it has yet to read, this replica's own first
 	lacking  []storage.KeyRange
-	gathered int // bytes of the pages that it has been given
+	gathered int               // bytes of the pages that it has been given
+	large    []*mend.LargeTask // what it has left to be written a page at a time
 
 	paused      []storage.KeyRange // what to ask sources[0] for, if no snapshot comes
 	pausedUntil time.Duration      // 0 if it has never paused
 	unstarted   bool               // there are manyHoles, and a snapshot may yet come
-	tooLarge    bool               // a task has passed MostBytes, so only a snapshot will do
 
 	request *wire.SalvageRequest // the one that is out, to sources[0]
 	wait    bulk.Wait
@@ -142,7 +141,7 @@ func (m *Mending) Renews() bool { return m.renewal != nil }
 // A node's replicas take turns at their passes. That bounds the pages on its links, and the pieces in its memory.
 func (m *Mending) Tick() {
 	now := m.replica.Now()
-	if now < m.resumeAt || m.tooLarge {
+	if now < m.resumeAt {
 		return
 	}
 	switch hasTurn := m.replica.MayPull(); {
@@ -164,7 +163,7 @@ func (m *Mending) awaitPage(now time.Duration, peer uint64) {
 }
 
 // WantsSnapshot reports whether the mending has paused at a large task, or before many. Any state that shows the replica's mark would do.
-func (m *Mending) WantsSnapshot() bool { return m.paused != nil || m.tooLarge || m.unstarted }
+func (m *Mending) WantsSnapshot() bool { return m.paused != nil || m.unstarted }
 
 // Offered says that a snapshot is to be had, though the node may have no room for it yet.
 func (m *Mending) Offered() { m.pausedUntil = m.replica.Now() + snapshotWait }
@@ -184,25 +183,22 @@ func (m *Mending) awaitSnapshot(now time.Duration) {
 
 // goOn asks a source for more of one task.
 func (m *Mending) goOn(keys []storage.KeyRange) {
-	switch {
-	case m.Renews():
-		m.askSource(keys)
-	case m.config.MostBytes > 0 && m.gathered > m.config.MostBytes:
-		m.assembly, m.tooLarge = nil, true
-	case m.gathered > largeTaskPages*m.config.PageBytes && m.pausedUntil == 0:
+	if !m.Renews() && m.gathered > m.largeTaskBytes() && m.pausedUntil == 0 {
 		m.paused, m.pausedUntil = keys, m.replica.Now()+snapshotWait
-	default:
-		m.askSource(keys)
+		return
 	}
+	m.askSource(keys)
 }
+
+func (m *Mending) largeTaskBytes() int { return largeTaskPages * m.config.PageBytes }
 
 func (m *Mending) backOff(d time.Duration) time.Duration { return d << min(m.failedPasses, 4) }
 
 func (m *Mending) beginAssembly() {
 	count := min(len(m.todo), maxRangesAtOnce-len(m.rest))
 	m.taken, m.rest, m.todo = slices.Concat(m.rest, m.todo[:count]), nil, m.todo[count:]
-	m.assembly = mend.NewAssembly(m.taken, m.recentIndex, m.logged.ends)
-	m.assembly.Add(nil, &wire.Salvage{Index: m.recentIndex, Pieces: m.logged.pieces})
+	m.assembly = mend.NewAssembly(m.taken, m.recentIndex, m.logged.ends, m.largeTaskBytes())
+	m.assembly.Add(mend.OwnLog, nil, &wire.Salvage{Index: m.recentIndex, Pieces: m.logged.pieces})
 	m.sources = slices.Concat([]uint64{m.config.Self}, members.Without(m.replica.Peers(), m.silent))
 	m.askSource(m.taken)
 }
@@ -240,13 +236,20 @@ func (m *Mending) addPage(request *wire.SalvageRequest, page *wire.Salvage) {
 	if !m.replica.MeetLevel(config.Level) {
 		return
 	}
+	if len(m.large) > 0 {
+		m.writeLarge(page)
+		return
+	}
 	m.replica.NoteShown(max(page.Index, config.AheadUntil))
 	m.drewOn(page)
 	m.gathered += page.SizeVT()
 	var next, lacking []storage.KeyRange
-	assembly := m.assembly
+	assembly, source := m.assembly, m.sources[0]
+	if source == m.config.Self {
+		source = mend.OwnStore
+	}
 	m.replica.Work(m, func() error {
-		next = assembly.Add(request, page)
+		next = assembly.Add(source, request, page)
 		if len(next) == 0 {
 			lacking = assembly.Lacking()
 		}
@@ -272,6 +275,10 @@ func (m *Mending) drewOn(page *wire.Salvage) {
 }
 
 func (m *Mending) nextSource() {
+	if len(m.large) > 0 {
+		m.giveUpLarge()
+		return
+	}
 	m.sources = m.sources[1:]
 	if len(m.sources) > 0 && len(m.lacking) > 0 {
 		m.askSource(m.lacking)
@@ -279,14 +286,18 @@ func (m *Mending) nextSource() {
 	}
 	state := m.config.State
 	assembly, mark := m.assembly, m.replica.MarkAhead(state.Mark())
-	m.replica.Work(m, func() error {
+	var large []*mend.LargeTask
+	m.replica.Work(m, func() (err error) {
 		batch := state.NewBatch()
-		err := assembly.Write(batch, m.config.Tasks)
+		large, err = assembly.Write(batch, m.config.Tasks)
 		if err != nil || batch.Size() == 0 {
 			return err
 		}
 		return state.Write(batch, mark)
-	}, m.endAssembly)
+	}, func() {
+		m.large = large
+		m.readLarge()
+	})
 }
 
 func (m *Mending) endAssembly() {
@@ -326,8 +337,6 @@ func (m *Mending) WaitsFor(name func(member uint64) string) string {
 	switch {
 	case m.renewal != nil:
 		return "its peers' states, in place of entries that its log has lost"
-	case m.tooLarge:
-		return "a snapshot, since one of its damaged tasks is too large for its memory; if no replica is whole, restart one with more --memory"
 	case m.unstarted:
 		return "a snapshot, since many of its records are damaged"
 	case m.WantsSnapshot():

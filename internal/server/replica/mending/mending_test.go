@@ -56,6 +56,7 @@ type owner struct {
 	state   *storage.GroupState
 	peers   map[uint64]*storage.GroupState
 	answers []*wire.Salvage
+	done    func() // Of the work that is on the lane.
 
 	log       []*pb.Entry
 	committed uint64
@@ -90,7 +91,7 @@ func name(member uint64) string { return fmt.Sprint("n", member) }
 
 func (o *owner) Work(_ *Mending, work func() error, done func()) {
 	must(o.t, work())
-	done()
+	o.done = done
 }
 
 func (o *owner) AskForRecords(peer uint64, request *wire.SalvageRequest) {
@@ -109,7 +110,12 @@ func (o *owner) config() Config {
 func (o *owner) run(m *Mending) {
 	for ; o.reopened == "" && o.now < 2*time.Minute; o.now += 10 * time.Millisecond {
 		m.Tick()
-		for len(o.answers) > 0 {
+		for len(o.answers) > 0 || o.done != nil {
+			if done := o.done; done != nil {
+				o.done = nil
+				done()
+				continue
+			}
 			page := o.answers[0]
 			o.answers = slices.Delete(o.answers, 0, 1)
 			m.Receive(page)
