@@ -122,7 +122,11 @@ func TestACopyOfARunningNodesFolderIsNotWitnessed(t *testing.T) {
 	running, err := smallSegments.Open(dir, dir)
 	check(t, err)
 	defer func() { check(t, running.Close()) }()
-	check(t, os.CopyFS(copied, os.DirFS(dir)))
+	// Pebble deletes the last run's files in the background, so one that was listed may be gone.
+	for err = os.ErrNotExist; errors.Is(err, os.ErrNotExist); err = os.CopyFS(copied, os.DirFS(dir)) {
+		check(t, os.RemoveAll(copied))
+	}
+	check(t, err)
 	if _, witnessed := reopen(t, copied, dir); witnessed {
 		t.Error("two processes have the witness's word")
 	}
