@@ -1,6 +1,6 @@
 # VF9: the pacer blames a job for stalls that it does not cause
 
-Status: open, and about eight times rarer.
+Status: open, and about eight times rarer. The rest is traced, and two more fixes failed.
 
 The project's journal admitted this, and a model that read it listed it. Its test passed on one seed. With 2 of 150 others, a job got 0.59 or 0.60 of the time, for a bound of 0.75.
 
@@ -10,4 +10,14 @@ The project's journal admitted this, and a model that read it listed it. Its tes
 
 **Cost.** After a start, one chance stall counts as calm for about 96 s, where it did for 48. The effect on clients' p99 was not measured.
 
-**What is left.** One seed of 600 gives 0.72, and is not traced: `TestKnownVF9AJobRestsForStallsThatItDoesNotCause`. Only upkeep is slower.
+**What is left.** Three seeds of 2,400 give 0.72, 0.50 and 0.66: 331, 1093 and 1975. Only upkeep is slower. The test is `TestKnownVF9AJobRestsForStallsThatItDoesNotCause`.
+
+In each, an early pause caught the edge of a stall, and set the calm p99 to 13 ms. Later pauses showed 22 ms, but a pause may raise that figure only while the jobs are at their slowest, since a job's effects can outlast it.
+At 13 ms too few writes are late to take the jobs there, and too many to leave them alone.
+
+| Attempt | Seeds of 2,400 below 0.75 | Why it was dropped |
+| --- | --- | --- |
+| Let a pause with a calm median raise a p99 that already shows stalls | 1093 (0.74) | The pacer then takes a job's own lasting stalls for calm. A job that took the p99 from 8 ms to 30 got 0.86 of the time in place of 0.55, and took it to 42. |
+| Send the jobs to their slowest after two late pauses | 3 (0.70) and 1093 (0.53) | It is no cure. |
+
+No rule can pass every seed. In 1093, eight pauses in a row had no stall, from the 6th second to the 32nd, while the other windows had. A job that causes the stalls looks just the same.
