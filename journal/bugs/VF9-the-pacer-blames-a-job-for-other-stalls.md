@@ -17,7 +17,7 @@ At 13 ms too few writes are late to take the jobs there, and too many to leave t
 
 | Attempt | Seeds of 2,400 below 0.75 | Why it was dropped |
 | --- | --- | --- |
-| Let a pause with a calm median raise a p99 that already shows stalls | 1093 (0.74) | The pacer then takes a job's own lasting stalls for calm. A job that took the p99 from 8 ms to 30 got 0.86 of the time in place of 0.55, and took it to 42. |
+| Let a pause with a calm median raise a p99 that already shows stalls | 1093 (0.74) | The pacer then takes a job's own lasting stalls for calm. A job that adds up to 40 ms to the p99 got 0.86 of the time, in place of 0.55. |
 | Send the jobs to their slowest after two late pauses | 3 (0.70) and 1093 (0.53) | It is no cure. |
 
 No rule can pass every seed. In 1093, eight pauses in a row had no stall, from the 6th second to the 32nd, while the other windows had. A job that causes the stalls looks just the same.
