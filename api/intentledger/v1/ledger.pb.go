@@ -6185,6 +6185,7 @@ type Finding struct {
 	// With manual: the Claim.version that its author saw. The finding is ignored if the claim has changed since.
 	// Without one, it is ignored if the same key has recorded the very same finding for the claim before.
 	Version       uint64 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
+	MadeAtMs      int64  `protobuf:"varint,15,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // With CANCELLED: its Unix time, which picks the statement that should show it. 0: now.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6313,6 +6314,13 @@ func (x *Finding) GetCoversAmendments() bool {
 func (x *Finding) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Finding) GetMadeAtMs() int64 {
+	if x != nil {
+		return x.MadeAtMs
 	}
 	return 0
 }
@@ -7052,7 +7060,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +
 	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xe9\x03\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\x87\x04\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
@@ -7068,7 +7076,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\apending\x18\v \x01(\bR\apending\x12!\n" +
 	"\freceipt_only\x18\f \x01(\bR\vreceiptOnly\x120\n" +
 	"\x11covers_amendments\x18\r \x01(\bH\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n" +
-	"\aversion\x18\x0e \x01(\x04R\aversionB\t\n" +
+	"\aversion\x18\x0e \x01(\x04R\aversion\x12\x1c\n" +
+	"\n" +
+	"made_at_ms\x18\x0f \x01(\x03R\bmadeAtMsB\t\n" +
 	"\a_amountB\v\n" +
 	"\t_correctsB\x14\n" +
 	"\x12_covers_amendments\"E\n" +

@@ -1810,6 +1810,7 @@ func (m *Finding) CloneVT() *Finding {
 	r.Pending = m.Pending
 	r.ReceiptOnly = m.ReceiptOnly
 	r.Version = m.Version
+	r.MadeAtMs = m.MadeAtMs
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4687,6 +4688,9 @@ func (this *Finding) EqualVT(that *Finding) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.MadeAtMs != that.MadeAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10093,6 +10097,11 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MadeAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeAtMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -12537,6 +12546,9 @@ func (m *Finding) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.MadeAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MadeAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26198,6 +26210,25 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAtMs", wireType)
+			}
+			m.MadeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -40829,6 +40860,25 @@ func (m *Finding) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAtMs", wireType)
+			}
+			m.MadeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,12 +19,13 @@ type details struct {
 
 // strictDetails are stored from wire.StrictLevel on.
 type strictDetails struct {
-	overdrawn int64   // How much more its sale has given back than it has taken.
-	events    string  // See sale_events.go.
-	returned  int64   // What a cancellation gave back before the rest of it failed.
-	sent      int64   // The amount with which its call left, if its tool has given another since.
-	stakes    *stakes // In place of its grant's. See restake.
-	madeAtMs  int64   // When an imported call was made, if its import said so.
+	overdrawn  int64   // How much more its sale has given back than it has taken.
+	events     string  // See sale_events.go.
+	returned   int64   // What a cancellation gave back before the rest of it failed.
+	sent       int64   // The amount with which its call left, if its tool has given another since.
+	stakes     *stakes // In place of its grant's. See restake.
+	madeAtMs   int64   // When an imported call was made, if its import said so.
+	undoneAtMs int64   // When a COMPENSATED effect was cancelled, if movedMs does not say.
 }
 
 // storesStrictDetails is a bit of the stored number of failed cancels.
@@ -44,6 +45,7 @@ func (d *details) code(c *codec, holder offset) {
 		c.Int(&d.returned)
 		c.Int(&d.sent)
 		c.Int(&d.madeAtMs)
+		c.Int(&d.undoneAtMs)
 		list := *cmp.Or(d.stakes, new(stakes))
 		if list.code(c); c.Reading && len(list) > 0 {
 			d.stakes = &list

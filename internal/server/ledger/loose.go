@@ -57,6 +57,7 @@ func (x *call) completeLooseEnds(c *claim, next *status) {
 	if next.state != c.state {
 		next.flags &^= endedByMove(next.state)
 		x.listAfterMove(c, next)
+		x.dateCancellation(next, next.details().undoneAtMs)
 	}
 	if !next.flags.has(flagDisputed) {
 		next.flags &^= flagOvertaken
@@ -66,6 +67,9 @@ func (x *call) completeLooseEnds(c *claim, next *status) {
 		next.flags |= flagUntold
 	}
 	if next.hasLooseEnd() && !c.hasLooseEnd() && !next.state.open() {
+		if c.state == compensated {
+			x.dateCancellation(next, x.cancelledAtMs(next))
+		}
 		next.movedMs = x.unixMs - x.bornMs // It is listed by the age of its trouble, which every leader must know.
 	}
 }

@@ -248,6 +248,7 @@ func (c *checker) finding(f *v1.Finding) {
 	c.payload(".receipt", f.GetReceipt())
 	c.amount(".amount", f.GetAmount())
 	c.text(".note", f.GetNote(), MaxNoteBytes)
+	c.unixMs(".made_at_ms", f.GetMadeAtMs())
 	if f != nil && f.Corrects != nil && (!f.Manual || f.Outcome != v1.Outcome_OUTCOME_EXISTS) {
 		c.fail(".corrects", "needs a manual finding of EXISTS")
 	}

@@ -87,12 +87,27 @@ func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
 	}
 	shown.SalePaid = last.totals().paid
 	if last.state == compensated {
-		shown.Returned, shown.CancelledAtMs = new(shown.SalePaid), t.bornMs+last.movedMs
+		shown.Returned, shown.CancelledAtMs = new(shown.SalePaid), t.cancelledAtMs(&last.status)
 		if !last.flags.has(flagFeeAwaited) {
 			*shown.Returned -= t.feeOf(last)
 		}
 	}
 	return shown
+}
+
+// cancelledAtMs is for a COMPENSATED claim.
+func (t rulebook) cancelledAtMs(s *status) int64 {
+	return cmp.Or(s.details().undoneAtMs, t.bornMs+s.movedMs)
+}
+
+// dateCancellation leaves no date on a claim that is not COMPENSATED.
+func (x *call) dateCancellation(next *status, unixMs int64) {
+	if next.state != compensated || !x.atStrictLevel() {
+		unixMs = 0
+	}
+	if unixMs != next.details().undoneAtMs {
+		next.editDetails(func(d *details) { d.undoneAtMs = unixMs })
+	}
 }
 
 // providersID returns the id in a receipt, or nothing if it has none that a statement could show.

@@ -84,6 +84,7 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		x.hear(&f, c, answer)
 	case finding.Outcome == v1.Outcome_OUTCOME_CANCELLED:
 		x.setFee(&f, c, finding.GetAmount())
+		x.dateCancellation(&f.status, finding.MadeAtMs)
 		if unasked || afterAll && c.state == committed {
 			f.status.cancelledBy = 0 // A step that was once told KEPT counts on the effect.
 		}

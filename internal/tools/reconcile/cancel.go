@@ -102,6 +102,15 @@ func (x fixer) adoptFound(ctx context.Context, f *Finding) error {
 	return nil
 }
 
+// cancelledAtMs is 0 for now. A sale's own line has the time of the sale.
+func (c *Comparison) cancelledAtMs(l *Line) int64 {
+	at := c.madeAt(l)
+	if at.IsZero() || l.purpose != purposeCancel {
+		at = c.pastEnd()
+	}
+	return max(at.UnixMilli(), 0)
+}
+
 func (x fixer) cancel(ctx context.Context, f *Finding) error {
 	s := x.sale(f)
 	if s.fixesLeft > 0 {
@@ -110,7 +119,7 @@ func (x fixer) cancel(ctx context.Context, f *Finding) error {
 	if err := x.adoptFound(ctx, f); err != nil {
 		return err
 	}
-	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true)}
+	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true), MadeAtMs: x.cancelledAtMs(f.Line)}
 	if l := f.Line; l.purpose == purposeCancel && l.Amount != nil && !x.awaitsFollowUp(f) {
 		if finding.Amount = new(s.paid + *l.Amount); *finding.Amount < 0 {
 			return unfit{fmt.Errorf("it gives back %d, and the ledger has %d as paid", -*l.Amount, s.paid)}

@@ -22,10 +22,18 @@ func (c *Comparison) valuesOf(l *Line) map[string]string {
 	}
 	values["provider"], values["token"], values["currency"], values["id"], values["of"] = c.options.Provider, l.Token, l.currency, "", ""
 	values["amount"] = strconv.FormatInt(l.ownAmount(), 10)
-	if until := c.options.Until; values["made-at"] == "" && !until.IsZero() && until.Before(time.Now()) { // The next statement will not have it.
-		values["made-at"] = until.Add(-time.Millisecond).Format(time.RFC3339Nano)
+	if end := c.pastEnd(); values["made-at"] == "" && !end.IsZero() {
+		values["made-at"] = end.Format(time.RFC3339Nano)
 	}
 	return values
+}
+
+// pastEnd dates a line that has no time, since the next statement will not have it. It is zero unless the period is over.
+func (c *Comparison) pastEnd() time.Time {
+	if until := c.options.Until; !until.IsZero() && until.Before(time.Now()) {
+		return until.Add(-time.Millisecond)
+	}
+	return time.Time{}
 }
 
 // ownAmount is a line's as the API takes it. Only an addition has a sign.
