@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -61,4 +62,20 @@ func TestAPendingRefundKeepsNoCancelledSaleStanding(t *testing.T) {
 	s.reconcile("id,purpose,of,amount,status\nH-1,book,,300,paid\nC-1,cancel,H-1,220,paid\nR-1,refund,H-1,80,pending", "--apply").want(1, "not final yet")
 	s.start("claim show "+token).want(0, "COMPENSATED")
 	s.wantPaid("trip", 0)
+}
+
+func TestAPendingRefundIsRecordedBeforeItsSalesCancellation(t *testing.T) {
+	t.Parallel()
+	const lines = "id,purpose,of,amount,key,step,status\nH-1,book,,300,,,paid\nC-1,cancel,H-1,170,,,paid\nR-1,refund,H-1,80,noise,chat,%[1]s\n" +
+		"H-2,book,,300,,,paid\nC-2,cancel,H-2,220,,,paid\nR-2,refund,H-2,80,%[2]s,chat,%[1]s"
+	old, dir, room := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir(), client.Effect{Amount: 300, Purpose: client.Book}
+	old.sell("keyed", "book", room, `"H-1"`)
+	keyless := old.sell("keyless", "book", room, `"H-2"`).Token
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(fmt.Sprintf(lines, "pending", ""), "--apply").want(1, "Put right: 3.")
+	s.wantPaid("keyed", 50)
+	s.start("claim show "+keyless).want(0, "COMPENSATED")
+	s.reconcile(fmt.Sprintf(lines, "paid", "noise"), "--apply").want(1, "the ledger has it as pending", "Put right: 1.", "listed for a person")
+	s.wantPaid("keyed", 50)
 }

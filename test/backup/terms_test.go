@@ -80,17 +80,18 @@ func TestASaleInDoubtIsConfirmedRefundedAndCancelled(t *testing.T) {
 
 func TestARecordedCancellationStaysInItsPeriod(t *testing.T) {
 	t.Parallel()
-	const header = "id,purpose,of,amount,status,made-at\n"
-	old, dir, sales := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir(), header
-	for _, id := range []string{"H-1", "H-2", "H-3"} {
-		old.sell("trip-"+id, "book", client.Effect{Amount: 300, Purpose: client.Book}, id)
-		sales += id + ",book,,300,made,\n"
+	const header = "token,purpose,amount,status,made-at\n"
+	old, dir, sales, cancellations := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir(), header, header
+	for task, line := range map[string]string{
+		"dated": ",cancel,270,paid,2020-05-09T13:00:00Z\n", "undated": ",cancel,270,paid,\n", "by-status": ",book,300,cancelled,2020-05-02T13:00:00Z\n",
+	} {
+		token := old.sell(task, "book", client.Effect{Amount: 300, Purpose: client.Book}, task).Token
+		sales, cancellations = sales+token+",book,300,paid,\n", cancellations+token+line
 	}
 	old.backUp(dir)
 	s := restore(t, dir, localcluster.Options{Nodes: 3})
-	const dated, undated = "C-1,cancel,H-1,270,made,2020-05-09T13:00:00Z\n", "C-2,cancel,H-2,270,made,\nH-3,book,,300,cancelled,2020-05-02T13:00:00Z\n"
-	s.reconcile(header+dated+undated, strings.Fields("--apply --since 2020-05-01 --until 2020-06-01")...).want(0, "Put right: 3.")
+	s.reconcile(cancellations, strings.Fields("--apply --since 2020-05-01 --until 2020-06-01")...).want(0, "Put right: 3.")
 	s.reconcile(sales, "--since", "2020-06-01").want(0)
-	s.reconcile(sales, "--until", "2020-05-10").want(1, "trip-H-1", "1 are only in the ledger")
+	s.reconcile(sales, "--until", "2020-05-10").want(1, "of dated", "1 are only in the ledger")
 	s.reconcile(sales, "--until", "2020-06-01").want(1, "3 are only in the ledger")
 }

@@ -41,3 +41,26 @@ func TestCallsAreListedAsAStatementShowsThem(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestACancellationKeepsItsDateWhenItsSaleIsListedLater(t *testing.T) {
+	t.Parallel()
+	s := newScriptAtLevel(t, nil)
+	for _, line := range []string{
+		"begin s a",
+		"claim s/1 P payment provider=bank for=charge amount=300", "commit s/1 P",
+		"cancel s/1 P", "finding P CANCELLED", "finish s/1",
+	} {
+		s.play("%s", line)
+	}
+	date := func() int64 {
+		page := &v1.ListCallsResponse{}
+		s.ListCalls(page, &v1.ListCallsRequest{Provider: "bank"}, 0, 1000)
+		return page.Calls[0].CancelledAtMs
+	}
+	want := date()
+	s.play("upkeep later=86400000")
+	s.play("report P CONFIRMED amount=350")
+	if got := date(); got != want || want == 0 {
+		t.Errorf("the cancellation's date has gone from %d to %d", want, got)
+	}
+}

@@ -31,7 +31,7 @@ func (t rulebook) endedWhole(last *claim) bool {
 // sale has counted on it, so its failure would leave money behind.
 func (t rulebook) staysPending(c *claim, next *status) bool {
 	return isFollowUp(c.purpose()) && (c.purpose() != purposeRelease || t.onlyHeld(c)) && next.commitSeq != 0 && !next.failed() && t.atStrictLevel() &&
-		(next.state == c.state || next.byHand == c.byHand) // A person who has undone it has seen what was there.
+		(next.state == c.state || next.byHand == c.byHand || t.env.Held) // A person who has undone it has seen what was there, but a statement has not.
 }
 
 // refuseOverdraft refuses a person's amount by which a sale would have given back more than it has taken.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -100,7 +101,9 @@ func (c *Comparison) taskOf(f *Finding) string {
 // before what needs them, and a sale that was undone before the one that took its slot.
 func (x fixer) rank(f *Finding) []int {
 	within := []int{slices.Index(fixOrder, f.Fix), 0}
-	if f.Fix == Record { // A capture comes before its hold's release, and its refund.
+	if f.isPending() { // It might hold up the others.
+		within[1] = math.MaxInt
+	} else if f.Fix == Record { // A capture comes before its hold's release, and its refund.
 		within[1] = int(f.Line.purpose)
 	} else if f.Fix == Cancel && f.Line.purpose != purposeCancel { // Only the cancellation's own line shows a fee.
 		within[1] = 1
@@ -138,7 +141,7 @@ func (x fixer) fixTask(ctx context.Context, findings []*Finding) error {
 func (x fixer) fixInRounds(ctx context.Context, left []*Finding) error {
 	slices.SortStableFunc(left, func(a, b *Finding) int { return slices.Compare(x.rank(a), x.rank(b)) })
 	for _, f := range left {
-		if f.changesSale() {
+		if f.changesSale() && !f.isPending() {
 			x.sale(f).fixesLeft++
 		}
 	}

@@ -58,7 +58,9 @@ func (x fixer) sale(f *Finding) *saleNow {
 
 // follow takes the ledger's answer to a fix.
 func (s *saleNow) follow(f *Finding, part *v1.Claim) {
-	s.fixesLeft--
+	if !f.isPending() {
+		s.fixesLeft--
+	}
 	_, wasUnjoined := s.unjoined[part.Token]
 	delete(s.unjoined, part.Token)
 	switch {

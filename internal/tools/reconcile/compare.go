@@ -175,15 +175,13 @@ func (c *Comparison) judge() {
 		default:
 			f = Finding{Verdict: Ambiguous, Why: "it fits the calls " + tokensOf(candidates[i])}
 		}
-		f.Line = &lines[i]
-		if doubt := c.doubtAboutFix(&f); doubt != "" {
-			f.Verdict, f.Fix, f.Why = Ambiguous, NoFix, doubt
-		}
+		f = c.unlessInDoubt(f, &lines[i])
 		left := where([]Finding{f, c.judgeRefunded(f.Line, candidates[i])}, func(f Finding) bool { return f.Verdict != Matches })
 		if c.Findings = append(c.Findings, left...); len(left) == 0 {
 			c.Matched++
 		}
 	}
+	c.admitPendingRefunds()
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int { return a.Line.Number - b.Line.Number })
 	c.Findings = slices.Concat(c.Findings, c.missedCalls(), c.unsentCalls())
 }

@@ -69,7 +69,7 @@ func (x fixer) importLine(ctx context.Context, l *Line, values map[string]string
 	if err != nil {
 		return nil, unfit{err}
 	}
-	effect.Receipt, effect.Note = x.receipt(l), x.note(l)
+	effect.Receipt, effect.Note, effect.Pending = x.receipt(l), x.note(l), l.status == pending
 	answer, err := ask(ctx, x.options, x.options.Client.Review.Import, effect)
 	return answer.GetClaim(), err
 }

@@ -13,6 +13,8 @@ import (
 
 var match = Finding{Verdict: Matches}
 
+const notFinal = "it is not final yet"
+
 func (c *call) finding(verdict Verdict, fix Fix, format string, args ...any) Finding {
 	f := Finding{Verdict: verdict, Fix: fix, Why: fmt.Sprintf(format, args...)}
 	if c != nil {
@@ -128,6 +130,15 @@ func (c *Comparison) givenBack(part *call) []*Line {
 	return nil
 }
 
+// unlessInDoubt gives a finding its line, and takes its fix away if that is in doubt.
+func (c *Comparison) unlessInDoubt(f Finding, l *Line) Finding {
+	f.Line = l
+	if doubt := c.doubtAboutFix(&f); doubt != "" {
+		f.Verdict, f.Fix, f.Why = Ambiguous, NoFix, doubt
+	}
+	return f
+}
+
 // doubtAboutFix is empty unless a finding has a fix, and its line could mean something else.
 func (c *Comparison) doubtAboutFix(f *Finding) string {
 	l, one := f.Line, &call{ProviderCall: f.Call}
@@ -204,7 +215,7 @@ func (c *Comparison) judgeUnknown(l *Line) Finding {
 	case l.status == failed, l.status == cancelled && (sale != nil || l.followsUp()), other != nil && (l.status == pending || l.status == made && other.status == cancelled && other.ID == l.ID):
 		return match // Nothing stands on either side, or the other line speaks for both.
 	case l.status == pending:
-		return sale.finding(ProviderOnly, NoFix, "it is not final yet")
+		return sale.finding(ProviderOnly, NoFix, notFinal)
 	case other != nil:
 		return sale.finding(Ambiguous, NoFix, "line %d has its token or id too", other.Number)
 	case backup.IsFollowUp(&v1.Terms{Purpose: l.purpose}):
@@ -231,6 +242,8 @@ func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
 		return match
 	case len(failures) > 0:
 		return sale.finding(Ambiguous, NoFix, "line %d has this cancellation as failed", failures[0].Number)
+	case l.purpose == purposeRefund && c.statement.cell(l, "key") != "" && anyHas(withMoney, purposeCancel): // It is a call of its own.
+		return c.judgeFollowUp(l, sale)
 	case sale.saleIsCancelled() && (l.Amount == nil || returned == *sale.Returned):
 		return match
 	case sale.saleIsCancelled():
