@@ -137,7 +137,7 @@ func closureWords(cl *v1.Closure) string {
 	case cl.ShrinksAtMs != 0:
 		words += " It shrinks to a tombstone at " + clock(cl.ShrinksAtMs) + "."
 	case cl.RetentionMs != 0 && cl.Settled && cl.Watched == 0:
-		words += " It is NOT erased while it holds an exclusive slot with no span. End that effect, or close it again with --release-accounts."
+		words += " It is NOT erased while it holds an exclusive slot with no end in time. End that effect, or close it again with --release-accounts."
 	case cl.RetentionMs != 0:
 		words += fmt.Sprintf(" Its retention period of %v has not begun.", periodOf(cl.RetentionMs))
 	}

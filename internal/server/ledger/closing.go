@@ -72,12 +72,12 @@ func (cl *closure) keeps(s *status) bool {
 func (t *Task) Closed() bool { return !t.rests() && t.closure != nil }
 
 // upkeep goes on with work that was too much for one command, and shrinks the task if that is due.
-func (x *call) upkeep(seen *wire.SeenTime) *v1.Result {
+func (x *call) upkeep(seen *wire.SeenTime, units []*v1.KindUnit) *v1.Result {
 	if x.tomb == nil {
 		x.fenceSome()
 		x.unwind()
 		x.passDeadline(seen)
-		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && !x.env.Held && !x.holdsEndlessSlot() && x.retentionHasPassed(seen) {
+		if due := x.shrinksAtMs(); due != 0 && x.unixMs >= due && !x.env.Held && !x.holdsEndlessSlot(units) && x.retentionHasPassed(seen) {
 			x.shrink()
 			x.fitTombstone()
 		}
@@ -184,8 +184,8 @@ func (t *taskState) Stalled() bool {
 	return !waits && (newestFound != nil || t.closure.cursor > 0)
 }
 
-// Describe says where the task stands.
-func (t *Task) Describe() *v1.DescribeTaskResponse {
+// Describe says where the task stands. It takes the units of spans that the namespace has stated.
+func (t *Task) Describe(units ...*v1.KindUnit) *v1.DescribeTaskResponse {
 	t.enter()
 	defer t.leave()
 	r := &v1.DescribeTaskResponse{
@@ -204,8 +204,8 @@ func (t *Task) Describe() *v1.DescribeTaskResponse {
 	r.Closure.Settled = cl.cursor == 0 && r.Closure.Waiting == 0 && !t.fencing()
 	if t.tomb != nil {
 		r.Closure.ShrunkAtMs = t.tomb.shrunkAtMs
-	} else if !t.holdsEndlessSlot() {
-		r.Closure.ShrinksAtMs = t.shrinksAtMs()
+	} else if due := t.shrinksAtMs(); due != 0 && !t.holdsEndlessSlot(units) {
+		r.Closure.ShrinksAtMs = due
 	}
 	return r
 }

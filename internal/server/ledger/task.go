@@ -223,7 +223,7 @@ func (x *call) perform(cmd *wire.Command) *v1.Result {
 		return x.settle(cmd.GetSettlement())
 	case cmd.GetReview() != nil && request == nil:
 		x.closeIdle(cmd.GetReview().Idle)
-		return x.upkeep(cmd.GetReview().Seen)
+		return x.upkeep(cmd.GetReview().Seen, cmd.GetReview().SpanUnits)
 	}
 	panic(fmt.Sprintf("ledger: %T %T is not a write to a task", cmd.Kind, request))
 }

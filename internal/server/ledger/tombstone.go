@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
-	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -53,13 +51,6 @@ func (t *taskState) shrinksAtMs() int64 {
 		return 0
 	}
 	return max(t.bornMs+cl.changedMs+int64(cl.retentionMs), 1)
-}
-
-// holdsEndlessSlot reports an exclusive slot with no span, which a tombstone could never give back.
-func (t *taskState) holdsEndlessSlot() bool {
-	return t.env.Level >= wire.StrictLevel && slices.ContainsFunc(t.positions.inOrder(), func(p *position) bool {
-		return p.IsSlot() && p.To == math.MaxInt64
-	})
 }
 
 func (x *call) shrink() {
@@ -185,12 +176,12 @@ func ScanUpkeep(store Store, unixMs int64, cursor []byte, take func(listedMs int
 
 // PutOff returns the time under which the task is listed for its retention or its deadline, and for how much longer
 // its partition must serve before that counts as come.
-func (t *Task) PutOff(served *wire.SeenTime) (listedMs, leftMs int64) {
+func (t *Task) PutOff(served *wire.SeenTime, units ...*v1.KindUnit) (listedMs, leftMs int64) {
 	var sinceMs int64
 	switch {
 	case t.rests() || t.tomb != nil:
 		return 0, 0
-	case t.closure != nil && t.holdsEndlessSlot(): // Whatever frees it also lists the task under another time.
+	case t.shrinksAtMs() != 0 && t.Describe(units...).Closure.ShrinksAtMs == 0: // What frees an endless slot also lists the task under another time.
 		return t.shrinksAtMs(), msPerUnit[v1.SpanUnit_SPAN_UNIT_DAYS]
 	case t.closure != nil:
 		listedMs, sinceMs = t.shrinksAtMs(), t.bornMs+t.closure.changedMs

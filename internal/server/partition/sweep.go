@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/pace"
+	"intentledger/internal/server/retention"
 	"intentledger/internal/server/wire"
 )
 
@@ -96,9 +98,17 @@ func (l *leadership) endPage(rest time.Duration) {
 
 // proposeUpkeep also closes the task, if idle is not nil. The owner may be nil too.
 func (l *leadership) proposeUpkeep(task ledger.Key, idle *wire.Idle, owner call.Owner) {
-	q := call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.timeServed(), Idle: idle}))
+	upkeep := &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Seen: l.timeServed(), Idle: idle, SpanUnits: l.spanUnits(task)}
+	q := call.For(wire.ForReview(task.Namespace, upkeep))
 	q.Owner = owner
 	l.proposeAs(call.Background, q)
+}
+
+func (l *leadership) spanUnits(task ledger.Key) []*v1.KindUnit {
+	if l.tasks.Env.Level < wire.StrictLevel {
+		return nil
+	}
+	return retention.Periods(l.host.Retentions()).Of(task.Namespace).GetSpans()
 }
 
 // upkeepOwner implements call.Owner.
@@ -109,7 +119,7 @@ type upkeepOwner struct {
 
 func (l upkeepOwner) Answered(*wire.Reply) {
 	if e := l.tasks.Find(l.task); e != nil && l.served != nil { // Until there is a record, a peer's word may add time at any moment.
-		if listedMs, leftMs := e.Task.PutOff(l.timeServed()); leftMs > 0 {
+		if listedMs, leftMs := e.Task.PutOff(l.timeServed(), l.spanUnits(l.task)...); leftMs > 0 {
 			l.sweep.putOff.add(listing{listedMs, l.task}, l.host.Now()+time.Duration(leftMs)*time.Millisecond)
 		}
 	}

@@ -58,7 +58,7 @@ func (l *leadership) missOf(c *stuckClaim) miss {
 
 // describe adds to a task's own account the doubts that checks do not free. Only the leader knows what checks have found.
 func (l *leadership) describe(t *ledger.Task) *v1.DescribeTaskResponse {
-	about := t.Describe()
+	about := t.Describe(l.spanUnits(t.Key())...)
 	if closure := about.Closure; closure != nil {
 		for m, n := range l.stuck.misses[t.Key()] {
 			settings := l.Settings(chores.Provider{Namespace: t.Key().Namespace, Name: m.provider})

@@ -32,7 +32,8 @@ const (
 // Periods are the settings of the namespaces that have one.
 type Periods []*v1.StoredRetention
 
-func (ps Periods) of(namespace string) *v1.Retention {
+// Of is nil for a namespace that has no setting.
+func (ps Periods) Of(namespace string) *v1.Retention {
 	if i := slices.IndexFunc(ps, func(p *v1.StoredRetention) bool { return p.Namespace == namespace }); i >= 0 {
 		return ps[i].Retention
 	}
@@ -98,7 +99,7 @@ func Walk(store *storage.GroupState, cursor []byte, periods Periods, periodMs ui
 				return nil
 			}
 			task, _ := ledger.ParseTaskKey(key)
-			if retention := periods.of(task.Namespace); retention.GetPeriodMs() == periodMs && !examined[task] {
+			if retention := periods.Of(task.Namespace); retention.GetPeriodMs() == periodMs && !examined[task] {
 				examined[task] = true
 				if idle := ledger.ExamineIdle(store, task, retention, seen).Command; idle != nil {
 					step.Due = append(step.Due, Due{task, idle})

@@ -48,8 +48,9 @@ type Review struct {
 	// With an import: a claim of another task has its token, and another receipt.
 	TokenIsShared bool `protobuf:"varint,9,opt,name=token_is_shared,json=tokenIsShared,proto3" json:"token_is_shared,omitempty"`
 	// With an upkeep: the time that counts towards a retention period. With none, all does.
-	Seen          *SeenTime `protobuf:"bytes,12,opt,name=seen,proto3" json:"seen,omitempty"`
-	Idle          *Idle     `protobuf:"bytes,140,opt,name=idle,proto3" json:"idle,omitempty"` // With an upkeep.
+	Seen          *SeenTime      `protobuf:"bytes,12,opt,name=seen,proto3" json:"seen,omitempty"`
+	Idle          *Idle          `protobuf:"bytes,140,opt,name=idle,proto3" json:"idle,omitempty"`                            // With an upkeep.
+	SpanUnits     []*v1.KindUnit `protobuf:"bytes,141,rep,name=span_units,json=spanUnits,proto3" json:"span_units,omitempty"` // With an upkeep, from level 6 on: those that the namespace has stated.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,13 @@ func (x *Review) GetSeen() *SeenTime {
 func (x *Review) GetIdle() *Idle {
 	if x != nil {
 		return x.Idle
+	}
+	return nil
+}
+
+func (x *Review) GetSpanUnits() []*v1.KindUnit {
+	if x != nil {
+		return x.SpanUnits
 	}
 	return nil
 }
@@ -1215,7 +1223,7 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\x1a\x11wire/search.proto\"\xc2\b\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\x1a\x11wire/search.proto\"\xfd\b\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
@@ -1237,7 +1245,9 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05slots\x18q \x01(\v2 .intentledger.v1.GetSlotsRequestH\x00R\x05slots\x12&\n" +
 	"\x0ftoken_is_shared\x18\t \x01(\bR\rtokenIsShared\x12/\n" +
 	"\x04seen\x18\f \x01(\v2\x1b.intentledger.wire.SeenTimeR\x04seen\x12,\n" +
-	"\x04idle\x18\x8c\x01 \x01(\v2\x17.intentledger.wire.IdleR\x04idleB\x06\n" +
+	"\x04idle\x18\x8c\x01 \x01(\v2\x17.intentledger.wire.IdleR\x04idle\x129\n" +
+	"\n" +
+	"span_units\x18\x8d\x01 \x03(\v2\x19.intentledger.v1.KindUnitR\tspanUnitsB\x06\n" +
 	"\x04kind\"\x18\n" +
 	"\x04Idle\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\"K\n" +
@@ -1349,18 +1359,19 @@ var file_wire_review_proto_goTypes = []any{
 	(*v1.ListAccountsRequest)(nil),  // 21: intentledger.v1.ListAccountsRequest
 	(*v1.GetSlotsRequest)(nil),      // 22: intentledger.v1.GetSlotsRequest
 	(*SeenTime)(nil),                // 23: intentledger.wire.SeenTime
-	(*v1.DescribeTaskResponse)(nil), // 24: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 25: intentledger.v1.GetHistoryResponse
-	(*FeedPage)(nil),                // 26: intentledger.wire.FeedPage
-	(*SurveyPage)(nil),              // 27: intentledger.wire.SurveyPage
-	(*v1.ImportResponse)(nil),       // 28: intentledger.v1.ImportResponse
-	(*v1.Claim)(nil),                // 29: intentledger.v1.Claim
-	(*v1.CountWaitingResponse)(nil), // 30: intentledger.v1.CountWaitingResponse
-	(*v1.GetAccountResponse)(nil),   // 31: intentledger.v1.GetAccountResponse
-	(*v1.ListAccountsResponse)(nil), // 32: intentledger.v1.ListAccountsResponse
-	(*v1.GetSlotsResponse)(nil),     // 33: intentledger.v1.GetSlotsResponse
-	(v1.ClaimState)(0),              // 34: intentledger.v1.ClaimState
-	(*v1.WaitingClaim)(nil),         // 35: intentledger.v1.WaitingClaim
+	(*v1.KindUnit)(nil),             // 24: intentledger.v1.KindUnit
+	(*v1.DescribeTaskResponse)(nil), // 25: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 26: intentledger.v1.GetHistoryResponse
+	(*FeedPage)(nil),                // 27: intentledger.wire.FeedPage
+	(*SurveyPage)(nil),              // 28: intentledger.wire.SurveyPage
+	(*v1.ImportResponse)(nil),       // 29: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 30: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 31: intentledger.v1.CountWaitingResponse
+	(*v1.GetAccountResponse)(nil),   // 32: intentledger.v1.GetAccountResponse
+	(*v1.ListAccountsResponse)(nil), // 33: intentledger.v1.ListAccountsResponse
+	(*v1.GetSlotsResponse)(nil),     // 34: intentledger.v1.GetSlotsResponse
+	(v1.ClaimState)(0),              // 35: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 36: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	12, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
@@ -1380,30 +1391,31 @@ var file_wire_review_proto_depIdxs = []int32{
 	22, // 14: intentledger.wire.Review.slots:type_name -> intentledger.v1.GetSlotsRequest
 	23, // 15: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
 	1,  // 16: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
-	24, // 17: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	25, // 18: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	10, // 19: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	26, // 20: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
-	27, // 21: intentledger.wire.ReviewReply.survey:type_name -> intentledger.wire.SurveyPage
-	28, // 22: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	29, // 23: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
-	30, // 24: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
-	7,  // 25: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
-	31, // 26: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
-	32, // 27: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
-	33, // 28: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
-	6,  // 29: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
-	6,  // 30: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
-	6,  // 31: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
-	9,  // 32: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	34, // 33: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
-	11, // 34: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	35, // 35: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 17: intentledger.wire.Review.span_units:type_name -> intentledger.v1.KindUnit
+	25, // 18: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	26, // 19: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	10, // 20: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	27, // 21: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
+	28, // 22: intentledger.wire.ReviewReply.survey:type_name -> intentledger.wire.SurveyPage
+	29, // 23: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	30, // 24: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	31, // 25: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	7,  // 26: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	32, // 27: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
+	33, // 28: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
+	34, // 29: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
+	6,  // 30: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	6,  // 31: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	6,  // 32: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	9,  // 33: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	35, // 34: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	11, // 35: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	36, // 36: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }

@@ -33,6 +33,17 @@ func (m *Review) CloneVT() *Review {
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isReview_Kind }).CloneVT()
 	}
+	if rhs := m.SpanUnits; rhs != nil {
+		tmpContainer := make([]*v1.KindUnit, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.KindUnit }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.KindUnit)
+			}
+		}
+		r.SpanUnits = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -591,6 +602,27 @@ func (this *Review) EqualVT(that *Review) bool {
 	}
 	if !this.Idle.EqualVT(that.Idle) {
 		return false
+	}
+	if len(this.SpanUnits) != len(that.SpanUnits) {
+		return false
+	}
+	for i, vx := range this.SpanUnits {
+		vy := that.SpanUnits[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.KindUnit{}
+			}
+			if q == nil {
+				q = &v1.KindUnit{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.KindUnit) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1522,6 +1554,32 @@ func (m *Review) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.SpanUnits) > 0 {
+		for iNdEx := len(m.SpanUnits) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.SpanUnits[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.SpanUnits[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if m.Idle != nil {
 		size, err := m.Idle.MarshalToSizedBufferVT(dAtA[:i])
@@ -3040,6 +3098,18 @@ func (m *Review) SizeVT() (n int) {
 	if m.Idle != nil {
 		l = m.Idle.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SpanUnits) > 0 {
+		for _, e := range m.SpanUnits {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4603,6 +4673,48 @@ func (m *Review) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Idle.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanUnits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanUnits = append(m.SpanUnits, &v1.KindUnit{})
+			if unmarshal, ok := interface{}(m.SpanUnits[len(m.SpanUnits)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SpanUnits[len(m.SpanUnits)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -7788,6 +7900,48 @@ func (m *Review) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			if err := m.Idle.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 141:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanUnits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpanUnits = append(m.SpanUnits, &v1.KindUnit{})
+			if unmarshal, ok := interface{}(m.SpanUnits[len(m.SpanUnits)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SpanUnits[len(m.SpanUnits)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
