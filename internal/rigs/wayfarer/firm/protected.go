@@ -251,7 +251,7 @@ func (a *attempt) effect(w order, at *spot, sample *report.Sample) client.Effect
 	request := a.f.request(a.step, &w)
 	e := client.Effect{
 		Intent: intentMessage(w.Intent), Provider: a.f.names[w.Provider], Request: request, Amount: w.Amount, Purpose: w.purpose, IfDiffers: client.Keep,
-		SendsToken: true,
+		SendsToken: new(a.dice.Fork(forPromise)).Chance(0.5), // Without it, a call at a lookup provider takes two more writes.
 		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 			token, err := g.ReadToken()
 			if err != nil {

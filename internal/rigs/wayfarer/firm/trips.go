@@ -33,6 +33,7 @@ const (
 	forWorker
 	forWebhooks
 	forOneCall
+	forPromise
 )
 
 // task ends when its last hold is let go. Whatever may yet send for it has one.
