@@ -12,6 +12,7 @@ import multiprocessing
 import os
 import random
 import sys
+import time
 import uuid
 from types import SimpleNamespace
 
@@ -191,9 +192,12 @@ class Trip:
         def name(of):
             return of["token"], of["state"], of["part"].get("failedCancels")
 
-        for _ in range(30):
+        until = time.time() + 30
+        while time.time() < until:
             if name(claim) in self.chores:
                 return self.chores[name(claim)]
+            if name(self.t.find(claim["token"])) != name(claim):  # A close has dropped the cancellation.
+                return None
             polled = self.t.must("PollChores", provider=self.t.provider, wait_ms=1000, heeds_search_only=True)
             for chore in polled.get("chores", ()):
                 self.chores[name(chore["claim"])] = chore
@@ -206,7 +210,9 @@ class Trip:
         for claim in t.of_task("GetTask").get("open", ()):
             p, now, part = self.by_token(claim["token"]), state(claim), claim.get("part", {})
             if now in ("IN_DOUBT", "CANCELLING", "STRAY"):
-                settle = functools.partial(t.settle, self.chore(claim))
+                if not (chore := self.chore(claim)):
+                    continue
+                settle = functools.partial(t.settle, chore)
             if now == "IN_DOUBT":
                 outcome = "BARRED" if not p.made else "ENDED" if p.failed else "EXISTS"
                 settle(outcome, **dict(receipt=encoded(f'{{"id":"{p.id}"}}')) if outcome == "EXISTS" else {})

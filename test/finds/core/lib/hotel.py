@@ -11,6 +11,7 @@ import multiprocessing
 import os
 import random
 import sys
+import time
 import uuid
 from types import SimpleNamespace
 
@@ -19,7 +20,7 @@ from load import Client
 from plain import gist, intent, state
 from story import Story, token
 
-MOVES = dict(book=6, move=6, refund=2, answer=2, fail=2, end=1, cancel=2, work=4, undo=1, confirm=1, close=0.3)
+MOVES = dict(book=6, move=6, refund=2, answer=2, fail=4, end=0.5, cancel=2, work=4, undo=1, confirm=1, close=0.3)
 
 
 class Hotel:
@@ -63,14 +64,14 @@ class Hotel:
         had = self.nights(stay) if stay else set()
         wanted = had if purpose == "REFUND" else set(range(*span))
         c = SimpleNamespace(id=len(self.calls), t=t, token=token(answer), adds=wanted - had, drops=had - wanted)
-        how = rand.choice(["ok"] * 5 + ["pending", "pending", "slow", "timeout", "lost", "declined", "died"])
+        how = rand.choice(["ok"] * 5 + ["pending", "pending", "slow", "slow", "timeout", "lost", "declined", "died"])
         c.stay, c.made, c.failed, c.cancelled = stay or c, how not in ("lost", "declined"), False, False
         follows = answer["claim"].get("follows", {})
         c.pending = how == "pending"
         self.told.append(f"{c.id} = {t.task[-1]} {purpose} {span} of {c.stay.id} {follows.get('how', '')[11:]} {how}")
-        swapped = [old.stay for old in self.calls if old.token == follows.get("token") and "SWAP" in follows["how"]]
+        swapped = "SWAP" in follows.get("how", "") and t.find(follows["token"])["part"]["sale"]
         for other in self.calls:
-            if other.stay is other and self.nights(other) & c.adds and not any(other is old for old in swapped):
+            if other.stay is other and self.nights(other) & c.adds and other.token != swapped:
                 self.wrong.add("sold twice " + ("in a trip" if other.t is t else "across trips"))
                 self.told.append("TWICE")
         self.calls.append(c)
@@ -87,11 +88,11 @@ class Hotel:
         self.answers.append(tell) if how == "slow" else tell()
 
     def book(self, rand):
-        first, fields = rand.randint(1, 5), dict(differs=rand.choice(["REPLACE", "SWAP"]), exclusive=True)
+        first, fields = rand.randint(1, 4), dict(differs=rand.choice(["REPLACE", "SWAP"]), exclusive=True)
         t = rand.choice(self.trips + self.trips[:1])
         if rand.random() < 0.3 and (effects := t.of_task("GetStanding").get("effects")):
             fields["follows"] = dict(token=token(rand.choice(effects)), how="SUCCESSION_" + fields["differs"])
-        self.call(rand, t, None, (first, first + rand.randint(1, 3)), rand.choice([300, 400]), "BOOK", **fields)
+        self.call(rand, t, None, (first, first + rand.choice([1, 1, 2, 3])), rand.choice([300, 400]), "BOOK", **fields)
 
     def move(self, rand):
         for stay in self.standing(rand):
@@ -157,9 +158,12 @@ class Hotel:
         def name(of):
             return of["token"], of["state"], of["part"].get("failedCancels")
 
-        for _ in range(30):
+        until = time.time() + 30
+        while time.time() < until:
             if name(claim) in self.chores:
                 return self.chores[name(claim)]
+            if name(t.find(claim["token"])) != name(claim):  # A close has dropped the cancellation.
+                return None
             for chore in t.must("PollChores", provider=t.provider, wait_ms=1000, heeds_search_only=True).get(
                 "chores", ()
             ):
@@ -180,7 +184,7 @@ class Hotel:
                 elif state(claim) == "FOUND" and self.begin(t):
                     self.told.append(f"adopt: {gist(t.resolve(claim['token'], 'ADOPT'))}")
                     self.leave(t, t.attempt)
-                elif state(claim) == "CANCELLING":
+                elif state(claim) == "CANCELLING" and self.chore(t, claim):
                     stay, outcome = calls[claim["part"]["sale"]], rand.choice(["CANCELLED", "CANCELLED", "KEPT"])
                     stay.cancelled = outcome == "CANCELLED"
                     t.settle(self.chore(t, claim), outcome)
