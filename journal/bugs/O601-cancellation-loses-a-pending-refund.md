@@ -6,7 +6,7 @@ A model tester found it. After a restore, a statement has a charge of 300 as can
 
 **Cause.** The cancellation was recorded without the refund, which a cancelled sale can no longer take. The final line then passed for a part of the cancellation.
 
-**Fix.** `reconcile` first records the refund as a pending part, which stays pending through the cancellation. If it cannot, as when the line lacks its key, the cancellation still goes ahead.
+**Fix.** In a hold, `reconcile` first records the refund as a pending part, which stays pending through the cancellation. If it cannot, as when the line lacks its key, the cancellation still goes ahead.
 A refund with a key, beside the cancellation's own line, is no longer taken for a part of that, so its final line lists the sale.
 
 **Tests.** `TestAPendingRefundIsRecordedBeforeItsSalesCancellation` and `test/finds/operator/cancel_beside_a_pending_refund_loses_that_refund.py`.

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
@@ -78,4 +79,56 @@ func TestAPendingRefundIsRecordedBeforeItsSalesCancellation(t *testing.T) {
 	s.start("claim show "+keyless).want(0, "COMPENSATED")
 	s.reconcile(fmt.Sprintf(lines, "paid", "noise"), "--apply").want(1, "the ledger has it as pending", "Put right: 1.", "listed for a person")
 	s.wantPaid("keyed", 50)
+}
+
+func TestStaysThatTakeEachOthersNightsAreRecordedInTheirOrder(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.backUp(dir)
+	restore(t, dir, localcluster.Options{Nodes: 3}).reconcile(`id,purpose,of,key,amount,task,kind,from,to,releases-rest,made-at
+A-2,add,A-1,a,20,dated,lodging,5,7,yes,2020-05-04T00:00:00Z
+B-2,add,B-1,b,20,dated,lodging,8,9,yes,2020-05-03T00:00:00Z
+A-1,book,,,300,dated,lodging,1,3,,2020-05-01T00:00:00Z
+B-1,book,,,200,dated,lodging,5,7,,2020-05-02T00:00:00Z
+D-1,book,,,200,undated,lodging,1,3,,
+C-2,add,C-1,c,20,undated,lodging,5,7,yes,
+C-1,book,,,300,undated,lodging,1,3,,
+`, "--apply", "--receipts", "bare").want(0, "Put right: 7.")
+}
+
+func TestAForgottenCallThatIsPendingIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	const lines = "id,purpose,of,key,amount,task,step,kind,status\nH-1,book,,,300,new,book,lodging,%s\n" +
+		"H-2,book,,,300,old,book,lodging,paid\nA-2,add,H-2,bag,40,old,chat,lodging,%s\n"
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.sell("old", "book", client.Effect{Amount: 300, Purpose: client.Book}, `"H-2"`)
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(fmt.Sprintf(lines, "pending", "pending")+"H-3,book,,,300,over,book,lodging,pending\nH-3,book,,,300,over,book,lodging,failed", "--apply").want(1, "Put right: 2.")
+	s.wantPaid("new", 300)
+	s.wantPaid("old", 340)
+	s.wantPaid("over", 0)
+	s.releaseHold()
+	s.reconcile(fmt.Sprintf(lines, "paid", "failed"), "--apply", "--until", time.Now().Format(time.RFC3339Nano)).want(0, "Put right: 2.")
+	s.sell("new", "book", client.Effect{Amount: 300, Purpose: client.Book, IfDiffers: client.Keep}, "")
+	s.wantPaid("old", 300)
+}
+
+func TestHalfASwapDisputesARoomThatWasInDoubt(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	first := old.claimRoom("trip")
+	old.backUp(dir)
+	read(t, old.api.Ledger.Commit, &v1.CommitRequest{Attempt: &v1.Attempt{Task: "trip", Step: "book", Epoch: 1}, Token: first, Finish: true})
+	swap := read(t, old.api.Ledger.Claim, &v1.ClaimRequest{
+		Attempt: read(t, old.api.Ledger.Begin, &v1.BeginRequest{Task: "trip", Step: "upgrade", AttemptId: "a", LeaseMs: 600_000}).Attempt,
+		ClaimId: "c", Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}, Request: []byte("suite"), Amount: 400, IfDiffers: v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP,
+	}).Claim.Token
+	lines := "token,id,amount,task,step,kind,replaces\n" + first + ",H-1,300,trip,book,lodging,\n" + swap + ",H-2,400,trip,upgrade,lodging,"
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(lines, "--apply", "--receipts", "bare").want(1, "the slot overlaps")
+	if room := read(t, s.api.Review.FindClaim, &v1.FindClaimRequest{Token: first}).Claim; !room.Disputed {
+		t.Errorf("the first room is %v", room)
+	}
+	s.reconcile(lines+first, "--apply").want(0, "Put right: 1.")
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -62,16 +63,7 @@ func TestImportedPartsThatReachTheFullPriceCarryNoOldRefund(t *testing.T) {
 		"a fee on a lowered one": {v1.Purpose_PURPOSE_CHARGE, v1.Purpose_PURPOSE_ADD, 470, 80, 80},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := restoredTrip{newReplica(t, nil)}
-			room := r.make("hotel", saleOf("room", 300))
-			r.make("pay", saleOf("payment", 300))
-			goodwill := saleOf("payment", 80)
-			goodwill.Terms, goodwill.Needs = &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: "case-7"}, nil
-			refund := r.make("goodwill", goodwill)
-			r.hold()
-			r.state(room, v1.Outcome_OUTCOME_CANCELLED)
-			r.must(lineOf("new-hotel", saleOf("room", 550)))
-			r.state(refund, v1.Outcome_OUTCOME_CANCELLED)
+			r := rebookedAfterARefund(t)
 			sale, part := lineOf("new-pay", saleOf("payment", c.amount)), lineOf("more", saleOf("payment", c.more))
 			sale.Terms.Purpose = c.first
 			part.Terms = &v1.Terms{Purpose: c.then, Of: r.must(sale).GetResolve().Claim.Token, Key: "ch_2", StepKey: new("more")}
@@ -80,5 +72,37 @@ func TestImportedPartsThatReachTheFullPriceCarryNoOldRefund(t *testing.T) {
 				t.Errorf("it carries %d, and the list has %q", got.Refunded, r.openInWords())
 			}
 		})
+	}
+}
+
+// rebookedAfterARefund is a held trip with an unpaid room of 550, whose cancelled charge had a refund of 80.
+func rebookedAfterARefund(t *testing.T) restoredTrip {
+	r := restoredTrip{newReplica(t, nil)}
+	room := r.make("hotel", saleOf("room", 300))
+	r.make("pay", saleOf("payment", 300))
+	goodwill := saleOf("payment", 80)
+	goodwill.Terms, goodwill.Needs = &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: "case-7"}, nil
+	refund := r.make("goodwill", goodwill)
+	r.hold()
+	r.state(room, v1.Outcome_OUTCOME_CANCELLED)
+	r.must(lineOf("new-hotel", saleOf("room", 550)))
+	r.state(refund, v1.Outcome_OUTCOME_CANCELLED)
+	return r
+}
+
+func TestImportedCapturesThatReachTheFullPriceCarryNoOldRefund(t *testing.T) {
+	for _, amounts := range [][]int64{{400, 150}, {470, 80}, {500, 50}, {500, 30, 20}} {
+		r, hold := rebookedAfterARefund(t), lineOf("new-pay", saleOf("payment", 550))
+		hold.Terms.Purpose = v1.Purpose_PURPOSE_HOLD
+		last := r.must(hold).GetResolve().Claim
+		for _, amount := range amounts {
+			name := fmt.Sprint("take-", amount)
+			part := lineOf(name, saleOf("payment", amount))
+			part.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_CAPTURE, Of: last.Token, Key: "ch-" + name, StepKey: &name}
+			last = r.must(part).GetResolve().Claim
+		}
+		if last.Refunded != 0 || last.Unfounded {
+			t.Errorf("captures of %v carry %d, and the list has %q", amounts, last.Refunded, r.openInWords())
+		}
 	}
 }

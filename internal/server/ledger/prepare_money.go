@@ -99,8 +99,8 @@ func (c *checker) importTerms(r *v1.ImportRequest) {
 	}
 	c.reportTerms(asReport)
 	c.name("terms.of", r.Terms.Of)
-	if r.Follows != nil || r.Pending && moveOf(r.Terms.Purpose, r.Amount) >= 0 {
-		c.fail("terms.purpose", "is that of a follow-up, which has no follows, and is pending only if it gives money back")
+	if r.Follows != nil || r.Pending && purpose == purposeRelease {
+		c.fail("terms.purpose", "is that of a follow-up, which has no follows, and is not pending if it is a release")
 	}
 }
 

@@ -98,8 +98,8 @@ func (c *Comparison) taskOf(f *Finding) string {
 }
 
 // rank orders a task's fixes. Those of sales that the ledger has come first. Each other sale then gets all of its own: bookings
-// before what needs them, and a sale that was undone before the one that took its slot.
-func (x fixer) rank(f *Finding) []int {
+// before what needs them, and a sale that was undone or moved before the one that took its slot.
+func (x fixer) rank(f *Finding, moved map[saleName]bool) []int {
 	within := []int{slices.Index(fixOrder, f.Fix), 0}
 	if f.isPending() { // It might hold up the others.
 		within[1] = math.MaxInt
@@ -115,10 +115,14 @@ func (x fixer) rank(f *Finding) []int {
 		return append([]int{0, 0}, within...)
 	}
 	if x.statement.cell(sale, "needs") != "" {
-		place += 2
+		place += 3
 	}
-	if x.fateOf(sale) == stands {
+	switch {
+	case x.fateOf(sale) != stands:
+	case moved[saleName{line: sale}]:
 		place++
+	default:
+		place += 2
 	}
 	return append([]int{place, sale.Number}, within...)
 }
@@ -139,7 +143,7 @@ func (x fixer) fixTask(ctx context.Context, findings []*Finding) error {
 
 // fixInRounds goes round while any fix succeeds, since a statement may list a charge before the room that it needs.
 func (x fixer) fixInRounds(ctx context.Context, left []*Finding) error {
-	slices.SortStableFunc(left, func(a, b *Finding) int { return slices.Compare(x.rank(a), x.rank(b)) })
+	x.sortFixes(left)
 	for _, f := range left {
 		if f.changesSale() && !f.isPending() {
 			x.sale(f).fixesLeft++

@@ -181,7 +181,6 @@ func (c *Comparison) judge() {
 			c.Matched++
 		}
 	}
-	c.admitPendingRefunds()
 	slices.SortStableFunc(c.Findings, func(a, b Finding) int { return a.Line.Number - b.Line.Number })
 	c.Findings = slices.Concat(c.Findings, c.missedCalls(), c.unsentCalls())
 }

@@ -32,11 +32,11 @@ func (x fixer) keep(ctx context.Context, f *Finding, token string) (*v1.Claim, e
 	return now, err
 }
 
-// importKeepingNeeds imports a finding's line. That call shows that a step had committed what it needs.
+// importKeepingNeeds imports a finding's line. That call shows that a step had committed what it needs or replaces.
 func (x fixer) importKeepingNeeds(ctx context.Context, f *Finding, values map[string]string) (*v1.Claim, error) {
 	for {
 		imported, err := x.importLine(ctx, f.Line, values)
-		need := unmetNeed(err)
+		need := unmetNeed(err, values["replaces"])
 		if need.GetState() != found {
 			return imported, err
 		}
@@ -46,15 +46,15 @@ func (x fixer) importKeepingNeeds(ctx context.Context, f *Finding, values map[st
 	}
 }
 
-// unmetNeed is nil unless an error is UNMET, and names a claim.
-func unmetNeed(err error) *v1.Claim {
+// unmetNeed is nil unless an error names a claim, and is UNMET or about the one to be replaced.
+func unmetNeed(err error, replaces string) *v1.Claim {
 	refused, is := errors.AsType[*connect.Error](err)
 	if !is {
 		return nil
 	}
 	for _, detail := range refused.Details() {
 		message, _ := connectproto.UnmarshalErrorDetail(detail) // One that cannot be read is no refusal.
-		if r, is := message.(*v1.Refusal); is && r.Reason == v1.Reason_REASON_UNMET && len(r.Claims) > 0 {
+		if r, is := message.(*v1.Refusal); is && len(r.Claims) > 0 && (r.Reason == v1.Reason_REASON_UNMET || r.Claims[0].Token == replaces) {
 			return r.Claims[0]
 		}
 	}

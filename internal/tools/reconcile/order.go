@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,45 +11,19 @@ import (
 
 // Some fixes cannot be taken back, and would shut out another line of their sale or give it another meaning. Those wait for that line.
 
-// admitPendingRefunds lets a pending refund be recorded, as pending, if its sale is about to be cancelled. It could not be afterwards.
-func (c *Comparison) admitPendingRefunds() {
-	ending := map[saleName]bool{}
-	for _, f := range where(c.Findings, func(f Finding) bool { return f.Fix == Cancel || f.Fix != NoFix && f.thenCancel }) {
-		ending[c.saleNameOfLine(&f)] = true
-	}
-	for i, f := range c.Findings {
-		if f.Why != notFinal || !f.Line.givesBack() || !c.isUnrecorded(&f) || !ending[c.saleNameOfLine(&f)] {
-			continue
-		}
-		c.Findings[i] = c.unlessInDoubt(c.judgeFollowUp(f.Line, c.saleOf(f.Line)), f.Line)
-		c.Findings[i].Why = notFinal + ", and " + c.Findings[i].Why
-	}
-}
-
 // noteUnrecorded gives each sale the findings of its follow-ups that the ledger may lack.
 func (c *Comparison) noteUnrecorded() {
 	c.unrecorded = map[saleName][]*Finding{}
 	for i := range c.Findings {
-		if f := &c.Findings[i]; c.isUnrecorded(f) {
-			name := c.saleNameOfLine(f)
+		f := &c.Findings[i]
+		if f.Verdict != ProviderOnly && f.Verdict != Ambiguous || !f.Line.followsUp() || f.Line.purpose == purposeCancel || f.Line.status == failed {
+			continue
+		}
+		if f.Call != nil || len(c.by(c.statement.cell(f.Line, "of")).lines) > 0 {
+			name := c.saleNameOf(&Finding{Line: f.Line, Call: f.Call, Fix: Record})
 			c.unrecorded[name] = append(c.unrecorded[name], f)
 		}
 	}
-}
-
-func (c *Comparison) isUnrecorded(f *Finding) bool {
-	if f.Verdict != ProviderOnly && f.Verdict != Ambiguous || !f.Line.followsUp() || f.Line.purpose == purposeCancel || f.Line.status == failed {
-		return false
-	}
-	return f.Call != nil || len(c.by(c.statement.cell(f.Line, "of")).lines) > 0
-}
-
-// saleNameOfLine is saleNameOf, whatever the finding's fix.
-func (c *Comparison) saleNameOfLine(f *Finding) saleName {
-	if f.Fix == Import {
-		return saleName{line: f.Line}
-	}
-	return c.saleNameOf(&Finding{Line: f.Line, Call: f.Call, Fix: Record})
 }
 
 func (f *Finding) isPending() bool { return f.Line != nil && f.Line.status == pending }
@@ -59,7 +34,8 @@ func (c *Comparison) checkOrder(f *Finding) error {
 	for _, other := range others[:min(len(others), mostCandidates)] {
 		switch {
 		case other == f, f.Fix == Cancel && other.isPending(): // That may take days, and the sale must not stand meanwhile.
-		case !other.Fixed && (f.Fix == Cancel || f.Line.purpose == purposeRelease && other.Line.purpose == purposeCapture):
+		case !other.Fixed && (f.Fix == Cancel || f.Line.purpose == purposeRelease && other.Line.purpose == purposeCapture),
+			!other.Fixed && other.Fix == Record && !other.isPending() && f.isPending() && !f.Line.givesBack(): // It would hold that up.
 			return unfit{fmt.Errorf("line %d of its sale must be put right first", other.Line.Number)}
 		case c.madeAt(f.Line).Equal(c.madeAt(other.Line)) && c.dependOnOrder(f.Line, other.Line):
 			return unfit{fmt.Errorf(`line %d changes the span of its sale too, and the column "made-at" does not show which came first`, other.Line.Number)}
@@ -77,12 +53,41 @@ func (c *Comparison) awaitsFollowUp(f *Finding) bool {
 
 // dependOnOrder reports whether both lines give their sale a span, and one gives up what it had before.
 func (c *Comparison) dependOnOrder(a, b *Line) bool {
-	hasSpan := func(l *Line) bool { return l.purpose == purposeAdd && c.statement.cell(l, "from") != "" }
-	moves := func(l *Line) bool {
-		yes, _ := backup.ParseYes(c.valuesOf(l), "releases-rest") // Its import reports a bad value.
-		return yes
+	return c.givesSpan(a) && c.givesSpan(b) && (c.moves(a) || c.moves(b))
+}
+
+func (c *Comparison) givesSpan(l *Line) bool {
+	return l.purpose == purposeAdd && c.statement.cell(l, "from") != ""
+}
+
+func (c *Comparison) moves(l *Line) bool {
+	yes, _ := backup.ParseYes(c.valuesOf(l), "releases-rest") // Its import reports a bad value.
+	return yes && c.givesSpan(l)
+}
+
+// sortFixes orders those of a task. If a stay was moved, another may have had its nights before or since. Calls are then
+// recorded in the order of their times, or else the sales that were moved come first.
+func (x fixer) sortFixes(fixes []*Finding) {
+	moved, dated := map[saleName]bool{}, true
+	at, latest := map[*Finding]time.Time{}, map[saleName]time.Time{}
+	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Import || f.Fix == Record }) {
+		sale := x.saleNameOf(f)
+		if at[f] = x.madeAt(f.Line); at[f].After(latest[sale]) {
+			latest[sale] = at[f]
+		}
+		if dated = dated && !at[f].IsZero(); x.moves(f.Line) {
+			moved[sale] = true
+		}
 	}
-	return hasSpan(a) && hasSpan(b) && (moves(a) || moves(b))
+	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Cancel }) {
+		at[f] = latest[x.saleNameOf(f)] // As early as it can be, since a swap books before it cancels.
+	}
+	if !dated || len(moved) == 0 {
+		clear(at)
+	}
+	slices.SortStableFunc(fixes, func(a, b *Finding) int {
+		return cmp.Or(at[a].Compare(at[b]), slices.Compare(x.rank(a, moved), x.rank(b, moved)))
+	})
 }
 
 // madeAt is zero unless the line has a time that can be read.

@@ -13,8 +13,6 @@ import (
 
 var match = Finding{Verdict: Matches}
 
-const notFinal = "it is not final yet"
-
 func (c *call) finding(verdict Verdict, fix Fix, format string, args ...any) Finding {
 	f := Finding{Verdict: verdict, Fix: fix, Why: fmt.Sprintf(format, args...)}
 	if c != nil {
@@ -215,13 +213,30 @@ func (c *Comparison) judgeUnknown(l *Line) Finding {
 	case l.status == failed, l.status == cancelled && (sale != nil || l.followsUp()), other != nil && (l.status == pending || l.status == made && other.status == cancelled && other.ID == l.ID):
 		return match // Nothing stands on either side, or the other line speaks for both.
 	case l.status == pending:
-		return sale.finding(ProviderOnly, NoFix, notFinal)
+		return c.judgePending(l, sale)
 	case other != nil:
 		return sale.finding(Ambiguous, NoFix, "line %d has its token or id too", other.Number)
 	case backup.IsFollowUp(&v1.Terms{Purpose: l.purpose}):
 		return c.judgeFollowUp(l, sale)
 	}
 	return c.judgeSale(l, sale)
+}
+
+// judgePending has a held ledger record a call that it lacks, as pending. Otherwise its step's retry would make it again.
+func (c *Comparison) judgePending(l *Line, sale *call) Finding {
+	const notFinal = "it is not final yet"
+	endsIt := func(other *Line) bool { return other.status == failed && other.ID == l.ID }
+	endsSale := l.purpose == purposeCancel || l.purpose == purposeRelease || sale != nil && l.cancels(sale)
+	if !c.held || endsSale || slices.ContainsFunc(c.by(cmp.Or(l.ID, l.Token)).lines, endsIt) {
+		return sale.finding(ProviderOnly, NoFix, notFinal)
+	}
+	judge := c.judgeSale
+	if l.followsUp() {
+		judge = c.judgeFollowUp
+	}
+	f := judge(l, sale)
+	f.Why = notFinal + ", and " + f.Why
+	return f
 }
 
 func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
