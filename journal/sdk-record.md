@@ -1,0 +1,42 @@
+# The record of the three SDKs
+
+[The rig](../test/checks/README.md) comes from a model tester's, which had Python and TypeScript workers and followed 0.6.0. Its author, a model too, wrote none of the product.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Drive the SDKs from the core tester's load | That predicts each answer from one thread's reads, which racing workers do not allow. Its disks and links are used. |
+| Only trips that follow the manual | Their money is easy to judge, but they seldom meet fences, drift or closes. They are the rig's second load. |
+| Keep the old load and its rules, and add Go | Chosen, since the old rules were written by somebody else, and had failed. |
+
+## Why the old rig fails
+
+Unchanged, at 33df3763, it had 534 complaints. [VF4](bugs/VF4-the-workers-check-follows-an-old-protocol.md) gives the cause of each kind.
+
+## What differs from it
+
+The contested tasks, their rate, the providers' and workers' faults, the 240 s and the least counts are as they were.
+
+| Change | Why |
+| --- | --- |
+| Steps give `allow_undone`. | They catch declines on purpose. |
+| The person also settles an idempotent claim in a task that was closed with a cancel, and a lookup claim whose token was unread. | The manual leaves both to a person. |
+| A payment may be UNFOUNDED, if a booking that was granted before it was cancelled after it. | [Loose ends](../docs/loose-ends.md#unfounded) |
+| A released step may be STEP_DIED, if it was rightly UNDONE or lost an effect that it was handed. | [Stopped steps](../docs/loose-ends.md#stopped-steps) |
+| A room may be LOST, if a worker had its cancellation before a close was answered, or its step was then rightly UNDONE. | N106 and VB4 |
+| A finished step counts on what any of its attempts was handed. | [The protocol](../docs/protocol.md#keeping-a-trip-right) |
+| There are ten kinds of node fault, for six. They stop after 240 s, and not at the end of a round, so each comes two or three times, for six. | Cuts and power cuts, within eight minutes |
+| A missed forgery, an unlisted error, a call that hangs and a worker that exits each fail the run. | They were only printed. |
+| A listed claim is also compared with the providers' books, and "done" with later cancellations. | Both were left out. |
+
+## Wrong guesses
+
+- I took a refund's step for one that no change can overtake. In a race it makes its refund, is STALE at its finish, and is UNDONE once that charge is replaced. The refund stays refunded, and the checker demands that.
+- I meant to allow every LOST room whose replacement had failed. The narrower rule then showed [K901](bugs/K901-dearer-replacement-loses-its-room.md), where the ledger itself refuses the replacement.
+
+## Runs
+
+| Commit | Seed | Tasks | Grants | Node faults | Worker faults | Complaints |
+| --- | --: | --: | --: | --: | --: | --- |
+| ecfad999 | 1 | 2,433 | 14,411 | 25 | 188 | One, K901 |
