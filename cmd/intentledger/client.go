@@ -17,7 +17,7 @@ type clientFlags struct {
 	addrs, key, keyFile, ca string
 	namespace               string
 	timeout                 time.Duration
-	wantsStandby            bool
+	choose                  apiclient.Chooser
 }
 
 // defaultAddrs are the nodes that the Python and TypeScript SDKs would use. There is at least one.
@@ -31,7 +31,7 @@ func defaultAddrs() list {
 }
 
 func addClientFlags(f flags, timeout time.Duration) *clientFlags {
-	c := &clientFlags{}
+	c := &clientFlags{choose: apiclient.NewOfAny}
 	f.StringVar(&c.addrs, "addr", strings.Join(defaultAddrs(), ","),
 		"some nodes' `HOST:PORT,...`, of which the first that serves the ledger is called; https:// before one means TLS; $INTENTLEDGER_ADDR, if that is set")
 	f.StringVar(&c.ca, "ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
@@ -70,11 +70,7 @@ func (c *clientFlags) dial(ctx context.Context) (*apiclient.Client, error) {
 	if len(addrs) == 0 {
 		return nil, usagef("--addr names no node")
 	}
-	choose := apiclient.NewOfAny
-	if c.wantsStandby {
-		choose = apiclient.NewOfStandby
-	}
-	client, err := choose(ctx, addrs, creds)
+	client, err := c.choose(ctx, addrs, creds)
 	if err != nil {
 		return nil, usageError{err}
 	}

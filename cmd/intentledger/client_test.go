@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"intentledger/internal/tools/apiclient"
 )
 
 func flagsWithKeyFile(t *testing.T, saved string) *clientFlags {
@@ -15,7 +17,7 @@ func flagsWithKeyFile(t *testing.T, saved string) *clientFlags {
 	if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return &clientFlags{addrs: "127.0.0.1:7400", keyFile: path} // With one address, dial connects to nothing.
+	return &clientFlags{addrs: "127.0.0.1:7400", keyFile: path, choose: apiclient.NewOfAny} // With one address, dial connects to nothing.
 }
 
 func TestAKeyThatPowerShellRedirectedToAFileIsRead(t *testing.T) {

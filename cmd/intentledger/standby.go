@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/tools/apiclient"
 	"intentledger/internal/tools/backup"
 )
 
@@ -28,7 +29,7 @@ type pairFlags struct {
 
 func addPairFlags(f flags) pairFlags {
 	standby := addPatientFlags(f)
-	standby.wantsStandby = true
+	standby.choose = apiclient.NewOfStandby
 	return pairFlags{
 		standby: standby,
 		from:    f.String("from", "", "`HOST:PORT,...` of some nodes of the first cluster; --addr is the standby's"),
@@ -39,7 +40,7 @@ func addPairFlags(f flags) pairFlags {
 // withFirst runs do with the first cluster's options.
 func (p pairFlags) withFirst(ctx context.Context, standby backup.Options, do func(backup.Options) error) error {
 	first := *p.standby
-	first.wantsStandby = false
+	first.choose = apiclient.NewOfFirst
 	if first.addrs = *p.from; *p.keyFile != "" {
 		first.key, first.keyFile = "", *p.keyFile
 	}

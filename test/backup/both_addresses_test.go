@@ -1,9 +1,14 @@
 package backup
 
 import (
+	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"intentledger/internal/tools/localcluster"
 )
 
 func TestCommandsFindTheLedgerAmongBothClusters(t *testing.T) {
@@ -30,4 +35,24 @@ func TestCommandsFindTheLedgerAmongBothClusters(t *testing.T) {
 		must(t, os.RemoveAll(cursor))
 	}
 	allFind(second, "after")
+}
+
+func TestAStandbyDoesNotAnswerForAFirstClusterThatIsOutOfService(t *testing.T) {
+	t.Parallel()
+	first := newSite(t, localcluster.Options{Nodes: 3, Partitions: 1})
+	second := standbyOf(first, localcluster.Options{Nodes: 3}, "--partitions", "1")
+	rebooted, both := first.Nodes[0], strings.Join(append(second.Addrs(), first.Addrs()...), ",")
+	must(t, first.Nodes[2].Kill())
+	first.rebootOn(rebooted, "")
+	until(t, "the node listens", func() bool {
+		conn, err := net.Dial("tcp", rebooted.Addr)
+		return err == nil && conn.Close() == nil
+	})
+	first.start("vouch", rebooted.Name, "--addr", both).want(1, "has these risks")
+
+	must(t, errors.Join(rebooted.Kill(), first.Nodes[1].Kill()))
+	first.start("vouch", rebooted.Name, "--addr", both, "--timeout", "2s").want(1, rebooted.Addr)
+
+	must(t, second.Nodes[0].Kill())
+	second.start("vouch", second.Nodes[1].Name, "--addr", strings.Join(second.Addrs(), ",")).want(0, "No replica")
 }
