@@ -6,6 +6,6 @@ A model tester found it on real nodes. Its key was granted again, and a cancel r
 
 **Cause.** A follow-up that turned up after its bound became a DUPLICATE beside its sale.
 
-**Fix.** It becomes FOUND, and joins the sale when it is adopted. If another follow-up has come between, it stays a listed DUPLICATE, which the sale's total leaves out. Its key is then refused, and the sale's cancellation is CANCEL_UNPROVEN.
+**Fix.** It becomes FOUND, and joins the sale when it is adopted. If another follow-up has come between, it stays a listed DUPLICATE, which the sale's total leaves out. Its key is then refused, and a cancel of the sale is KEPT. One that was already under way is CANCEL_UNPROVEN.
 
 **Test.** `late_parts.txt` among the ledger's scenarios.

@@ -1,9 +1,11 @@
 # R516: short retry forgets a second choice
 
-Status: open.
+Status: fixed.
 
-A model tester found it on real nodes. A step's Visa is declined, so it charges an Amex and fails. The second attempt fails between the two calls. The third refunds the Amex for the Visa, is declined, and charges the Amex again. That breaks C18. At 320b17fc it was wrong too.
+A model tester found it on real nodes. A step's Visa is declined, so it charges an Amex and fails. The second attempt fails between the two calls. The third refunded the Amex for the Visa, was declined, and charged the Amex again.
 
-**Cause.** `forgetSecondChoices` in `declined.go` takes any failure after a decline for a wish to make that call anew. docs/protocol.md describes this, and R406 remains in that case.
+**Cause.** Any failure after a repeated decline was taken for a wish to make that call anew.
 
-**Test.** `test/finds/new-rules/short_retry_forgets_a_second_choice.py`.
+**Fix.** The ledger cannot tell, so it keeps the second choice and lists the step. Asking twice in one attempt still makes the call.
+
+**Test.** `second_choices.txt` in `test/conformance/scenarios`.

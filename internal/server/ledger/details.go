@@ -26,6 +26,7 @@ type strictDetails struct {
 	stakes     *stakes // In place of its grant's. See restake.
 	madeAtMs   int64   // When an imported call was made, if its import said so.
 	undoneAtMs int64   // When a COMPENSATED effect was cancelled, if movedMs does not say.
+	share      int64   // What its budget keeps for its replacement, if that is more than its own amount.
 }
 
 // storesStrictDetails is a bit of the stored number of failed cancels.
@@ -50,6 +51,7 @@ func (d *details) code(c *codec, holder offset) {
 		if list.code(c); c.Reading && len(list) > 0 {
 			d.stakes = &list
 		}
+		c.Int(&d.share)
 	}
 }
 

@@ -24,6 +24,7 @@ type plannedClaim struct {
 	budget   string
 	amount   int64
 	currency string
+	books    bool // It is a booking of a turn, which will have been made by then.
 }
 
 // planDryRun fills v.dry, or else returns the ruling on a token that cannot be cancelled.
@@ -42,7 +43,7 @@ func (t rulebook) planDryRun(r *v1.DryRun, v *claimVerdict) claimRuling {
 	}
 	for _, planned := range r.Beside {
 		if s := slotOf(planned.Intent); s != v.slot && !v.dry.claims(s) {
-			v.dry.beside = append(v.dry.beside, plannedClaim{s, planned.Budget, planned.Amount, ""})
+			v.dry.beside = append(v.dry.beside, plannedClaim{s, planned.Budget, planned.Amount, "", false})
 		}
 	}
 	return claimGranted

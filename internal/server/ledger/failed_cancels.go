@@ -34,6 +34,22 @@ func (x *call) leavePaid(f *fact, c *claim, paid int64) {
 	x.sumUp(c, &f.status)
 }
 
+// leaveUnreturned is leavePaid for what a cancellation has failed to give back of the amount that it began with. A refund may have been made, or have failed, since.
+func (x *call) leaveUnreturned(f *fact, c *claim, unreturned int64) {
+	began, was := c.totals().paid, claimed
+	for at := c.at; at <= c.last; {
+		var move fact
+		if at = x.read(at, &move); move.kind != factMoved || move.claim != c.at {
+			continue
+		}
+		if move.status.state == cancelling && was != cancelling {
+			began = move.status.totals().paid
+		}
+		was = move.status.state
+	}
+	x.leavePaid(f, c, plus(unreturned, c.totals().paid-began))
+}
+
 // hearKept completes the fact of a worker's KEPT. If that answers a second try, a third needs a key of its own too.
 func (x *call) hearKept(f *fact, c *claim, s *wire.Settlement) {
 	if s.Finding.Outcome != v1.Outcome_OUTCOME_KEPT || s.Finding.Manual || s.NoCancel || c.state != cancelling || !x.mayGoBackInPart(c) {
@@ -43,7 +59,7 @@ func (x *call) hearKept(f *fact, c *claim, s *wire.Settlement) {
 		f.status.editDetails(func(d *details) { d.failedCancels++ })
 	}
 	if s.Finding.GetAmount() > 0 {
-		x.leavePaid(f, c, s.Finding.GetAmount())
+		x.leaveUnreturned(f, c, s.Finding.GetAmount())
 	}
 }
 
@@ -60,7 +76,7 @@ func (x *call) failPartOfUndo(f *fact, c *claim, r *v1.ReportRequest) {
 		return
 	}
 	if r.GetAmount() > 0 {
-		x.leavePaid(f, c, plus(r.GetAmount(), -f.fee))
+		x.leaveUnreturned(f, c, plus(r.GetAmount(), -f.fee))
 		f.status.remember(failedInPart(f.status.details().failedCancels), false)
 	}
 	f.status.rememberFailedUndo(r)
@@ -85,11 +101,11 @@ func (s *status) namesAnotherRefund(r *v1.ReportRequest) bool {
 	return s.remembers(failedRefund(nil)) && !s.remembers(failedRefund(idIn(r.Receipt)))
 }
 
-// countRefundByHand completes the fact that lists a DUPLICATE for a report, so that its next cancellation is told what is left.
+// countRefundByHand completes the fact that lists a cancelled sale for a report, so that a further cancellation is told what is left.
 // It leaves out a refund that may be the failed cancellation's own, as one of the whole sale or of one part may.
 func (x *call) countRefundByHand(f *fact, sale *claim, r *v1.ReportRequest) {
 	back, paid := -moveOf(r.Terms.Purpose, r.GetAmount()), sale.totals().paid
-	if sale.state != duplicate || back <= 0 || !x.mayGoBackInPart(sale) {
+	if x.endedWhole(sale) || back <= 0 || !x.mayGoBackInPart(sale) {
 		return
 	}
 	counted := eventOf("counted", back, []byte(r.Terms.Key))

@@ -14,7 +14,7 @@ import (
 func (t rulebook) judgeGroup(r *v1.ClaimAllRequest) (verdicts []claimVerdict, refused bool) {
 	planned := make([]plannedClaim, len(r.Claims))
 	for i, member := range r.Claims {
-		planned[i] = plannedClaim{slotOf(member.Intent), member.Budget, member.Amount, member.Terms.GetCurrency()}
+		planned[i] = plannedClaim{slotOf(member.Intent), member.Budget, member.Amount, member.Terms.GetCurrency(), false}
 	}
 	var decisions []*v1.Decision
 	met := t.inheritedMetBy(r, planned)

@@ -106,3 +106,17 @@ func TestImportedCapturesThatReachTheFullPriceCarryNoOldRefund(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOvertakenRoomThatEndsStaysListed(t *testing.T) {
+	r, room, line := overtakenRoom(t)
+	r.env.Held = false
+	r.must(&v1.ReportRequest{Token: room, Outcome: v1.Report_REPORT_ENDED})
+	retry := saleOf("room", 400)
+	if r.ask("upgrade", retry).GetGranted() || !r.Claim(room).Disputed {
+		t.Fatal("the new room is booked again, or the old one is not listed")
+	}
+	r.must(&v1.ReleaseRequest{Attempt: retry.Attempt})
+	if r.must(line); r.openInWords() != "" {
+		t.Errorf("once the new room is imported, the list has %q", r.openInWords())
+	}
+}

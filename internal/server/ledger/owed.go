@@ -77,7 +77,7 @@ func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 // knowsPrice reports whether a caller asks for just what the bookings cost as they stand, as a model does that was
 // briefed on them. That money is right whether or not they stay. An amount that was worked out from the needs shows nothing.
 func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
-	bookings := v.needs
+	bookings, planned := v.needs, int64(0)
 	if paysForAll(r) && len(v.step.claims) <= callsSearched {
 		bookings = t.inheritedHeirs(v.step, false)
 		for i := range v.step.claims {
@@ -86,8 +86,13 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 			}
 		}
 		bookings = slices.DeleteFunc(bookings, func(c *claim) bool { return !t.isBooking(c) })
+		for _, p := range v.dry.beside {
+			if p.books && t.atStrictLevel() {
+				bookings, planned = slices.DeleteFunc(bookings, v.dry.cancels), plus(planned, p.amount)
+			}
+		}
 	}
-	return r.Amount != 0 && !v.pricedFromNeeds(r) && r.Amount == totalOf(bookings)
+	return r.Amount != 0 && !v.pricedFromNeeds(r) && r.Amount == plus(totalOf(bookings), planned)
 }
 
 func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPayment(r) }

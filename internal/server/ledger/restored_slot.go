@@ -40,6 +40,22 @@ func (x *call) restoreSlot(c *claim) {
 	x.recordPart(x.claimAt(sale.at), x.termsLike(sale, like, terms), terms, 0, bytes.Clone(x.payload(like.receipt)))
 }
 
+// awaitingSlot returns a sale that is to get some of a slot back once its open part has ended, or nil. It is listed, and so in memory.
+func (t rulebook) awaitingSlot(s *slot, dry *dryRun) *claim {
+	if t.changeLog == nil || !t.atStrictLevel() {
+		return nil
+	}
+	for _, sale := range take(t.activeClaims(1<<committed, oldestFirst), callsWeighed) {
+		if !sale.flags.has(flagPartFailed) || t.openSuccessor(sale) == nil || dry.cancels(sale) {
+			continue
+		}
+		if like, failure := t.slotLeftBy(t.partsOf(sale)); failure != nil && like.overlaps(s) {
+			return sale
+		}
+	}
+	return nil
+}
+
 // slotLeftBy returns the part whose slot a sale has at its provider. failure is the latest part that has failed to change that, unless it has been undone.
 func (t rulebook) slotLeftBy(parts []*claim) (like, failure *claim) {
 	like = parts[0]

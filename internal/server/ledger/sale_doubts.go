@@ -15,6 +15,8 @@ func (x *call) completeSaleDoubts(c *claim, next *status) {
 		next.flags |= flagUnproven
 	case next.state == compensated && c.state != compensated && next.commitSeq != 0 && (now.overdrawn > 0 || len(x.partsBeside(c)) > 0) && next.byHand == c.byHand:
 		next.flags |= flagUnproven
+	case c.state == void && next.state == stray && c.flags.has(flagContradicted) && was.events != "": // A follow-up was reported before its sale showed.
+		next.flags |= flagUnproven
 	case now.overdrawn > was.overdrawn && now.own != was.own:
 		next.flags |= flagContradicted
 	}

@@ -141,8 +141,7 @@ func (trip *sharesTrip) claim(p *place, attempt, id string, price int64) string 
 		p.id, p.state, p.amount = id, "claimed", price
 	case verdict(result) == "UNRESOLVED":
 		trip.seen["replaced a found one"] += count(p.state == "found")
-		// A budget keeps the old amount, and an account the new one too.
-		p.state, p.owner, p.kept = "cancelling", p.step, max(p.counts(), price*int64(count(trip.onCard)))
+		p.state, p.owner, p.kept = "cancelling", p.step, max(p.counts(), price)
 	default:
 		return "the claim is " + verdict(result)
 	}

@@ -235,12 +235,14 @@ func (t rulebook) freedIfCallsFail(budget string) (change budgets.Sum) {
 }
 
 // cancelForReplacement is the first half of a replacement that would be granted.
-func (x *call) cancelForReplacement(s *step, base *claim) {
+func (x *call) cancelForReplacement(s *step, base *claim, r *v1.ClaimRequest) {
 	f := x.moveBy(s, base, cancelling, causeCancel)
 	f.status.cancelledBy = s.began
 	if x.atStrictLevel() && !base.flags.has(flagCancelDropped) {
 		f.status.flags |= flagUnsent
 	}
+	rises := r.Budget != "" && r.Budget == base.budget && r.Amount > base.amount && x.atStrictLevel()
+	f.status.editDetails(func(d *details) { d.share = r.Amount * int64(count(rises)) })
 	x.record(&f, nil, base)
 	x.relate(base.at, relVacated, 0)
 }

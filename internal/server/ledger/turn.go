@@ -203,7 +203,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted && followsUp(r) && v.stated == nil {
 		v.ruling = u.judgeFollowUpOfPlanned(r, v)
 	}
-	if v.ruling == claimGranted && u.losesNeededToken(r) {
+	if passes := v.ruling == claimExists || v.ruling == claimCancelsFirst; (v.ruling == claimGranted || passes && u.atStrictLevel()) && u.losesNeededToken(r) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
 		v.ruling = u.ruleOnClaim(r, v)
 	}
@@ -229,7 +229,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	u.planned = append(u.planned, c)
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
-		u.dry.beside = append(slices.Clip(v.dry.beside), plannedClaim{v.slot, v.asJudged(r).Budget, u.amountHeld(v.asJudged(r), v.base), r.Terms.GetCurrency()})
+		u.dry.beside = append(slices.Clip(v.dry.beside), plannedClaim{v.slot, v.asJudged(r).Budget, u.amountHeld(v.asJudged(r), v.base), r.Terms.GetCurrency(), !asksForPayment(r)})
 		u.planSale(v)
 	} else {
 		u.dry.refusedOver = append(u.dry.refusedOver, v.others...)

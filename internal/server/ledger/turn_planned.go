@@ -67,7 +67,7 @@ func (u *turn) judgeFollowUpOfPlanned(r *v1.ClaimRequest, v *claimVerdict) claim
 	if ruling != claimGranted || i < 0 {
 		return ruling
 	}
-	change := plannedClaim{p.slot, v.dry.beside[i].budget, plus(p.amount(), -before), p.currency}
+	change := plannedClaim{p.slot, v.dry.beside[i].budget, plus(p.amount(), -before), p.currency, v.dry.beside[i].books}
 	if change.amount > 0 {
 		increase := r.CloneVT()
 		increase.Budget, increase.Amount = change.budget, change.amount

@@ -8,7 +8,7 @@ import "slices"
 // A hold or a payment with no needs may be for any booking near it.
 func (u stepTurns) leavesUnpaid(hold *claim) bool {
 	needed := u.neededBy(hold)
-	if u.wasPaidByAnother(hold) || len(u.graph.at(hold.at).wants) > 0 && u.arePaid(needed, nil, hold) {
+	if u.wasPaidByAnother(hold, needed) || len(u.graph.at(hold.at).wants) > 0 && u.arePaid(needed, nil, hold) {
 		return false
 	}
 	bookings := u.standingNear(hold, func(c *claim) bool { return c.amount > 0 && u.isBooking(c) && !hasClaim(needed, c) })
@@ -16,15 +16,19 @@ func (u stepTurns) leavesUnpaid(hold *claim) bool {
 	return !u.arePaid(append(needed, bookings...), forAnything, hold)
 }
 
-// wasPaidByAnother reports whether the step has followed its last failed capture of a hold with a payment of that kind and amount.
-func (u stepTurns) wasPaidByAnother(hold *claim) bool {
+// wasPaidByAnother reports whether the step has followed its last failed capture of a hold with a payment of that kind and
+// amount. That must need the hold's bookings too, or else be a new sale with no needs.
+func (u stepTurns) wasPaidByAnother(hold *claim, needed []*claim) bool {
 	var since []*claim
 	for i := len(u.step.claims) - 1; i >= max(len(u.step.claims)-callsSearched, 0); i-- {
 		switch c := u.claimOf(&u.step.claims[i]); {
 		case c.purpose() != purposeCapture && c.purpose() != purposeCharge || c.heldSlot().kind != hold.heldSlot().kind:
 		case c.state == void && c.purpose() == purposeCapture && u.graph.original(c.at) == u.graph.original(hold.at):
 			return slices.ContainsFunc(since, func(paid *claim) bool {
-				return paid.stated.asked == c.stated.asked && sameCurrency(paid.currency(), c.currency())
+				paysFor := u.standingNeeds(u.heir(paid))
+				leftOut := func(booking *claim) bool { return !hasClaim(paysFor, booking) }
+				inItsPlace := len(paysFor) > 0 && !slices.ContainsFunc(needed, leftOut) || len(paysFor) == 0 && u.graph.original(paid.at) > c.at
+				return inItsPlace && paid.stated.asked == c.stated.asked && sameCurrency(paid.currency(), c.currency())
 			})
 		case c.commitSeq != 0 && !c.failed() && u.heir(c).state == committed:
 			since = append(since, c)
@@ -64,6 +68,11 @@ func (t rulebook) neededBy(hold *claim) (bookings []*claim) {
 			if c.state == committed && !hasClaim(bookings, c) {
 				bookings = append(bookings, c)
 			}
+		}
+	}
+	for _, at := range t.needsAtGrant(t.firstPart(hold)) { // It has no wants for those that it named by token.
+		if c := t.heir(t.claimAt(at)); c.state == committed && !hasClaim(bookings, c) {
+			bookings = append(bookings, c)
 		}
 	}
 	return bookings
