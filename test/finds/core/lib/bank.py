@@ -22,7 +22,7 @@ from plain import encoded, gist, state
 from story import FOR_ROOMS, PAY, ROOM, Story, token
 
 MOVES = dict(open=3, follow=8, answer=3, outside=3, fail=2, lapse=1, cancel=1.5, work=5, event=6, late=2, close=0.2)
-MOVES |= dict(undo=1, end=0.3)
+MOVES |= dict(undo=2, end=0.3, keep=2)
 AMOUNTS = dict(CAPTURE=[101, 203], REFUND=[11, 23, 47], ADD=[59, -7], RELEASE=[0])
 
 
@@ -30,7 +30,7 @@ class Trip:
     def __init__(self, client):
         self.t, self.told = Story(client, uuid.uuid4().hex, "inn"), []
         self.parts, self.events, self.answers, self.cancels, self.wrong = [], [], [], {}, set()
-        self.chores = {}
+        self.chores, self.accepted = {}, set()
         self.t.provider = f"bank-{os.getpid()}"
         self.t.of_task("SetTask", budgets=dict(card=100_000))
         self.t.step("hotel", ROOM, 300)
@@ -178,6 +178,18 @@ class Trip:
         self.t.ask("Review/CloseTask", task=self.t.task, note="over", cancel=(cancel := rand.random() < 0.5))
         self.told.append(f"close, cancel={cancel}")
 
+    def keep(self, _):
+        """A person accepts what is listed, if the books agree."""
+        self.drain()
+        books = [self.balance(p) for p in self.parts if p.sale is p]
+        if self.t.money() == [sum(book[i] for book in books) for i in (0, 1)]:
+            for claim in self.t.of_task("GetTask").get("open", ()):
+                outcome = "CANCELLED" if state(claim) == "COMPENSATED" else "KEPT"
+                self.told.append(
+                    f"say {outcome} of {claim.get('looseEnds')}: {gist(self.t.say(claim['token'], outcome))}"
+                )
+                self.accepted |= {p.id for p in self.parts if p.failed} | {"trip"}
+
     def answer(self, _):
         if self.answers:
             name, tell = self.answers.pop(0)
@@ -282,12 +294,12 @@ class Trip:
                 and not any("LOOSE_END_CANCEL_UNPROVEN" in one for one in listed)
             ):
                 self.wrong.add(f"{name} differs, listed")
-        if not listed and sum(paid > 5 or held > 0 for paid, held in books) > 1:
+        if not listed and not self.accepted and sum(paid > 5 or held > 0 for paid, held in books) > 1:
             self.wrong.add("two sales stand, unlisted")
         if not listed and int(task["budgets"][0].get("spent", 0)) != sum(money):
             self.wrong.add("the budget differs")
         for p in self.parts if not task.get("closed") else ():
-            if p.token and p.failed and p.sale is not p:
+            if p.token and p.failed and p.sale is not p and p.id not in self.accepted:
                 anew = any(q.token and q.asked == p.asked and q.made and not q.failed for q in self.parts)
                 replaced = any(q.sale is p.sale and q.purpose == "CANCEL" for q in self.parts)
                 if not anew and not listed and bank[0] > 10 and (p.purpose == "REFUND" or not replaced):
@@ -297,7 +309,13 @@ class Trip:
         chose = any(
             line.startswith(("cancel", "close")) or "= RELEASE" in line or "claim RELEASE" in line for line in self.told
         )
-        if not listed and not chose and bank == [0, 0] and any(" ok" in line and "=" in line for line in self.told):
+        if (
+            not listed
+            and not chose
+            and not self.accepted
+            and bank == [0, 0]
+            and any(" ok" in line and "=" in line for line in self.told)
+        ):
             self.wrong.add("the room is unpaid, unlisted")
         if not all(event.done for event in self.events):
             self.wrong.add("an event is never taken")
@@ -315,7 +333,7 @@ def judge(addrs, seeds):
     shrunk = collections.Counter()
     for seed in seeds:
         rand = random.Random(seed)
-        names = ["open", *rand.choices(list(weights), list(weights.values()), k=rand.randint(4, 20))]
+        names = ["open", *rand.choices(list(weights), list(weights.values()), k=rand.randint(8, 28))]
         moves = [(name, rand.random()) for name in names]
         for wrong in sorted((trip := Trip(client).play(moves)).wrong)[-1:]:
             shrunk[wrong] += 1
