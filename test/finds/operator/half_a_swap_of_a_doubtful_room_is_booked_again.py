@@ -1,5 +1,8 @@
 """O607. O506 again. A room's call is under way at the backup. It commits, and a later step's swap books another. The statement has both.
-After the room's step has adopted it, the swap's retry must not be granted a third. --control: the room commits before the backup."""
+After the room's step has adopted it, the swap's retry must not be granted a third. --control: the room commits before the backup.
+With --no-remedy the operator does not add `replaces`."""
+
+import sys
 
 from lib.moves import CONTROL, Cluster, Refused, b64, main, stamp, terms
 
@@ -16,7 +19,7 @@ def story(lab):
         cluster.back_up()
     new = cluster.claim(cluster.begin("trip", "upgrade"), **SWAP)["claim"]["token"]
     cluster = cluster.lose_and_restore()
-    for replaces in "", old:  # The second is the manual's remedy.
+    for replaces in [""] + [old] * ("--no-remedy" not in sys.argv):  # The second is the manual's remedy.
         lines = [
             "token,id,purpose,amount,currency,task,step,kind,request,replaces",
             f"{old},H-1,book,300,usd,trip,hotel,lodging,single,",
@@ -24,7 +27,10 @@ def story(lab):
         ]
         cluster.reconcile("hotel", lines, "--since", since, "--apply")
     cluster.release()
-    if not CONTROL:
+    for chore in cluster.call("Ledger/PollChores", {"provider": "hotel", "waitMs": 6000}).get("chores", []):
+        finding = {"task": "trip", "token": old, "choreId": chore["id"], "outcome": "OUTCOME_CANCELLED"}
+        cluster.call("Ledger/Settle", {"findings": [finding]})
+    if "CLAIM_STATE_FOUND" in [c["state"] for c in cluster.call("Ledger/GetTask", {"task": "trip"}).get("open", [])]:
         attempt = cluster.begin("trip", "hotel")
         cluster.call("Ledger/Resolve", {"attempt": attempt, "token": old, "resolution": "RESOLUTION_ADOPT"})
         cluster.call("Ledger/Finish", {"attempt": attempt})
