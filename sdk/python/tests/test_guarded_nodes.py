@@ -159,3 +159,77 @@ def test_a_yes_is_carried_out_after(ledger, task, hotel, bank, trouble):
         with suppress(il.NotPerformed, ConnectionError):
             run_graph(ledger, graph, given, CONFIG, task=task, step="pay")
     assert bank.total() == 300
+
+
+class Agency:
+    """Asks about a room and then a flight. `fail` raises once."""
+
+    def __init__(self, ledger, task, hotel):
+        self.ledger, self.task, self.failures = ledger, task, [ConnectionError]
+
+        @il.protect(provider=hotel.provider, intent=lambda kind: il.Intent(kind), before=lambda kind: interrupt(kind))
+        def book(grant, kind):
+            return hotel.book(grant, kind)
+
+        self.book = book
+
+    def fail(self):
+        if self.failures:
+            raise self.failures.pop()
+
+    def asks(self, graph, given):
+        self.questions = run_graph(self.ledger, graph, given, CONFIG, task=self.task, step="book").interrupts
+        return [question.value for question in self.questions]
+
+
+@pytest.mark.parametrize("flies", [False, True])
+def test_a_yes_that_is_delivered_again_after_a_failure_answers_no_later_guard(ledger, task, hotel, flies):
+    def stay(_):
+        agency.book("room")
+
+    def fly(_):
+        agency.fail()
+        agency.book("flight")
+
+    agency = Agency(ledger, task, hotel)
+    graph = StateGraph(State).add_sequence([stay, fly]).add_edge(START, "stay").compile(InMemorySaver())
+    assert agency.asks(graph, {"cents": 0}) == ["room"]
+    with pytest.raises(ConnectionError):
+        agency.asks(graph, YES)
+    assert agency.asks(graph, YES) == agency.asks(graph, None) == ["flight"] and hotel.standing() == ["room"]
+    with suppress(il.NotPerformed):
+        assert agency.asks(graph, Command(resume=flies)) == []
+    assert hotel.standing() == ["flight"] * flies + ["room"]
+
+
+@pytest.mark.parametrize("by_id", [False, True])
+@pytest.mark.parametrize("flies", [False, True])
+def test_a_retry_that_keeps_its_room_gives_that_yes_to_no_other_call(ledger, task, hotel, flies, by_id):
+    def arrange(_):
+        attempt = il.Attempt.current()
+        if not [attempt.keep(room.token) for room in attempt.inherited()]:
+            agency.book("room")
+        agency.fail()
+        agency.book("flight")
+
+    def answer(yes):
+        return Command(resume={agency.questions[0].id: yes} if by_id else yes)
+
+    agency, graph = Agency(ledger, task, hotel), graph_of(arrange, InMemorySaver())
+    assert agency.asks(graph, {"cents": 0}) == ["room"]
+    with pytest.raises(ConnectionError):
+        agency.asks(graph, answer(True))
+    assert agency.asks(graph, answer(True) if by_id else None) == ["flight"] and hotel.standing() == ["room"]
+    with suppress(il.NotPerformed):
+        assert agency.asks(graph, answer(flies)) == []
+    assert hotel.standing() == ["flight"] * flies + ["room"]
+
+
+def test_a_yes_that_names_the_first_question_does_not_answer_the_second(ledger, task, hotel):
+    agency = Agency(ledger, task, hotel)
+    graph = graph_of(lambda _: {"note": agency.book("room") + agency.book("flight")}, InMemorySaver())
+    assert agency.asks(graph, {"cents": 0}) == ["room"]
+    yes = Command(resume={agency.questions[0].id: True})
+    assert [agency.asks(graph, yes) for _ in range(3)] == [["flight"]] * 3 and hotel.standing() == ["room"]
+    assert agency.asks(graph, Command(resume={agency.questions[0].id: True})) == []
+    assert hotel.standing() == ["flight", "room"]

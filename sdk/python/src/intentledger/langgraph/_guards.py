@@ -2,45 +2,64 @@
 
 LangGraph gives a node its old answers each time that it runs. If a person edits the state with their yes, the call is
 Stale, and would be so at every resume. So that yes is marked as spent, and the guard asks about the call as it now is.
+
+LangGraph also knows an answer only by its place in a list. A retry that keeps its room would give the room's yes to the
+flight, and so would a yes that is delivered twice. So a guard gets only the answers to questions about its own slot.
 """
 
 import dataclasses
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, NamedTuple
 
 import xxhash
 from langchain_core.runnables.config import var_child_runnable_config
+from langgraph.errors import GraphInterrupt
 from langgraph.types import Command
 
+from .._core.effect import Effect
 from .._core.guards import Asker, Askers
 from .._gen.intentledger.v1 import ledger_pb as pb
 
 _SCRATCHPAD = "__pregel_scratchpad"
 
 
+class _Question(NamedTuple):
+    slot: str
+    task: str
+    place: int
+    """Of its answer, in the task's list."""
+    ids: list[str]
+
+
 class Answers(Askers):
-    """Those of a graph that resumes a pause."""
+    """Those of a graph with a checkpointer. `memo` is empty unless it resumes a pause."""
 
     def __init__(self, input: Any, memo: Mapping[str, Any], *, edited: bool) -> None:
-        self.edited, self.had_a_no = edited, False
+        self.edited, self.had_a_no, self.resumes = edited, False, bool(memo)
+        self.slots: dict[str, str] = dict(memo.get("slots", {}))
+        """By a task and a place in its list of answers, the slot that the question was about."""
+        self.awaited = [_Question(*fields) for fields in memo["asking"]] if "asking" in memo else None
+        """What the pause's guards asked, if that is known."""
+        self.asking: list[_Question] = []
         self.spent: dict[str, list[int]] = dict(memo.get("spent", {}))
         """By the namespace of a task, the places in its list of answers."""
         self._command = input if isinstance(input, Command) and input.resume is not None else None
         update = repr(self._command.update) if self._command and self._command.update else ""
-        self._digest = update and xxhash.xxh3_64_hexdigest(ascii(update).encode())
+        self._digest = update and _digest_of(update)
         self._spent_by = memo.get("spent_by", "")
 
-    def asker(self) -> Asker:
+    def asker(self, effect: Effect) -> Asker:
         config = var_child_runnable_config.get() or {}
-        return _NodeAsker(self, config) if _SCRATCHPAD in config.get("configurable", {}) else Asker()
+        return _NodeAsker(self, config, effect) if _SCRATCHPAD in config.get("configurable", {}) else Asker()
 
     @property
     def unasked(self) -> pb.Guard:
         return pb.Guard.ASKED_NOBODY if self.edited or self.had_a_no else pb.Guard.UNSPECIFIED
 
     def memo(self) -> dict[str, Any]:
-        return {"spent": self.spent, "spent_by": self._digest or self._spent_by} if self.spent else {}
+        spent = {"spent": self.spent, "spent_by": self._digest or self._spent_by} if self.spent else {}
+        return {"slots": self.slots, "asking": self.asking, **spent}
 
     @property
     def brings_new(self) -> bool:
@@ -48,13 +67,20 @@ class Answers(Askers):
         return self._command is not None and not (self._digest and self._digest == self._spent_by)
 
 
+def _digest_of(value: object) -> str:
+    return xxhash.xxh3_64_hexdigest(ascii(value).encode())
+
+
 class _NodeAsker(Asker):
-    def __init__(self, answers: Answers, config: Any) -> None:
+    def __init__(self, answers: Answers, config: Any, effect: Effect) -> None:
         self._answers, self._config, task = answers, config, config["configurable"]
         self._scratchpad, self._task = task[_SCRATCHPAD], task["checkpoint_ns"]
         self._taken: list[int] = []
+        intent, terms = effect.request.intent or pb.Intent(), effect.request.terms
+        self._slot = _digest_of((intent.to_binary(), (int(terms.purpose), terms.key) if terms else (0, "")))
+        self._named = task.get("__pregel_resume_map") or {}
         # LangGraph keeps an answer that names no interrupt, and would give it to the next question as well.
-        is_new = answers.brings_new and not task.get("__pregel_resume_map")
+        is_new = answers.brings_new and not self._named
         self._takes_unnamed = is_new or self._task not in answers.spent
 
     @contextmanager
@@ -64,6 +90,9 @@ class _NodeAsker(Asker):
         mark = var_child_runnable_config.set(config)
         try:
             yield
+        except GraphInterrupt as pause:
+            self._note_question([interrupt.id for interrupt in pause.args[0]])
+            raise
         finally:
             var_child_runnable_config.reset(mark)
 
@@ -72,8 +101,9 @@ class _NodeAsker(Asker):
         return pb.Guard.PASSED if self._taken else self._answers.unasked or pb.Guard.PASSED
 
     def declined(self) -> bool:
-        self._answers.had_a_no |= bool(self._taken)
-        return bool(self._taken)
+        is_a_no = self._answers.resumes and bool(self._taken)
+        self._answers.had_a_no |= is_a_no
+        return is_a_no
 
     def spend_answers(self) -> bool:
         if not (self._answers.edited and self._taken):
@@ -82,10 +112,51 @@ class _NodeAsker(Asker):
         self._takes_unnamed = False
         return True
 
+    def _key(self, place: int) -> str:
+        return _digest_of((self._task, place))
+
+    def _is_awaited(self) -> bool:
+        return self._answers.awaited is None or any(q.slot == self._slot for q in self._answers.awaited)
+
+    def _is_own(self, place: int) -> bool:
+        # LangGraph takes the id of a task's first question for that of any later one.
+        asked_here = (q for q in self._answers.awaited or () if (q.task, q.place) == (self._task, place))
+        if self._named and any(self._named.keys().isdisjoint(q.ids) for q in asked_here):
+            return False
+        slot = self._answers.slots.get(self._key(place))  # There is none after an edit, which renames the task.
+        return self._is_awaited() if slot is None else slot == self._slot
+
     def _next_place(self) -> int:
-        places: Iterator[int] = iter(self._scratchpad.interrupt_counter, None)
-        self._taken.append(next(place for place in places if place not in self._answers.spent.get(self._task, ())))
+        answers, place = self._answers, self._scratchpad.interrupt_counter()
+        while place in answers.spent.get(self._task, ()) or self._passes_over(place):
+            place = self._scratchpad.interrupt_counter()
+        if place <= len(self._scratchpad.resume) and self._is_own(place):
+            answers.slots[self._key(place)] = self._slot
+        self._taken.append(place)
         return self._taken[-1]
 
+    def _passes_over(self, place: int) -> bool:
+        if place >= len(self._scratchpad.resume) or self._is_own(place):
+            return False
+        if self._answers.slots.get(self._key(place), self._slot) == self._slot:  # It is no other call's either.
+            self._answers.slots[self._key(place)] = ""
+        return True
+
     def _unnamed(self, consume: bool = False) -> Any:
-        return self._scratchpad.get_null_resume(consume) if self._takes_unnamed else None
+        place = len(self._scratchpad.resume)
+        is_next = not self._taken or (self._taken[-1] == place and self._is_own(place))
+        if self._takes_unnamed and self._is_awaited() and is_next:
+            return self._scratchpad.get_null_resume(consume)
+        if self._scratchpad.get_null_resume(False) is not None:  # It stays, and must not pass for the next answer.
+            self._answers.spent.setdefault(self._task, [])
+        return None
+
+    def _note_question(self, ids: list[str]) -> None:
+        answers = self._scratchpad.resume
+        if self._taken and self._taken[-1] > len(answers):  # A parallel call's question is the one that is shown.
+            return
+        self._answers.asking.append(_Question(self._slot, self._task, len(answers), ids))
+        if self._taken:
+            self._answers.slots[self._key(len(answers))] = self._slot
+        if answers:  # LangGraph saves none that was passed over, so the next would land in its place.
+            self._config["configurable"]["__pregel_send"]([("__resume__", answers)])
