@@ -35,7 +35,11 @@ async def longest_stop(addr: str, node: subprocess.Popen[bytes]) -> float:
                 began = time.monotonic()
                 await asyncio.sleep(0.01)
                 longest = max(longest, time.monotonic() - began)
-            await paying
+            try:
+                await paying
+            except il.Unavailable:  # The call may be refused, if that leaves nothing behind and a retry goes.
+                assert not (await ledger.get_task("trip")).open and not (await ledger.standing("trip")).effects
+                await attempt.perform(il.Intent("payment"), lambda grant: grant.read_token(), provider=bank)
     return longest
 
 

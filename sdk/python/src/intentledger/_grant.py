@@ -14,16 +14,9 @@ from ._input import whole
 from ._lazy import lazy
 from ._model import Amended, Claim
 from ._money import FollowUp, HasPart, Part, part_from
-from .errors import Ended, Invalid, OverBudget
+from .errors import Ended, Invalid, OverBudget, Unavailable
 
 _NO_PART = part_from(None, "", 0)
-
-
-def _block(write: Write, name: str, instead: str) -> None:
-    """A property cannot await. The texts are for a warning."""
-    if asyncio._get_running_loop() is not None and (write.needed or not write.ended):
-        warnings.warn(f"{name} holds up the event loop at this provider: use `{instead}`", RuntimeWarning, 2)
-    write.block()
 
 
 class Grant(HasPart):
@@ -45,6 +38,9 @@ class Grant(HasPart):
         self._amount_write: Write | None = None
         self._bad_amount: Exception | None = None
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
+        self._is_outage: Callable[[float], bool] = lambda waited: False
+        self._given_up: list[Unavailable] = []
+        """What the tool was told of an outage, if anything. Copies share it."""
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._granted: pb.Claim | None = None
@@ -68,6 +64,7 @@ class Grant(HasPart):
             grant._granted, grant._needs = claim, [Claim(c) for c in answer.needs]
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
+                grant._given_up = grants[0]._given_up
             grants.append(grant)
         return grants
 
@@ -123,7 +120,8 @@ class Grant(HasPart):
     def charged(self, amount: int | None) -> None:
         with self._charging(amount) as write:
             if write is not None and write.needed:
-                _block(write, "grant.charged", "await grant.set_charged(amount)")
+                # The call may have gone without its token. After a timeout, a search that misses frees nothing.
+                self._block(write, "grant.charged", "await grant.set_charged(amount)", TimeoutError())
             elif write is not None:
                 write.block_outside_loop()
 
@@ -154,6 +152,7 @@ class Grant(HasPart):
         """Raises if the claim was given up or fenced while the token was unread.
 
         The first read may wait for a write to the ledger, so a coroutine awaits `read_token` in its place.
+        On an event loop it raises Unavailable if the ledger is out of reach, and does not wait the outage out.
         """
         self._read()
         return self._token
@@ -197,8 +196,23 @@ class Grant(HasPart):
         self._end_read()
 
     def _wait_for(self, write: Write) -> None:
-        _block(write, "grant.token", "await grant.read_token()")
-        write.heed()
+        self._block(write, "grant.token", "await grant.read_token()")
+
+    def _block(self, write: Write, name: str, instead: str, cause: Exception | None = None) -> None:
+        """A property cannot await, and must not stop an event loop for a whole outage."""
+        if asyncio._get_running_loop() is None:
+            return write.block()
+        if write.needed or not write.ended:
+            warnings.warn(f"{name} holds up the event loop at this provider: use `{instead}`", RuntimeWarning, 2)
+        if write.outwaits(self._is_outage):
+            return write.heed()
+        error = Unavailable(
+            f"the ledger does not answer, and {name} would stop the event loop until it does. "
+            f"Retry the step. To wait through an outage, use `{instead}`"
+        )
+        self._given_up.append(error)
+        self._seal()
+        raise error from cause
 
     def _unjudged_amount(self) -> Write | None:
         """The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider."""
@@ -232,6 +246,8 @@ class Grant(HasPart):
 
     def _end_read(self) -> None:
         if self._needs_token and self._decide("read") != "read":
+            if self._given_up:
+                raise Unavailable(str(self._given_up[0]))
             raise Ended("the claim was given up before its token was read, so no call may be made under it")
 
     def _decide(self, fate: str) -> str:

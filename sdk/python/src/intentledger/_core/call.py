@@ -103,6 +103,8 @@ class Call:
         return isinstance(error, Exception)
 
     def returned(self, answer: object) -> None:
+        if self.grant._given_up:  # The tool has caught that, and its apology is no receipt.
+            raise self.grant._given_up[0]
         if not self._batch:
             self._report([_receipt(self.grant, answer, self._observed)])
             return

@@ -26,6 +26,8 @@ R = TypeVar("R", bound=Message[Any])
 _MAX_OP_BYTES = (8 << 20) - 1024
 _MAX_OP_PARTS = (1 << 17) - 1024
 _POLL_SPREAD = 2.0  # In a crowd, the polls that a failover has cut off must not all come back at once.
+# With no answer for so long, it is an outage and no failover. A node that is in touch may be only slow.
+_OUTAGE_WITH_NO_LINK, _OUTAGE = 1.25, 5.0
 _WAITING = pb.BeginRequest, pb.ClaimRequest, pb.ClaimAllRequest, pb.OpenTurnRequest, pb.ResolveRequest
 # By gRPC status code.
 _TRANSIENT, _EXHAUSTED = (1, 4, 14), 8
@@ -115,6 +117,13 @@ class Cluster:
     def __init__(self, settings: Settings) -> None:
         self.timeout = settings.timeout
         self.nodes = Nodes(settings)
+        self._answers, self._answers_at_outage = 0, -1
+
+    def is_outage(self, waited: float) -> bool:
+        """Whether a wait for an answer shows one. It then lasts until any answer comes. Safe on any thread."""
+        if waited >= (_OUTAGE if self.nodes.links() else _OUTAGE_WITH_NO_LINK):
+            self._answers_at_outage = self._answers
+        return self._answers_at_outage == self._answers
 
     async def connect(self) -> None:
         if not await self.nodes.await_link("", time.monotonic() + self.timeout):
@@ -133,6 +142,7 @@ class Cluster:
                 break
             answer, served_by = await link.exchange(request, response, size, deadline, failures)
             if isinstance(answer, response):
+                self._answers += 1
                 if task and served_by is not None:
                     self.nodes.served(task, link, served_by)
                 return answer

@@ -32,7 +32,10 @@ class Marks:
         self._scopes: list[Scope] = []
         self._over: Ended | None = None
         self._sending_amount = asyncio.Lock()
+        self._met_outage = False
         for grant in call.grants:
+            if not a.observed:
+                grant._is_outage = self._is_outage
             if starts_unread:
                 grant._record_read = partial(Write, self._loop, self._mark_tokens, needed=True)
             elif searched:
@@ -49,14 +52,22 @@ class Marks:
         await asyncio.gather(*(self._a.cluster.do(r, pb.MarkResponse) for r in requests), return_exceptions=True)
 
     async def close(self) -> None:
-        """Gives the amounts that are on their way a moment to land, since a Fail carries none."""
+        """Gives the amounts that are on their way a moment to land, since a Fail carries none.
+
+        If an outage has cut the tool's own wait short, this waits in its place.
+        """
         if self._sending_amount.locked():
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._sending_amount.acquire(), GRACE)
+                await asyncio.wait_for(self._sending_amount.acquire(), None if self._met_outage else GRACE)
                 self._sending_amount.release()
         self._over = Ended("the call has ended")
         for scope in self._scopes:
             scope.cancel(self._over)
+
+    def _is_outage(self, waited: float) -> bool:
+        is_outage = self._a.cluster.is_outage(waited)
+        self._met_outage |= is_outage
+        return is_outage
 
     def _record_vouch(self) -> Write:
         """On the tool's thread. An event loop waits only for the request to leave, and never for the ledger."""

@@ -77,7 +77,8 @@ class Nodes:
         self._later(_SWEEP_EVERY, self._sweep)
 
     def links(self) -> list[Link]:
-        return [link for link in self._up if link.in_use]
+        """Safe on any thread."""
+        return [link for link in list(self._up) if link.in_use]
 
     def _partition(self, task: str) -> int:
         return bisect_right(self._starts, xxh64_intdigest(task.encode())) - 1

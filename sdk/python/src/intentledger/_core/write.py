@@ -2,6 +2,7 @@
 
 import asyncio
 import queue
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
@@ -10,7 +11,8 @@ from .inbox import soon
 from .scope import GRACE, spawn
 
 BRIEFLY = 0.5
-"""The longest that a tool waits for a write that it can do without, or holds up its event loop for any."""
+"""The longest that a tool waits for a write that it can do without."""
+_LOOK_EVERY = 0.05
 
 
 class Write:
@@ -54,6 +56,19 @@ class Write:
             if briefly:
                 break
         return self.heed()
+
+    def outwaits(self, is_outage: Callable[[float], bool]) -> bool:
+        """Blocks this thread, and says whether the write ended before an outage showed."""
+        woken: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._waiting.append(lambda: woken.put(None))
+        waited = 0.0
+        while not self.ended and not is_outage(waited):
+            self._refuse_on_core()
+            began = time.monotonic()
+            with suppress(queue.Empty):
+                woken.get(timeout=_LOOK_EVERY)
+            waited += min(time.monotonic() - began, 2 * _LOOK_EVERY)  # A pause of this process is no outage.
+        return self.ended
 
     def block_outside_loop(self) -> None:
         """For a write that the tool can do without."""
