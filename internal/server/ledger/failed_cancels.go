@@ -112,6 +112,9 @@ func (x *call) countRefundByHand(f *fact, sale *claim, r *v1.ReportRequest) {
 	mayBeOwn := back >= paid || back == sale.details().returned && sale.remembers(failedInPart(sale.details().failedCancels)) ||
 		sale.remembers(failedRefund([]byte(r.Terms.Key))) ||
 		slices.ContainsFunc(x.partsOf(sale), func(part *claim) bool { return moveOf(part.purpose(), part.details().own) == back })
+	if back == paid && sale.state == duplicate && sale.details().failedCancels == 1 && sale.remembers(failedRefund(nil)) {
+		mayBeOwn = sale.remembers(failedRefund([]byte(r.Terms.Key))) || sale.details().returned > 0 // A refund of it all would have been the one that failed.
+	}
 	switch ended := r.Outcome == v1.Report_REPORT_ENDED; {
 	case ended && sale.remembers(counted):
 		x.leavePaid(f, sale, plus(paid, back))

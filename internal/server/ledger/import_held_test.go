@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,5 +121,26 @@ func TestTwoTokensAreTwoRefunds(t *testing.T) {
 	}
 	if got := r.run(refundLine(charge, strings.Repeat("B", 20))); got.GetError() == nil {
 		t.Errorf("the second is taken for the first: %v", got)
+	}
+}
+
+func TestAHoldLeavesTheIDsOfEarlierTurns(t *testing.T) {
+	r := restoredTrip{newReplica(t, nil)}
+	var given []string
+	for i, floor := range []uint64{1_800_000_000_000_000, 1_800_000_000_123_000} {
+		attempt := r.begin("pay", string(rune('a'+i))).Attempt
+		given = append(given, r.must(&v1.PauseTurnRequest{Attempt: attempt, Key: string(rune('a' + i))}).GetPauseTurn().Turn)
+		r.must(&v1.ReleaseRequest{Attempt: attempt})
+		r.env.Floor = floor
+	}
+	history, _ := r.History(&v1.GetHistoryRequest{Limit: 100})
+	var shown []string
+	for _, e := range history.Events {
+		if e.Kind == v1.EventKind_EVENT_KIND_TURN {
+			shown = append(shown, e.Key)
+		}
+	}
+	if !slices.Equal(shown, given) {
+		t.Errorf("the history has the turns %v, not %v", shown, given)
 	}
 }

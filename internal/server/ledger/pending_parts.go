@@ -22,12 +22,15 @@ func (t rulebook) mayBeReportedIn(r *v1.ReportRequest) func(*claim) bool {
 	}
 }
 
-// mayGetSlotBack reports whether a part's amendment is pending, and has given up some of its slot.
+// mayGetSlotBack reports whether a part's amendment has given up some of its slot, and is pending or has just failed.
 func (t rulebook) mayGetSlotBack(part *claim) bool {
 	if part.state != amended {
 		return false
 	}
 	move := t.successorOf(part)
+	if move.failed() {
+		return t.atStrictLevel() && t.isOwedSlot(t.heir(move), new(part.heldSlot()))
+	}
 	return move.flags.has(flagPending) && !new(move.heldSlot()).includes(new(part.heldSlot())) && t.heir(move).state.holds() && t.atStrictLevel()
 }
 

@@ -40,20 +40,23 @@ func (x *call) restoreSlot(c *claim) {
 	x.recordPart(x.claimAt(sale.at), x.termsLike(sale, like, terms), terms, 0, bytes.Clone(x.payload(like.receipt)))
 }
 
-// awaitingSlot returns a sale that is to get some of a slot back once its open part has ended, or nil. It is listed, and so in memory.
+// awaitingSlot returns a sale that is to get some of a slot back once its open part or its cancellation has ended, or nil.
 func (t rulebook) awaitingSlot(s *slot, dry *dryRun) *claim {
 	if t.changeLog == nil || !t.atStrictLevel() {
 		return nil
 	}
-	for _, sale := range take(t.activeClaims(1<<committed, oldestFirst), callsWeighed) {
-		if !sale.flags.has(flagPartFailed) || t.openSuccessor(sale) == nil || dry.cancels(sale) {
-			continue
-		}
-		if like, failure := t.slotLeftBy(t.partsOf(sale)); failure != nil && like.overlaps(s) {
-			return sale
-		}
+	return firstThat(take(t.activeClaims(1<<committed|anyCancelling, oldestFirst), callsWeighed), func(sale *claim) bool {
+		return !dry.cancels(sale) && t.isOwedSlot(sale, s)
+	})
+}
+
+// isOwedSlot reports whether restoreSlot is waiting to give a sale some of a slot back.
+func (t rulebook) isOwedSlot(sale *claim, s *slot) bool {
+	if !sale.flags.has(flagPartFailed|flagUnproven) || sale.state != cancelling && t.openSuccessor(sale) == nil {
+		return false
 	}
-	return nil
+	like, failure := t.slotLeftBy(t.partsOf(sale))
+	return failure != nil && like.overlaps(s)
 }
 
 // slotLeftBy returns the part whose slot a sale has at its provider. failure is the latest part that has failed to change that, unless it has been undone.

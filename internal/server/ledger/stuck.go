@@ -15,7 +15,7 @@ func (x *call) noteIfStuck(r *v1.ClaimRequest, v *claimVerdict) {
 	}
 	s := v.step
 	differsFromOwn := v.ruling == claimDiffers && v.claim.at < s.began && s.entry(v.claim.at) != nil
-	if (differsFromOwn || x.atOdds(r, v) || v.ruling == claimOwesBooking) && s.isRetry() && (s.book == nil || s.book.refused != s.began) {
+	if (differsFromOwn || x.atOdds(r, v) || v.ruling == claimOwesBooking) && (s.book == nil || s.book.refused != s.began) {
 		x.noteCall(s, 0, &wire.CallNote{Kind: wire.CallNote_KIND_REFUSED})
 	}
 }

@@ -24,8 +24,18 @@ func (t rulebook) turnsOf(s *step) stepTurns { return stepTurns{t, s} }
 
 // turnID names the turn that was opened or paused at an offset. The floor keeps an id from before a restore from
 // naming a later turn. The hash keeps one task's id from naming a turn of another, whose history may be just as long.
-func (t *factLog) turnID(at offset) string {
-	return fmt.Sprintf("%x-%08x", t.floor()+uint64(at), uint32(xxhash.Sum64String(t.key.Name)))
+func (t *factLog) turnID(at offset) string { return t.turnIDAbove(t.floor(), at) }
+
+// floorUnder returns the floor under which an attempt began. An earlier one than the present is a whole millisecond, in microseconds.
+func (t *factLog) floorUnder(epoch uint64) uint64 {
+	if epoch > t.floor() {
+		return t.floor()
+	}
+	return epoch / 1000 * 1000
+}
+
+func (t *factLog) turnIDAbove(floor uint64, at offset) string {
+	return fmt.Sprintf("%x-%08x", floor+uint64(at), uint32(xxhash.Sum64String(t.key.Name)))
 }
 
 // turnAt is the inverse of turnID, and 0 for any other text.
@@ -136,7 +146,7 @@ func (t presenter) showTurnFact(f *fact, e *v1.Event) *v1.Event {
 	}
 	e.Kind, e.Payload, e.Text = v1.EventKind_EVENT_KIND_TURN, nil, "resumed with an approval whose id is lost"
 	if at != 0 {
-		e.Key = t.turnID(at)
+		e.Key = t.turnIDAbove(t.floorUnder(e.Epoch), at)
 		e.Text = happened + " turn " + e.Key
 	}
 	if len(details) > 0 {
