@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +19,7 @@ import (
 	"intentledger/internal/tools/localcluster"
 )
 
-var twinSeed = flag.Uint64("twin-seed", 1, "the seed of TestAReconciledTripEqualsItsTwin")
+var twinSeed = flag.Uint64("twin-seed", 1, "the first seed of the reconciled trips")
 
 // A tripCall is one call of a trip. Neighbours with one step's name are made by that step.
 type tripCall struct {
@@ -161,8 +162,8 @@ func (l lostTrip) rest() []tripCall {
 	return l.calls[slices.IndexFunc(l.calls, func(c tripCall) bool { return c.step == l.calls[l.lossAt-1].step }):]
 }
 
-func lostTrips(plans int) (trips []lostTrip) {
-	r := rand.New(rand.NewPCG(*twinSeed, 0))
+func lostTrips(seed uint64, plans int) (trips []lostTrip) {
+	r := rand.New(rand.NewPCG(seed, 0))
 	for plan := range plans {
 		calls := planTrip(r)
 		for at := range calls {
@@ -190,46 +191,122 @@ func TestAReconciledTripEqualsItsTwin(t *testing.T) {
 	for _, order := range [][]string{{"hotel", "bank"}, {"bank", "hotel"}} {
 		t.Run(order[0]+" first", func(t *testing.T) {
 			t.Parallel()
-			shops, trips, dir := map[string]*shop{"hotel": {name: "hotel"}, "bank": {name: "bank"}}, lostTrips(30), t.TempDir()
-			a := agency{newSite(t, localcluster.Options{Nodes: 1}), shops["hotel"], shops["bank"]}
-			stop := a.serve()
-			eachTrip(t, trips, func(l lostTrip) error {
-				return errors.Join(a.run(l.twin, l.calls, l.lossAt), a.run(l.task, l.calls, l.backupAt))
+			checkTwins(t, order, *twinSeed, nil, func(s *site) func() *site {
+				dir := t.TempDir()
+				s.backUp(dir)
+				return func() *site { return restore(t, dir, localcluster.Options{Nodes: 3}) }
 			})
-			a.backUp(dir)
-			eachTrip(t, trips, func(l lostTrip) error { return a.run(l.task, l.calls, l.lossAt) })
-			wantTwins := func(when string) {
-				for _, l := range trips {
-					if got, want := a.outcome(l.task), a.outcome(l.twin); got != want {
-						t.Errorf("%s %s, which was lost after %d calls, has\n%s, and its twin\n%s", when, l.task, l.lossAt, got, want)
-					}
-				}
-			}
-			wantTwins("at the loss")
-			stop()
-
-			a.site = restore(t, dir, localcluster.Options{Nodes: 3})
-			for i, name := range slices.Repeat(order, 2) {
-				r := a.reconcile(shops[name].statement(), "--provider", name, "--apply")
-				if i == 0 && name == "bank" { // A charge waits for its room.
-					r.want(1, "none stands that matches")
-				} else {
-					r.want(0)
-				}
-			}
-			a.releaseHold()
-			defer a.serve()()
-			if order[0] == "bank" { // Against the manual's order, a new charge may rest on an old room. Its trip is then left to a person.
-				trips = slices.DeleteFunc(trips, func(l lostTrip) bool {
-					same, unlisted := strings.CutSuffix(a.outcome(l.twin), "listed: false")
-					return unlisted && a.outcome(l.task) == same+"listed: true"
-				})
-			}
-			wantTwins("after the release")
-			eachTrip(t, trips, func(l lostTrip) error {
-				return errors.Join(a.run(l.twin, l.rest(), math.MaxInt), a.run(l.task, l.rest(), math.MaxInt))
-			})
-			wantTwins("in the end")
 		})
 	}
+}
+
+// Before the copy that lacks some calls, the ledger goes through an outage, a switch and a move that loses nothing, in any order.
+func TestAReconciledTripEqualsItsTwinAfterAChainOfMoves(t *testing.T) {
+	t.Parallel()
+	copies := []ledgerCopy{copyByBackup, copyBySalvage, copyByPromotion}
+	for i, name := range []string{"a restore", "a salvage", "a promotion"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			seed := *twinSeed + 1 + uint64(i)
+			moves := []func(*site) *site{
+				func(s *site) *site {
+					s.onAll((*localcluster.Node).Kill)
+					s.onAll((*localcluster.Node).Start)
+					must(t, s.WaitServing(t.Context()))
+					return s
+				},
+				func(s *site) *site {
+					second := standbyOf(s, oneNode, oneReplica...)
+					second.standby("switch", s, "--max-pause", "1m").want(0)
+					s.Stop()
+					return second
+				},
+				func(s *site) *site {
+					next := copies[(i+1)%len(copies)](s)()
+					s.Stop()
+					next.releaseHold()
+					return next
+				},
+			}
+			rand.New(rand.NewPCG(seed, 0)).Shuffle(len(moves), reflect.Swapper(moves))
+			checkTwins(t, []string{"hotel", "bank"}, seed, moves, copies[i])
+		})
+	}
+}
+
+// A ledgerCopy copies a ledger of one node as it is now. Its result starts a held successor from that copy.
+type ledgerCopy func(*site) (successor func() *site)
+
+var oneReplica = []string{"--replicas", "1"}
+
+func copyByBackup(s *site) func() *site {
+	dir := s.t.TempDir()
+	s.backUp(dir)
+	return func() *site { return restore(s.t, dir, oneNode, oneReplica...) }
+}
+
+func copyBySalvage(s *site) func() *site {
+	dir, done := salvage(s.t, s.coldCopy())
+	done.want(0)
+	return func() *site { return restore(s.t, dir, oneNode, oneReplica...) }
+}
+
+func copyByPromotion(s *site) func() *site {
+	second := standbyOf(s, oneNode, oneReplica...)
+	follow := second.standby("follow", s)
+	second.awaitCopy()
+	follow.kill()
+	return func() *site {
+		s.onAll((*localcluster.Node).Kill)
+		second.start("standby promote", "--accept-data-loss").want(0)
+		return second
+	}
+}
+
+func checkTwins(t *testing.T, order []string, seed uint64, moves []func(*site) *site, copyLedger ledgerCopy) {
+	shops, trips := map[string]*shop{"hotel": {name: "hotel"}, "bank": {name: "bank"}}, lostTrips(seed, 30)
+	a := agency{newSite(t, localcluster.Options{Nodes: 1}), shops["hotel"], shops["bank"]}
+	stop := a.serve()
+	eachTrip(t, trips, func(l lostTrip) error {
+		return errors.Join(a.run(l.twin, l.calls, l.lossAt), a.run(l.task, l.calls, l.backupAt))
+	})
+	for _, move := range moves {
+		stop()
+		a.site = move(a.site)
+		stop = a.serve()
+	}
+	successor := copyLedger(a.site)
+	eachTrip(t, trips, func(l lostTrip) error { return a.run(l.task, l.calls, l.lossAt) })
+	wantTwins := func(when string) {
+		for _, l := range trips {
+			if got, want := a.outcome(l.task), a.outcome(l.twin); got != want {
+				t.Errorf("%s %s, which was lost after %d calls, has\n%s, and its twin\n%s", when, l.task, l.lossAt, got, want)
+			}
+		}
+	}
+	wantTwins("at the loss")
+	stop()
+
+	a.site = successor()
+	for i, name := range slices.Repeat(order, 2) {
+		r := a.reconcile(shops[name].statement(), "--provider", name, "--apply")
+		if i == 0 && name == "bank" { // A charge waits for its room.
+			r.want(1, "none stands that matches")
+		} else {
+			r.want(0)
+		}
+	}
+	a.releaseHold()
+	defer a.serve()()
+	if order[0] == "bank" { // Against the manual's order, a new charge may rest on an old room. Its trip is then left to a person.
+		trips = slices.DeleteFunc(trips, func(l lostTrip) bool {
+			same, unlisted := strings.CutSuffix(a.outcome(l.twin), "listed: false")
+			return unlisted && a.outcome(l.task) == same+"listed: true"
+		})
+	}
+	wantTwins("after the release")
+	eachTrip(t, trips, func(l lostTrip) error {
+		return errors.Join(a.run(l.twin, l.rest(), math.MaxInt), a.run(l.task, l.rest(), math.MaxInt))
+	})
+	wantTwins("in the end")
 }

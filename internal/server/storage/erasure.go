@@ -88,12 +88,13 @@ func (e *Erasure) Begin(spread time.Duration) (erased func() bool) {
 	e.mu.Lock()
 	e.coveredMs, e.laterMs = cmp.Or(e.coveredMs, e.laterMs), 0
 	e.mu.Unlock()
-	h, spared := e.state.files, e.state.spacesWithHoles()
+	h := e.state.files
 	if h == nil {
 		return func() bool { return true }
 	}
 	e.Round.begin(h.dirtyBytes.Load())
-	done := h.startRound(spread, &e.Round, func(r erasureRound) error { return h.eraseFiles(r, spared) })
+	first := e.state.beginPass()
+	done := h.startRound(spread, &e.Round, func(r erasureRound) error { return e.state.eraseInPasses(r, first) })
 	return func() bool {
 		select {
 		case <-done:

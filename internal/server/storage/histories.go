@@ -17,6 +17,7 @@ import (
 //
 //  1. A record is written before its pointer is committed, and synced, with its parity, before a flush stores that pointer.
 //  2. A record is live as long as the store or an open snapshot points to it. Nothing else decides what a rewrite keeps.
+//     The files of a detached groupView are not rewritten at all.
 //  3. A file is removed only once the store durably lacks it, and no reader that began before that is left.
 //
 // Chunks that were written in format 2 stay in Pebble. journal/history-files.md has the measurements.
@@ -38,6 +39,7 @@ type histories struct {
 	handles historyHandles
 	readers readers
 	viewing sync.Mutex // Held while a snapshot opens or closes, and while a rewrite looks at the open ones.
+	views   sync.Map   // Each open groupView, by the snapshot that it began as.
 	rewrites
 }
 

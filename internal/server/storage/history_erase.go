@@ -22,30 +22,6 @@ type rewrites struct {
 	editions  int64       // The bytes that have replaced them.
 }
 
-// eraseFiles leaves alone the files of the spared spaces. A record whose pointer was lost to damage may be the last copy.
-func (h *histories) eraseFiles(r erasureRound, spared []uint32) error {
-	hasFormat3 := h.enabled.Load() // If so, the debt below has what format 2 left.
-	h.changing.Lock()
-	keys := h.tables.begin()
-	h.changing.Unlock()
-	if !hasFormat3 {
-		keys = allKeys
-	}
-	files := slices.DeleteFunc(h.allFiles(), func(f historyFile) bool { return f.dead == 0 || slices.Contains(spared, f.space) })
-	tableBytes := h.bytesIn(keys)
-	r.progress.begin(sizeOfFiles(files) + tableBytes)
-	if err := h.rewriteAll(files, r.progress); err != nil {
-		return err
-	}
-	if keys.Lo == nil {
-		return nil
-	}
-	if err := r.eraseTables(keys); err != nil || !hasFormat3 {
-		return err
-	}
-	return h.change(func(c *historyChange) error { h.tables.finish(c.batch); return nil })
-}
-
 func sizeOfFiles(files []historyFile) (size int64) {
 	for _, f := range files {
 		size += f.size
@@ -144,6 +120,9 @@ func (h *histories) beginRewrite(space, number uint32) (f historyFile, views []*
 	h.viewing.Lock()
 	for s := range h.snapshots.Range {
 		add(s.(pebbleSnapshot).reader)
+	}
+	if slices.ContainsFunc(h.detachedViews(), func(v *groupView) bool { return v.space == space }) {
+		f.dead = 0 // That view may point to any record.
 	}
 	h.viewing.Unlock()
 	if err == nil && h.writers.isGrowing(f.name()) {

@@ -23,19 +23,19 @@ func (h *histories) Snapshot() (Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return historySnapshot{historyReader{s, h}, s}, nil
+	return historySnapshot{historyReader{s, h}, func() error {
+		h.viewing.Lock()
+		defer h.viewing.Unlock()
+		return s.Close()
+	}}, nil
 }
 
 type historySnapshot struct {
 	historyReader
-	frozen Snapshot
+	close func() error
 }
 
-func (s historySnapshot) Close() error {
-	s.viewing.Lock()
-	defer s.viewing.Unlock()
-	return s.frozen.Close()
-}
+func (s historySnapshot) Close() error { return s.close() }
 
 // historyReader follows the pointers that it finds in Pebble.
 type historyReader struct {

@@ -8,12 +8,12 @@ import (
 	"time"
 )
 
-func TestKnownVE9ARebuildDoesNotHoldErasureUp(t *testing.T) {
+func TestKnownVE9ARebuildDoesNotHoldUpItsOwnPartitionsErasure(t *testing.T) {
 	dir := realDir(t)
 	d := openReal(t, dir)
 	g := d.State.Group(1)
 	must(t, errors.Join(putSecrets(g, "gone", "passport", 6), d.State.Flush()))
-	rebuild := d.State.Group(2).Export() // Of another partition, even.
+	rebuild := g.Export()
 	must(t, erase(g, "gone"))
 	erased := d.State.Erasure.Begin(0)
 	for end := time.Now().Add(5 * time.Second); !erased() && time.Now().Before(end); {

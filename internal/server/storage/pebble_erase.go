@@ -20,27 +20,20 @@ const (
 	erasePoll = 20 * time.Millisecond
 )
 
-// erasureRound is one run of eraseFiles.
+// erasureRound is one run of eraseInPasses.
 type erasureRound struct {
 	kv       *pebbleKV
 	ctx      context.Context // Ends when the store closes or fails.
 	progress *Progress
+	patience time.Duration // For a view that is being pulled.
 }
 
 // startRound returns at once, and closes done when work has succeeded. The work rests for the first half of spread.
 func (p *pebbleKV) startRound(spread time.Duration, progress *Progress, work func(erasureRound) error) <-chan struct{} {
-	// A snapshot that is opened later shows the deletions, and so keeps nothing that they hide.
-	var earlier []any
-	for s := range p.snapshots.Range {
-		earlier = append(earlier, s)
-	}
-	r, done := erasureRound{p, p.reclaimer.ctx, progress}, make(chan struct{})
+	r, done := erasureRound{p, p.reclaimer.ctx, progress, spread / 2}, make(chan struct{})
 	p.pacer.hurryFrom.Store(new(time.Now().Add(spread / 2)))
 	p.reclaimer.running.Go(func() {
-		err := r.outwait(earlier)
-		if err == nil {
-			err = work(r)
-		}
+		err := work(r)
 		p.pacer.hurryFrom.Store(nil)
 		switch {
 		case err == nil:
@@ -52,9 +45,8 @@ func (p *pebbleKV) startRound(spread time.Duration, progress *Progress, work fun
 	return done
 }
 
-func (r erasureRound) outwait(snapshots []any) error {
-	isOpen := func(s any) bool { _, open := r.kv.snapshots.Load(s); return open }
-	for slices.ContainsFunc(snapshots, isOpen) {
+func (r erasureRound) waitWhile(holds func() bool) error {
+	for holds() {
 		if err := r.sleep(erasePoll); err != nil {
 			return err
 		}

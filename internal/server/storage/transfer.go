@@ -63,7 +63,13 @@ type Export struct {
 
 // Export freezes the group as of its last Write or Install. The view holds disk space until it,
 // or the Disk, is closed.
-func (g *GroupState) Export() *Export { return g.export(readHoles) }
+func (g *GroupState) Export() *Export {
+	e := g.export(readHoles)
+	if s, ok := e.snapshot.(historySnapshot); ok {
+		e.snapshot = g.state.detachable(s, e.version.space)
+	}
+	return e
+}
 
 // ExportOnLane is Export without the reading of every hole. LANE.
 func (g *GroupState) ExportOnLane() *Export {
@@ -74,7 +80,7 @@ func (g *GroupState) export(holes func(Reader, uint32) (rangeSet, error)) *Expor
 	snapshot, err := g.state.kv.Snapshot()
 	g.must(err)
 	// The lane may be in the middle of a Write, so the mark must come from the snapshot too.
-	e := &Export{snapshot: snapshot, version: &version{}, run: g.state.run, group: g.id}
+	e := &Export{snapshot: snapshot, version: &version{space: g.space()}, run: g.state.run, group: g.id}
 	b, err := snapshot.Get(groupKey(g.id))
 	if b != nil {
 		e.version, err = parseVersion(b)

@@ -71,8 +71,12 @@ func (u *Upkeep) tickErasure() {
 		u.Disk.EndNode(u.Disk.State.Erasure.Failure())
 	case e.phase == erasureRunning && u.now >= e.expireAt:
 		u.Disk.Log.Expire(e.lastSegment)
-		if u.Disk.Log.Erased(e.lastSegment) && e.stateErased() {
+		switch {
+		case !u.Disk.Log.Erased(e.lastSegment):
+		case e.stateErased():
 			u.finishErasure()
+		case u.now >= e.expireAt+u.EraseWithin/4: // A rebuild holds the round up. Later deletions cannot wait for the next.
+			e.lastSegment, e.expireAt = u.Disk.Log.EndSegment(), u.now+min(logGrace, u.EraseWithin/8)
 		}
 	}
 	u.expireDamagedSegments()
