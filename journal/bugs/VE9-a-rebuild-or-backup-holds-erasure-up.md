@@ -13,7 +13,7 @@ The round goes on erasing the other partitions, and the log, until the pull ends
 
 The work showed another gap. A round took the tables' debt after its wait, and so could settle a deletion that a later view still kept. Those bytes were then never erased. It now takes the debt before it lists the views.
 
-**Open.** The follower needs the state at one index and every later entry, whole, and it learns of a tombstone only after both. So the sender's view, its log and the follower's copy all keep the task until the pull ends.
+**Open.** The follower needs the state at one index and every later entry, whole, and it learns of a tombstone only after both. So the sender's view, its log and the follower's copy all keep the task until the follower has caught up.
 
 **Rejected.** Closing the view makes the pull begin again. One that takes longer than the bound would then never end while tasks are being erased, and its partition would stay a replica short.
 What is left to try is a pull that needs no log, and repeats the changed keys until it has caught up. That is a new protocol.

@@ -132,3 +132,25 @@ func TestHalfASwapDisputesARoomThatWasInDoubt(t *testing.T) {
 	}
 	s.reconcile(lines+first, "--apply").want(0, "Put right: 1.")
 }
+
+func TestAPartThatFailedBeforeItsSalesCancellationIsEnded(t *testing.T) {
+	t.Parallel()
+	old, dir, lines := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir(), "token,id,purpose,of,amount,status\n"
+	trips := map[string]struct {
+		purpose v1.Purpose
+		word    string
+		fee     int64
+	}{"free": {client.Refund, "refund", 0}, "fee": {client.Refund, "refund", 100}, "added": {client.Add, "add", 0}}
+	for task, c := range trips {
+		old.sell(task, "book", client.Effect{Amount: 300, Purpose: client.Book}, "H-"+task)
+		part := old.sell(task, "chat", client.Effect{Amount: 80, Purpose: c.purpose, Key: "bag"}, "P-"+task).Token
+		lines += fmt.Sprintf(",H-%s,book,,300,paid\n%s,P-%[1]s,%[3]s,H-%[1]s,80,failed\n,C-%[1]s,cancel,H-%[1]s,%[4]d,paid\n", task, part, c.word, 300-c.fee)
+	}
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(lines, "--apply").want(0, "Put right: 6.")
+	s.reconcile(lines).want(0)
+	for task, c := range trips {
+		s.wantPaid(task, c.fee)
+	}
+}

@@ -144,3 +144,35 @@ func TestAHoldLeavesTheIDsOfEarlierTurns(t *testing.T) {
 		t.Errorf("the history has the turns %v, not %v", shown, given)
 	}
 }
+
+func TestAnImportedChargeKeepsTheKeyOfARefundThatItTookOff(t *testing.T) {
+	for amount, handedOut := range map[int64]bool{470: true, 550: false} {
+		r, again := rebookedAfterARefund(t), saleOf("payment", 80)
+		r.must(lineOf("new-pay", saleOf("payment", amount)))
+		r.env.Held = false
+		again.Terms, again.Needs = &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: "case-7"}, nil
+		if got := r.ask("chat-2", again); got.GetGranted() || (string(got.GetClaim().GetReceipt()) == "goodwill") != handedOut {
+			t.Errorf("after a charge of %d, the same refund gets %v", amount, got)
+		}
+	}
+}
+
+func TestAnImportedReleaseMayHaveBeenPartOfACapture(t *testing.T) {
+	r, hold := restoredTrip{newReplica(t, nil)}, lineOf("reserve", saleOf("payment", 900))
+	r.make("hotel", saleOf("room", 300))
+	r.hold()
+	hold.Terms.Purpose = v1.Purpose_PURPOSE_HOLD
+	sale := r.must(hold).GetResolve().Claim.Token
+	for i, purpose := range []v1.Purpose{v1.Purpose_PURPOSE_CAPTURE, v1.Purpose_PURPOSE_RELEASE} {
+		part := lineOf("stay", saleOf("payment", 300<<i))
+		part.Terms = &v1.Terms{Purpose: purpose, Of: sale, Key: purpose.String(), StepKey: new("")}
+		r.must(part)
+	}
+	r.env.Held = false
+	capture := saleOf("payment", 300)
+	capture.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_CAPTURE, ReleasesRest: true}
+	if got := r.ask("stay", capture); got == nil || got.Granted {
+		t.Fatalf("the retry gets %v", got)
+	}
+	r.must(&v1.FinishRequest{Attempt: capture.Attempt})
+}

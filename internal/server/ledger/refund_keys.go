@@ -83,7 +83,8 @@ func (t rulebook) madeWithKey(sale *claim, terms *v1.Terms, asker *step) (part *
 			carried := t.partWithKey(other, terms)
 			return other.state == committed && carried != nil && carried.at == part.at
 		}
-		return part, first.at > part.at && t.pricedByCaller(sale) || slices.ContainsFunc(t.holdersWithRefunds(gone.heldSlot().atAnyTime(), gone), carriesIt)
+		return part, first.at > part.at && (t.pricedByCaller(sale) || t.importTookOff(first, part)) ||
+			slices.ContainsFunc(t.holdersWithRefunds(gone.heldSlot().atAnyTime(), gone), carriesIt)
 	}
 	return nil, false
 }
@@ -129,4 +130,9 @@ func (t rulebook) pricedByCaller(sale *claim) bool {
 	return slices.ContainsFunc(t.partsOf(sale), func(part *claim) bool {
 		return (part.purpose() == purposeCharge || part.purpose() == purposeCapture) && part.stated.net && !part.madeOutside() && !part.imported()
 	})
+}
+
+// importTookOff reports whether a sale is imported, carries a refund on, and was not charged in full.
+func (t rulebook) importTookOff(first, refund *claim) bool {
+	return first.imported() && t.refundedOf(first) >= t.refundedOf(refund) && plus(first.totals().paid, t.refundedOf(refund)) <= t.priceOfNeeds(first)
 }

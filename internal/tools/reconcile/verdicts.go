@@ -52,7 +52,7 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return one.finding(Ambiguous, NoFix, "the call with its id has another %s; if the line is another call, import it", c.otherTerm(l, one))
 	case reversal != nil && !one.Ended:
 		return one.finding(Ambiguous, NoFix, "line %d has its id as %v", reversal.Number, reversal.status)
-	case l.status == failed && !otherID && (other == nil || reversal != nil) && givenBack != nil && (one.Sale == "" || one.wasMade()):
+	case l.status == failed && !otherID && (other == nil || reversal != nil) && givenBack != nil && (one.Sale == "" || one.wasMade() && one.isCountedIn(sumReturned(givenBack))):
 		return one.finding(Differs, NoFix, "the statement has it as failed, and line %d gives the sale back as if it had not", givenBack[0].Number)
 	case other != nil && !l.tookEffect(), otherID && l.status == failed: // It is an earlier stage, or an earlier try.
 		return match
@@ -126,6 +126,22 @@ func (c *Comparison) givenBack(part *call) []*Line {
 		return lines
 	}
 	return nil
+}
+
+func sumReturned(lines []*Line) (sum int64) {
+	for _, l := range lines {
+		sum -= *l.Amount
+	}
+	return sum
+}
+
+// isCountedIn reports whether a cancellation that gave back some amount has counted on a follow-up.
+func (c *call) isCountedIn(returned int64) bool {
+	without := c.SalePaid
+	if c.State != found {
+		without -= c.GetAmount()
+	}
+	return c.saleIsCancelled() || c.Amount == nil || *c.Amount < 0 && returned == without+*c.Amount || *c.Amount > 0 && returned > without
 }
 
 // unlessInDoubt gives a finding its line, and takes its fix away if that is in doubt.
@@ -241,10 +257,7 @@ func (c *Comparison) judgePending(l *Line, sale *call) Finding {
 
 func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
 	withMoney, shown := c.givenBack(sale), c.cancellations[sale.sale()]
-	var returned int64
-	for _, other := range withMoney {
-		returned -= *other.Amount
-	}
+	returned := sumReturned(withMoney)
 	// With no id, a failure may be an earlier try or this one's end.
 	undoesIt := func(other *Line) bool { return other.status == failed && other.cancels(sale) && other.ID == l.ID }
 	failures := where(c.by(cmp.Or(l.ID, l.Token)).lines, undoesIt)
