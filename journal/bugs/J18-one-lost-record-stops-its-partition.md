@@ -1,11 +1,11 @@
 # J18: One record with no good copy stops all of its partition
 
-Status: open in part, as the last paragraph says. Before that: a limit, with a way out.
+Status: open. A fix was built and failed. A larger one is left to try, and there is a way out.
 
 The manual admits this, and a model that read it listed it. All of the partition's tasks are unavailable until a copy of the record turns up, or the cluster is restored. No answer is wrong.
 `TestWhatHasNoGoodCopyStaysUnavailable` stages it.
 
-A replica with a hole neither loads its machine nor folds entries. I worked through two cures on paper, and built neither.
+A replica with a hole neither loads its machine nor folds entries. I worked through two cures on paper.
 
 | Cure | What it needs |
 | --- | --- |
@@ -14,7 +14,18 @@ A replica with a hole neither loads its machine nor folds entries. I worked thro
 
 The first is the better one. It would also narrow [J16](J16-bad-keys-in-an-upgrade-stop-a-partition.md) and [J17](J17-overlapping-lost-tables.md) a little, though their holes are wide.
 
-It was weighed again and left, with no attempt. Neither cure is small, and one scan that passed over a hole in silence would turn this outage into a wrong answer.
+**The attempt.** I [built the first](../attempts/J18-serve-around.patch), for holes that each lie within one task. Once every peer has answered with no good copy, a replica loads its machine, refuses the lost tasks, passes over
+their entries, and keeps its log. The script at the end then passed. But it was worse than the outage, so it was not kept.
+
+| Tried | What happened |
+| --- | --- |
+| On real nodes, the lost task has a claim in doubt. | `claims` went from "1 of 1 waiting claims" to "0 of 0", and exited with 0. That is a wrong answer. |
+| One node is then wiped. | The leader's snapshot met the hole, and its node stopped after several tries. Without a snapshot, the wiped replica could never be rebuilt. |
+| The simulator's two scenes of a record with no good copy | Both failed on a read of the hole. That read is not traced, and may be the checker's own. |
+
+By the code, the log would also grow for as long as the partition served, since an old copy that turns up needs all of it. And backups and retention stop at any hole, while new writes would be acknowledged.
+
+**What a cure needs.** The loss must be a fact of the partition, agreed through its log, and not a hole in each store. Snapshots, backups, a standby, lists and holds must then all carry or show it. That changes their formats.
 
 **The way out** is now [salvage](../salvage.md), which needs no backup. It closes the one task, and saves the others. Test: `TestASalvageClosesOnlyTheTasksThatHaveNoGoodCopy`.
 
