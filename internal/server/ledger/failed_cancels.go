@@ -36,18 +36,20 @@ func (x *call) leavePaid(f *fact, c *claim, paid int64) {
 
 // leaveUnreturned is leavePaid for what a cancellation has failed to give back of the amount that it began with. A refund may have been made, or have failed, since.
 func (x *call) leaveUnreturned(f *fact, c *claim, unreturned int64) {
-	began, was := c.totals().paid, claimed
+	began, was := c.status, claimed
 	for at := c.at; at <= c.last; {
 		var move fact
 		if at = x.read(at, &move); move.kind != factMoved || move.claim != c.at {
 			continue
 		}
 		if move.status.state == cancelling && was != cancelling {
-			began = move.status.totals().paid
+			began = move.status
 		}
 		was = move.status.state
 	}
-	x.leavePaid(f, c, plus(unreturned, c.totals().paid-began))
+	byHand := c.details().returned - began.details().returned
+	failedRefunds := max(c.totals().paid+byHand-began.totals().paid, 0)
+	x.leavePaid(f, c, plus(unreturned, failedRefunds-byHand))
 }
 
 // hearKept completes the fact of a worker's KEPT. If that answers a second try, a third needs a key of its own too.
@@ -106,6 +108,10 @@ func (s *status) namesAnotherRefund(r *v1.ReportRequest) bool {
 func (x *call) countRefundByHand(f *fact, sale *claim, r *v1.ReportRequest) {
 	back, paid := -moveOf(r.Terms.Purpose, r.GetAmount()), sale.totals().paid
 	if x.endedWhole(sale) || back <= 0 || !x.mayGoBackInPart(sale) {
+		return
+	}
+	payments := slices.DeleteFunc(x.partsOf(sale), func(part *claim) bool { return moveOf(part.purpose(), part.details().own) <= 0 })
+	if sale.state != duplicate && len(payments) > 1 { // Its cancellation was several refunds, of any amounts.
 		return
 	}
 	counted := eventOf("counted", back, []byte(r.Terms.Key))

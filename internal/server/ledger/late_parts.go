@@ -32,3 +32,20 @@ func (t rulebook) partsBeside(sale *claim) (late []*claim) {
 func (t rulebook) leavesOutAPart(sale *claim) bool {
 	return sale.state == committed && len(t.partsBeside(sale)) > 0
 }
+
+// dropEchoOf follows the move in which a follow-up turns up beside its sale. Its provider's event may have come first, and have been
+// recorded as a call that was made outside.
+func (x *call) dropEchoOf(late *claim) {
+	id, sale := string(idIn(x.payload(late.receipt))), x.heir(x.baseOf(late))
+	echo := firstThat(x.partsOf(sale), func(part *claim) bool {
+		return part.at > late.at && part.madeOutside() && !part.failed() && part.stated.key == id &&
+			moveOf(part.purpose(), part.details().own) == moveOf(late.purpose(), late.details().own)
+	})
+	if echo == nil || id == "" {
+		return
+	}
+	owed := sale.flags & flagPartFailed
+	x.endPart(echo, func(c *claim, to state) fact { return x.move(c, to, causeReport) })
+	sale = x.claimAt(sale.at)
+	x.setFlags(sale, sale.flags&^flagPartFailed|owed) // Nobody is to make it anew.
+}

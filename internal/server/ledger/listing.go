@@ -114,6 +114,9 @@ func (x *call) followMoves() {
 
 func (x *call) followMove(c *claim, was *status) {
 	x.endIfReleased(c)
+	if was.state == void && c.state == duplicate && isFollowUp(c.purpose()) && x.atStrictLevel() {
+		x.dropEchoOf(c)
+	}
 	x.noteCorrection(c, was)
 	x.tellSilentCharges(c, was)
 	x.loseIfGone(c)

@@ -21,12 +21,27 @@ func (u stepTurns) partFollowUps(outcomes []*v1.CallOutcome) (others, owed []*v1
 	for _, outcome := range slices.Backward(outcomes) {
 		if c := u.findClaimByText(outcome.Token); c != nil && outcome.Granted {
 			grantedSince = min(grantedSince, c.at)
+		} else if c != nil && outcome.End != v1.CallEnd_CALL_END_FAILED && u.isOwnSecondSale(u.firstPart(c)) {
+			grantedSince = min(grantedSince, u.graph.original(c.at))
 		}
 		if isFailedFollowUp(outcome) && !u.hasFollowedUp(outcome.Intent, outcome.Terms, grantedSince) {
 			owed = append(owed, outcome)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(outcomes), isFailedFollowUp), owed
+}
+
+// isOwnSecondSale reports whether an earlier attempt opened a sale in place of one that it had cancelled, and the live one has had no
+// follow-up of it declined. A retry that is handed that sale is where the attempt was when it made it.
+func (u stepTurns) isOwnSecondSale(c *claim) bool {
+	before := u.graph.at(c.at).predecessor()
+	if before == 0 || u.graph.amendedBy(c.at) != 0 || c.stepName != u.step.name || u.cancellerOf(u.claimAt(before)) != u.step.name {
+		return false
+	}
+	first, _ := u.step.place(u.step.began)
+	return !slices.ContainsFunc(u.step.claims[max(first, len(u.step.claims)-callsSearched):], func(e stepClaim) bool {
+		return e.state == void && u.graph.original(e.at) == c.at
+	})
 }
 
 // hasFollowedUp reports whether a capture, release, addition or refund that failed before an offset is no longer to be made.

@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // One night makes up for no lost week, and a tip for no lost charge, although each lies in its slot.
 
@@ -17,7 +20,7 @@ func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
 		return false
 	}
 	if w == wantedItself {
-		return isLongerThan(gone, later)
+		return gone.spanned && leavesAGap(gone.heldSlot(), later)
 	}
 	unpaid, _ := t.unpaidBy(gone)
 	otherCurrency := func(c *claim) bool { return !sameCurrency(c.currency(), gone.currency()) }
@@ -33,15 +36,13 @@ func (t rulebook) wasMeantFor(gone, later *claim) bool {
 		first.stepName == t.cancellerOf(gone) || first.stepName == t.firstPart(gone).stepName
 }
 
-// isLongerThan reports whether an effect's span is longer than those of some others together.
-func isLongerThan(c *claim, others []*claim) bool {
-	left := uint64(c.to - c.from)
-	for _, other := range others {
-		length := uint64(other.to - other.from)
-		if !other.spanned || length >= left {
-			return false
+// leavesAGap reports whether some of a slot's span lies in none of some effects'.
+func leavesAGap(s slot, effects []*claim) bool {
+	slices.SortFunc(effects, func(a, b *claim) int { return cmp.Compare(a.from, b.from) })
+	for _, c := range effects {
+		if c.from <= s.from {
+			s.from = max(s.from, c.to)
 		}
-		left -= length
 	}
-	return c.spanned
+	return s.from < s.to
 }
