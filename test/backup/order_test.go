@@ -154,3 +154,15 @@ func TestAPartThatFailedBeforeItsSalesCancellationIsEnded(t *testing.T) {
 		s.wantPaid(task, c.fee)
 	}
 }
+
+func TestAPendingCaptureDoesNotWaitForItsRelease(t *testing.T) {
+	t.Parallel()
+	const lines = "id,purpose,of,key,amount,status\nH-1,hold,,,500,paid\nL-1,release,H-1,none,,paid\nC-1,capture,H-1,none,300,"
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.sell("trip", "hold", client.Effect{Amount: 500, Purpose: client.Hold}, `"H-1"`)
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(lines+"pending", "--apply").want(1, "Put right: 1.")
+	s.wantPaid("trip", 300)
+	s.reconcile(lines+"paid", "--apply").want(0, "Put right: 2.")
+}

@@ -203,12 +203,14 @@ func (x *call) listUnpaid(effect *claim) bool {
 type looseIndex struct {
 	lostSlots                      slotIndex
 	lost, stopped, overdue, untold ordered[claim]
+	overtaken                      ordered[claim] // Those that no longer hold their slots.
 }
 
 // trackLooseEnds is part of track.
 func (t folder) trackLooseEnds(c *claim, sign int) {
 	listed, untold := c.listedEnds()&^endsOfBasis, c.flags.has(flagUntold)
-	if listed == 0 && !untold {
+	overtaken := c.flags.has(flagOvertaken) && (c.state == compensated || c.state == void)
+	if listed == 0 && !untold && !overtaken {
 		return
 	}
 	if t.active.loose == nil {
@@ -224,6 +226,9 @@ func (t folder) trackLooseEnds(c *claim, sign int) {
 	}
 	if listed.has(endOverdue) {
 		index.overdue.track(c.at, c, sign)
+	}
+	if overtaken {
+		index.overtaken.track(c.at, c, sign)
 	}
 	if untold {
 		index.untold.track(c.at, c, sign)

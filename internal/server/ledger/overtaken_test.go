@@ -120,3 +120,32 @@ func TestAnOvertakenRoomThatEndsStaysListed(t *testing.T) {
 		t.Errorf("once the new room is imported, the list has %q", r.openInWords())
 	}
 }
+
+func TestAnOvertakenRoomThatWasNeverCommittedKeepsItsSlotShut(t *testing.T) {
+	for _, outcome := range []v1.Outcome{v1.Outcome_OUTCOME_ENDED, v1.Outcome_OUTCOME_BARRED} {
+		for _, imports := range []bool{false, true} {
+			_, _, line := overtakenRoom(t)
+			r := restoredTrip{newReplica(t, nil)}
+			room := r.ask("hotel", saleOf("room", 300)).Claim.Token
+			r.hold()
+			r.run(line)
+			r.env.Held = false
+			if outcome == v1.Outcome_OUTCOME_ENDED {
+				r.must(&v1.ReportRequest{Task: key.Name, Token: room, Outcome: v1.Report_REPORT_ENDED})
+			} else {
+				r.state(room, outcome)
+			}
+			if r.ask("retry", saleOf("room", 400)).GetGranted() {
+				t.Fatalf("after %v, the new room is booked again", outcome)
+			}
+			if imports {
+				r.must(line)
+			} else {
+				r.state(room, v1.Outcome_OUTCOME_CANCELLED)
+			}
+			if r.Claim(room).Disputed {
+				t.Errorf("after %v, and an import: %v, the dispute stays", outcome, imports)
+			}
+		}
+	}
+}

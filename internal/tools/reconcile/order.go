@@ -34,8 +34,7 @@ func (c *Comparison) checkOrder(f *Finding) error {
 	for _, other := range others[:min(len(others), mostCandidates)] {
 		switch {
 		case other == f, f.Fix == Cancel && other.isPending(): // That may take days, and the sale must not stand meanwhile.
-		case !other.Fixed && (f.Fix == Cancel || f.Line.purpose == purposeRelease && other.Line.purpose == purposeCapture),
-			!other.Fixed && other.Fix == Record && !other.isPending() && f.isPending() && !f.Line.givesBack(): // It would hold that up.
+		case !other.Fixed && (f.Fix == Cancel || f.Line.purpose == purposeRelease && other.Line.purpose == purposeCapture):
 			return unfit{fmt.Errorf("line %d of its sale must be put right first", other.Line.Number)}
 		case c.madeAt(f.Line).Equal(c.madeAt(other.Line)) && c.dependOnOrder(f.Line, other.Line):
 			return unfit{fmt.Errorf(`line %d changes the span of its sale too, and the column "made-at" does not show which came first`, other.Line.Number)}
