@@ -172,7 +172,17 @@ function hidesData(value: object): boolean {
   // A getter that works only from what is stored answers for a copy too. One that reads a WeakMap or a hidden field does not.
   const copy = Object.setPrototypeOf(Object.fromEntries(fields), classes[0] ?? null) as object;
   const isLost = (name: string) => answers(value, name) && !answers(copy, name);
-  return classes.some((kind) => /\bthis\.#\w+\s*[^\w\s(]/.test(String(kind.constructor)) || Object.getOwnPropertyNames(kind).some(isLost));
+  return classes.some((kind) => readsUnstored(String(kind.constructor), value) || Object.getOwnPropertyNames(kind).some(isLost));
+}
+
+/** A #private field, what TypeScript, Babel, esbuild and SWC make of one, or a WeakMap's entry. */
+const READS_PRIVATE = /\bthis\.#\w+\s*[^\w\s(]|private_?(field_?)?get\w*\)?\((\w+,\s*)?this\b|\.get\(this\)/i;
+
+/** A method must not be called, since it may be a `charge()`. So this goes by the source of its class. */
+function readsUnstored(source: string, value: object): boolean {
+  const unstored = Reflect.ownKeys(value).filter((key) => typeof key === "symbol" || !Object.prototype.propertyIsEnumerable.call(value, key));
+  const isRead = (key: string | symbol) => source.includes(typeof key === "symbol" ? "this[" : `this.${key}`) && typeof Reflect.get(value, key) !== "function";
+  return READS_PRIVATE.test(source) || unstored.some(isRead);
 }
 
 function answers(object: object, name: string): boolean {
