@@ -1,14 +1,18 @@
 package mcpproxy
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/internal/server/ledger"
 )
 
 // A booking and its charge may go through different processes: a host may start a proxy for each call, or for
@@ -21,19 +25,28 @@ const (
 	failureStep = "failed-calls"
 )
 
-// A failureNote is an intent as JSON, with one more field for the session whose call it was.
+// A failureNote is an intent as JSON, with these fields too.
 type failureNote struct {
-	Session string `json:"session"`
+	Session string `json:"session"`        // Whose call it was.
+	Slot    string `json:"slot,omitempty"` // Its slotDigest, if the intent has only the kind.
 }
 
-func (p *Proxy) journalFailure(ctx context.Context, a *client.Attempt, intent *client.Intent, session string) error {
+func slotDigest(task string, intent *client.Intent) string {
+	parts := []any{task, ledger.Normalize(intent.Kind), ledger.Normalize(intent.Subject), intent.Span.GetFrom(), intent.Span.GetTo()}
+	return fmt.Sprintf("%.4x", sha256.Sum256(encode(parts)))
+}
+
+func (p *Proxy) journalFailure(ctx context.Context, a *client.Attempt, intent *client.Intent, note failureNote) error {
 	var fields object
 	text, err := protojson.Marshal(intent)
 	if err == nil {
 		err = parseJSON(text, &fields)
 	}
 	if err == nil {
-		_, err = a.Revise(ctx, failureKey, encode(with(fields, "session", session)))
+		err = parseJSON(encode(note), &fields)
+	}
+	if err == nil {
+		_, err = a.Revise(ctx, failureKey, encode(fields))
 	}
 	return err
 }
@@ -45,15 +58,15 @@ func (p *Proxy) journalUnstarted(ctx context.Context, task string, w wish) {
 	}
 	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), slack)
 	defer stop()
-	if p.journalApart(ctx, task, w.intent, p.session.id) != nil {
+	if p.journalApart(ctx, task, w.intent, failureNote{Session: p.session.id}) != nil {
 		p.spoolFailure(task, w.intent)
 	}
 }
 
-func (p *Proxy) journalApart(ctx context.Context, task string, intent *client.Intent, session string) error {
+func (p *Proxy) journalApart(ctx context.Context, task string, intent *client.Intent, note failureNote) error {
 	a, err := p.ledger.Begin(ctx, p.timed(client.Step{Task: task, Name: failureStep}))
 	if err == nil {
-		err = p.journalFailure(ctx, a, intent, session)
+		err = p.journalFailure(ctx, a, intent, note)
 		_ = a.Release(ctx)
 	}
 	return err
@@ -61,11 +74,28 @@ func (p *Proxy) journalApart(ctx context.Context, task string, intent *client.In
 
 // paysForAll reports that the call takes money and names no needs. It is then taken to be for every booking of its task.
 func (c *call) paysForAll() bool {
-	return c.tool.pays() && c.tool.Needs == nil
+	return (c.tool.pays() || c.raisesPayment()) && c.tool.Needs == nil
+}
+
+// raisesPayment is false until the call has been aimed at its sale.
+func (c *call) raisesPayment() bool {
+	mayAdd := c.tool.Purpose == "add" || c.tool.Purpose == "" && c.tool.Subtracts == nil
+	return mayAdd && c.target != nil && c.config.isPayment(c.tool.Kind) && c.totalAsked() > c.target.Amount
+}
+
+// totalAsked is the call's amount, or for an addition its sale's new total.
+func (c *call) totalAsked() int64 {
+	if c.tool.Purpose == "add" || c.tool.Adds != nil {
+		return c.target.GetAmount() + c.effect.Amount
+	}
+	return c.effect.Amount
 }
 
 // isFor reports whether the call may be for an effect with this intent.
 func (c *call) isFor(intent *client.Intent) bool {
+	if c.paysForAll() && len(c.saleNeeds) > 0 {
+		return isNeeded(intent, c.saleNeeds)
+	}
 	if c.paysForAll() {
 		return !c.config.isPayment(intent.Kind)
 	}
@@ -101,7 +131,7 @@ func (c *call) failuresElsewhere(ctx context.Context) (events []uint64, _ error)
 		for _, e := range page.Events {
 			if e.Kind == v1.EventKind_EVENT_KIND_MOVED && stands(e.Claim) && (e.Cause == v1.Cause_CAUSE_COMMIT || e.Cause == v1.Cause_CAUSE_ADOPT) {
 				got = append(got, e.Claim.Intent)
-			} else if failed := c.failedElsewhere(e); failed != nil && c.isFor(failed) && !slices.ContainsFunc(got, madeGood(failed)) {
+			} else if failed, slot := c.failedElsewhere(e); failed != nil && c.isFor(failed) && !slices.ContainsFunc(got, c.makesGood(slot)) {
 				events = append(events, e.Id)
 			}
 		}
@@ -110,22 +140,22 @@ func (c *call) failuresElsewhere(ctx context.Context) (events []uint64, _ error)
 	return c.session.unconfirmed(c.step.Task, events), nil
 }
 
-// failedElsewhere returns the intent of another session's failed call, or nil for any other event.
-func (c *call) failedElsewhere(e *v1.Event) *client.Intent {
+// failedElsewhere returns the intent of another session's failed call with its slot's digest, or nil for any other event.
+func (c *call) failedElsewhere(e *v1.Event) (_ *client.Intent, slot string) {
 	var note failureNote
 	failed := new(client.Intent)
 	if e.Key != failureKey || json.Unmarshal(e.Payload, &note) != nil || note.Session == c.session.id {
-		return nil
+		return nil, ""
 	}
 	if (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(e.Payload, failed) != nil {
-		return nil
+		return nil, ""
 	}
-	return failed
+	return failed, cmp.Or(note.Slot, slotDigest(c.step.Task, failed))
 }
 
-// madeGood takes any slot of the kind for a call whose arguments named none.
-func madeGood(failed *client.Intent) func(got *client.Intent) bool {
+// makesGood takes any dates of the same subject for a call whose arguments named none.
+func (c *call) makesGood(slot string) func(got *client.Intent) bool {
 	return func(got *client.Intent) bool {
-		return sameSlot(got, failed) || failed.Subject == "" && failed.Span == nil && sameName(got.Kind, failed.Kind)
+		return slot == slotDigest(c.step.Task, got) || slot == slotDigest(c.step.Task, &client.Intent{Kind: got.Kind, Subject: got.Subject})
 	}
 }

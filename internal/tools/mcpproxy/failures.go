@@ -42,6 +42,8 @@ func (c *Config) wishOf(name string, args object) wish {
 		w.intent.Kind, w.changes, w.aimed = t.Kind, t.Amends != nil, t.Amends == nil
 		if _, e, err := t.effect(own); err == nil {
 			w.intent, w.needs = e.Intent, e.Needs
+		} else {
+			w.intent.Subject = new(reader{args: own}).text(t.Subject)
 		}
 	}
 	w.arguments = sha256.Sum256(encode(own))

@@ -18,7 +18,7 @@ import (
 // A call that cannot reach the ledger cannot leave its note there. But a host starts all of its proxies on one
 // machine. So the note waits in the user's cache folder, and the task's next call takes it to the ledger first.
 
-// A spooledNote has only the kind of its call, since erasure does not reach this folder.
+// A spooledNote has only the kind of its call and a short digest of its slot, since erasure does not reach this folder.
 type spooledNote struct {
 	failureNote
 	Kind string `json:"kind"`
@@ -35,7 +35,7 @@ func (p *Proxy) spoolFailure(task string, intent *client.Intent) {
 		err = durable.MakeDir(folder)
 	}
 	if err == nil {
-		note := encode(spooledNote{failureNote{p.session.id}, intent.Kind})
+		note := encode(spooledNote{failureNote{p.session.id, slotDigest(task, intent)}, intent.Kind})
 		err = durable.WriteFile(filepath.Join(folder, fmt.Sprintf("%x", sha256.Sum256(note))), note, 0o600)
 	}
 	if err != nil {
@@ -60,7 +60,7 @@ func (c *call) journalSpooled(ctx context.Context) error {
 		if text, err := os.ReadFile(path); errors.Is(err, fs.ErrNotExist) || json.Unmarshal(text, &note) != nil {
 			continue // Another proxy has taken it, or is writing it.
 		}
-		if err := c.journalApart(ctx, c.step.Task, &client.Intent{Kind: note.Kind}, note.Session); isOutage(err) || ctx.Err() != nil {
+		if err := c.journalApart(ctx, c.step.Task, &client.Intent{Kind: note.Kind}, note.failureNote); isOutage(err) || ctx.Err() != nil {
 			return cmp.Or(err, context.Cause(ctx))
 		} else if err != nil {
 			c.warnUnjournaled(c.step.Task, err)

@@ -152,7 +152,7 @@ func (c *call) doubtsNeeds(needs []*client.Claim, failed []failedCall) bool {
 
 // paysExactlyFor reports that a call's amount is the total of what stands, as when the model has read a refusal and keeps its room.
 func (c *call) paysExactlyFor(needs []*client.Claim) bool {
-	left := c.effect.Amount
+	left := c.totalAsked()
 	for _, need := range needs {
 		left -= need.Amount
 	}

@@ -1,0 +1,61 @@
+package mcp
+
+import (
+	"testing"
+
+	"intentledger/internal/tools/localcluster/clustertest"
+)
+
+func (w *world) bookForBo() {
+	a := w.start()
+	a.expect(harbour("Bo's", ofBo, object{"in_addition_to": a.expect(harbour("Bo's", ofBo), oneMore)}), "ok")
+}
+
+func TestAnotherGuestsRoomMakesNoFailureGood(t *testing.T) {
+	for _, failure := range []string{"a bad date", "an outage"} {
+		t.Run(failure, func(t *testing.T) {
+			cluster := clustertest.Start(t, 1)
+			w := newWorld(t, cluster.Addrs())
+			c := w.addCards()
+			w.start().expect(harbour("Quayside"), "ok")
+			if failure == "an outage" {
+				w.set("wait", `"1s"`)
+				booker := w.start()
+				w.must(cluster.Nodes[0].Kill())
+				booker.expect(harbour("Palace", nextStay), "error: Not done: the ledger")
+				w.must(cluster.Nodes[0].Start())
+				w.set("wait", "")
+			} else {
+				w.start().expect(harbour("Palace", object{"check_in": "soon"}), "error: Not done")
+			}
+			w.bookForBo()
+			w.start().expect(pay(object{"cents": 90000}), isThePriceRight)
+			c.hold(w, 0)
+		})
+	}
+}
+
+func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
+	addition := func(terms string) func(*world, *cards) {
+		return func(w *world, c *cards) {
+			w.addRegrade(c)
+			addTool(w, c, "pay_more", func(r cardRequest) (any, error) {
+				c.byID(r.ID).Total += r.Cents
+				return object{"status": "paid"}, nil
+			})
+			w.set("tools.pay_more", `{"provider": "cards", "kind": "payment", "decimals": 0, "token": "reference", `+terms+"}")
+			more := object{"id": "C1", "cents": 42050}
+			w.start().expect(harbour("Quayside"), "ok")
+			w.start().expect(pay(), "ok")
+			w.start().expect(regrade("B1", soldOut), "error: sold out")
+			confirmed := object{"despite": w.start().expect(tool("pay_more", more), anotherCallFailed)}
+			c.hold(w, 30100)
+			w.start().expect(tool("pay_more", more, confirmed), "ok")
+			c.hold(w, 72150)
+		}
+	}
+	runWithCards(t, map[string]func(*world, *cards){
+		"by its purpose":  addition(`"purpose": "add", "of": {"id": "{result.id}"}, "key": "night", "amount": "{args.cents}"`),
+		"as an amendment": addition(`"amends": {"id": "{result.id}"}, "adds": "{args.cents}"`),
+	})
+}
