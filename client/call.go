@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -14,6 +16,7 @@ import (
 type sending struct {
 	grant *Grant
 
+	started bool   // Its Call has been entered.
 	receipt []byte // What the call returned,
 	callErr error  // or why it failed.
 	unsent  bool   // It failed before it could have been sent.
@@ -42,6 +45,7 @@ func (a *Attempt) call(f *flight, e *Effect, granted *v1.ClaimResponse) (*Claim,
 	if err := a.markStarted(&s); err != nil {
 		return nil, err
 	}
+	s.started = true
 	s.receipt, s.callErr = e.Call(f.ctx, s.grant)
 	if s.callErr == nil {
 		if err := a.reach(AfterCall, s.grant); err != nil {
@@ -70,7 +74,9 @@ func (a *Attempt) decline(ctx context.Context, granted *v1.ClaimResponse) {
 func (a *Attempt) recordAbandoned(s *sending) {
 	if !s.recorded {
 		a.loose.Store(true)
-		_ = a.fail(s.grant.ctx, s.grant.token, s.grant.sealIfUnused())
+		op := a.failOp(s.grant.token, s.grant.sealIfUnused())
+		op.GetFail().TokenUnread = s.started && s.grant.state.Load() == tokenUnread
+		_, _ = a.report(s.grant.ctx, op)
 	}
 }
 
@@ -110,11 +116,15 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 	s.claim, s.ledgerErr = res.GetFail().GetClaim(), err
 }
 
-// mayHaveLeft reports whether an error is a timeout or a broken connection.
+// mayHaveLeft reports whether an error is a timeout, a broken connection, a garbled reply or a server's failure.
 func mayHaveLeft(err error) bool {
 	_, ofNetwork := errors.AsType[net.Error](err) // So is context.DeadlineExceeded.
-	return ofNetwork || errors.Is(err, context.Canceled) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	_, garbled := errors.AsType[*json.SyntaxError](err)
+	cutShort := errors.Is(err, context.Canceled) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return ofNetwork || garbled || cutShort || lostReply.MatchString(err.Error())
 }
+
+var lostReply = regexp.MustCompile(`(?i)\b50[234]\b|(status|http|code)\W{0,3}5\d\d\b|gateway|server error|timed? ?out|deadline exceeded|connection reset|\bEOF\b`)
 
 // conclude returns the effect, and waits for its provider's word if the ledger needs that first.
 func (a *Attempt) conclude(s *sending) (*Claim, error) {

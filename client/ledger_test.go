@@ -30,7 +30,7 @@ func TestOnACluster(t *testing.T) {
 		aTakeoverCancelsTheCall, aThawedZombieCallsAndCommits, aCrashedAttemptSaysNothing, aDuplicateWaitsForTheResult,
 		releaseLetsCallsEnd, aDeadlineEndsAHungAttempt, aCancelledCallerStillCommits, anAbandonedClaimHoldsNoSlot,
 		aLateGrantIsDeclined, aLateCancelIsDisarmed, anAbandonedStepDoesNotCloseTheGate, parallelCallsShareAnAttempt,
-		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread,
+		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread, aPanicWithNoTokenIsNotFreedByAMiss,
 		aNestedGuardsDeclineVoidsNothing, aRequiredEffectIsNotSkippedByAnEarlyFinish, aChargeWaitsForTheHotelBesideIt,
 		aReadThatRacesWithTheSealIsOneOrTheOther, onlyAReadOfANeededTokenIsMarked, aReadThatRacesWithAFenceIsOneOrTheOther,
 		aCheckThatGoesByTheStampIsNotMisled, onlyItsOwnRefusalReopensAStep,

@@ -49,6 +49,16 @@ func aPanicIsDeclinedOnlyWithTheTokenUnread(t *trip) {
 	}
 }
 
+func aPanicWithNoTokenIsNotFreedByAMiss(t *trip) {
+	a, e := t.begin(t.step("hotel")), t.opaque.stay(3, 6)
+	e.Call = func(context.Context, *client.Grant) ([]byte, error) { panic("in the tool") }
+	defer func() {
+		equal(t, "panic", recover(), "in the tool")
+		equal(t, "the claim's token_unread", t.open()[0].TokenUnread, true)
+	}()
+	_, _ = a.Perform(t.ctx, e)
+}
+
 func aNestedGuardsDeclineVoidsNothing(t *trip) {
 	a, outer, inner := t.begin(t.step("hotel")), t.a.stay(3, 6), t.b.stay(8, 9)
 	inner.Before = func(context.Context) error { return client.Declined(errors.New("no")) }

@@ -5,6 +5,9 @@ import concurrent.futures
 import contextlib
 import copy
 import dataclasses
+import errno
+import http.client
+import json
 import random
 import subprocess
 import sys
@@ -295,16 +298,27 @@ def test_a_batch_that_a_node_could_not_read_is_invalid(task, bank):
         attempt.perform_all(payouts, pytest.fail, provider=bank.provider)
 
 
-@pytest.mark.parametrize("error", [asyncio.CancelledError, TimeoutError, ValueError])
+class ApiError(Exception):
+    status_code = 500
+
+
+LOST_REPLIES = [
+    *(asyncio.CancelledError(), TimeoutError(), SystemExit(), ApiError(), OSError(errno.EHOSTUNREACH, "no route")),
+    *(http.client.IncompleteRead(b""), json.JSONDecodeError("cut short", "", 0), RuntimeError("the shop said 504")),
+]
+OWN_REFUSALS = [ValueError(), ValueError("the limit is 500"), PermissionError("that needs a manager")]
+
+
+@pytest.mark.parametrize("error", [*LOST_REPLIES, *OWN_REFUSALS], ids=repr)
 def test_a_search_by_token_frees_no_call_that_timed_out_without_one(ledger, task, error):
-    searches, may_have_left = [], error in (TimeoutError, asyncio.CancelledError)
+    searches, may_have_left = [], error in LOST_REPLIES
     check = il.checks.lookup(lambda claim: searches.append(claim.token))
     ledger.set_provider(shop := il.Provider(task, check=check, late_call_bound=0.05))
     ledger.serve(shop)
 
     @il.protect(provider=shop, intent=il.Intent("payment"))
     def charge(grant):
-        raise RuntimeError("the charge failed") from error()
+        raise RuntimeError("the charge failed") from error
 
     with pytest.raises(il.Parked if may_have_left else il.NotPerformed):
         ledger.run(task, "pay", lambda _: charge(), patience=3 if may_have_left else 90)

@@ -156,12 +156,18 @@ export function isControlFlow(error: unknown): boolean {
   return error instanceof Error && (CONTROL_FLOW.includes(error.name) || Reflect.get(error, "is_bubble_up") === true);
 }
 
-/** Whether an error, or one of its causes, is a timeout or a broken connection, after which a request may have arrived. */
+/** Whether an error, or one of its causes, is a timeout, a broken connection, a garbled reply or a server's failure, after which a request may have arrived. */
 export function isOfTheNetwork(error: unknown, depth = 0): boolean {
   if (!(error instanceof Error) || error instanceof LedgerError || depth > 10) return false;
   const names = [error.name, error.constructor.name, Reflect.get(error, "code") as unknown].filter((name) => typeof name === "string");
-  return /Timeout|Connection|AbortError|ECONNRESET|ECONNABORTED|ETIMEDOUT|EPIPE|UND_ERR_SOCKET/.test(names.join()) || isOfTheNetwork(error.cause, depth + 1);
+  const { status, statusCode, response } = error as { status?: unknown; statusCode?: unknown; response?: { status?: unknown } | null };
+  const isOfServer = [status, statusCode, response?.status].some((code) => typeof code === "number" && code >= 500);
+  const causes: unknown[] = error instanceof AggregateError ? error.errors : [error.cause];
+  return isOfServer || LOST_REPLY.test(names.join()) || SERVER_FAILURE.test(error.message) || causes.some((cause) => isOfTheNetwork(cause, depth + 1));
 }
+
+const LOST_REPLY = /Timeout|Connection|AbortError|SyntaxError|ECONNRESET|ECONNABORTED|ETIMEDOUT|EPIPE|UNREACH|UND_ERR_SOCKET|LENGTH_MISMATCH|PREMATURE_CLOSE|HPE_/;
+const SERVER_FAILURE = /\b50[234]\b|(status|http|code)\W{0,3}5\d\d\b|gateway|server error|timed? ?out/i;
 
 export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerError {
   return value instanceof LedgerError && codes.includes(value.code);

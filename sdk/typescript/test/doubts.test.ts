@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { test } from "node:test";
 import { type Attempt, type Claim, Declined, type Grant, idempotentCheck, json, Ledger, type LedgerError, lookupCheck } from "intentledger";
+import ts from "typescript";
 import { eventually } from "./cluster.js";
 import { fixture } from "./hotel.js";
 
@@ -91,6 +92,44 @@ test("a request that keeps data in a WeakMap or a closure is refused", async () 
   for (const request of [card, { card: { number: () => "4242" } }, { card: { brand: "visa", number: () => "4242" } }]) {
     await assert.rejects(ledger.run(step, (attempt) => attempt.perform({ ...stay, request })), { code: "invalid", message: /private fields/ });
   }
+});
+
+const lostReplies = [new Error("the shop said 504"), Object.assign(new Error("it failed"), { response: { status: 500 } }), new SyntaxError("Unexpected end of JSON input")];
+for (const error of [...lostReplies, new Error("the limit is 500")]) {
+  const mayHaveLeft = lostReplies.includes(error);
+  test(`a search frees ${mayHaveLeft ? "no" : "a"} call with no token after "${error.message}"`, async () => {
+    const { step, stay } = await trip();
+    const provider = { name: `shop-${step.task}`, check: lookupCheck(() => []), lateCallBoundMs: 50 };
+    await ledger.setProvider(provider);
+    const failing = ledger.run({ ...step, patienceMs: mayHaveLeft ? 3000 : 90_000 }, (attempt) => attempt.perform({ ...stay, provider, call: () => Promise.reject(error) }));
+    await assert.rejects(failing, ({ code }: LedgerError) => (code === "not_performed") !== mayHaveLeft);
+    assert.equal((await ledger.getTask(step.task)).open.length, Number(mayHaveLeft));
+  });
+}
+
+const hiddenNumbers = {
+  "a WeakMap": "const all = new WeakMap(); class Card { brand = 'visa'; constructor(n) { all.set(this, n); } number() { return all.get(this); } }",
+  "a private field that is compiled away": "class Card { brand = 'visa'; #n; constructor(n) { this.#n = n; } number() { return this.#n; } }",
+  "a symbol's field": "const N = Symbol(); class Card { brand = 'visa'; constructor(n) { this[N] = n; } number() { return this[N]; } }",
+  "a field that is not enumerable": "class Card { brand = 'visa'; constructor(n) { Object.defineProperty(this, 'n', { value: n }); } number() { return this.n; } }",
+};
+async function cardOf(source: string): Promise<unknown> {
+  const compiled = ts.transpile(`${source}; export default new Card("4242");`, { target: ts.ScriptTarget.ES2020, module: ts.ModuleKind.ES2020 });
+  return ((await import(`data:text/javascript,${encodeURIComponent(compiled)}`)) as { default: unknown }).default;
+}
+
+for (const [where, source] of Object.entries(hiddenNumbers)) {
+  test(`a request whose method reads ${where} is refused`, async () => {
+    const [{ step, stay }, request] = [await trip(), await cardOf(source)];
+    await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, request })).receipt), { code: "invalid", message: /private fields/ });
+  });
+}
+
+test("a request whose methods read only what is stored goes", async () => {
+  const { hotel, step, stay } = await trip();
+  const request = await cardOf("const names = new Map(); class Card { constructor(n) { this.n = n; } name() { return names.get(this.n) ?? this['n']; } }");
+  await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, request })).receipt);
+  assert.equal(hotel.calls, 1);
 });
 
 test("a fraction that no number holds keeps its digits, and no check repeats its call", async () => {

@@ -1,5 +1,7 @@
 """Exceptions by which a framework pauses, retries or cancels its work."""
 
+import re
+
 # They are known by the name of their class or of a base, so that no framework has to be imported. A chance
 # match is harmless: the caller gets the tool's own exception, and the claim is checked all the same.
 _NAMES = {
@@ -9,7 +11,10 @@ _NAMES = {
     *("ModelRetry", "ApprovalRequired", "CallDeferred"),  # Pydantic AI
 }
 _registered: set[type[BaseException]] = set()
-_LOST_REPLY = "Timeout", "CancelledError", "ConnectionError", "TransportError", "ProtocolError", "Disconnected"
+_LOST_REPLY = re.compile(
+    "Timeout|TimeLimit|Cancelled|Connection|Transport|Protocol|Disconnected|Incomplete|Payload|Decod|SSL|BadStatus|Rpc"
+)
+_SERVER_FAILURE = re.compile(r"\b50[234]\b|(status|http|code)\W{0,3}5\d\d\b|gateway|server error|timed? ?out", re.I)
 
 
 def pass_through(*kinds: type[BaseException]) -> None:
@@ -32,11 +37,24 @@ def is_signal(error: BaseException) -> bool:
 
 
 def is_lost_reply(error: BaseException | None) -> bool:
-    """Whether it, or what caused it, is a timeout, a cancellation or a broken connection, of any library."""
+    """Whether it, or what caused it, shows that a request may have left. Any other is taken for the tool's refusal."""
     seen = set()
     while error is not None and id(error) not in seen:
-        if any(word in kind.__name__ for kind in type(error).__mro__ for word in _LOST_REPLY):
+        if _shows_a_request(error):
             return True
         seen.add(id(error))
         error = error.__cause__ or error.__context__
     return False
+
+
+def _shows_a_request(error: BaseException) -> bool:
+    """An interruption, a timeout, a broken connection, a garbled reply or a server's failure, of any library."""
+    if isinstance(error, ExceptionGroup):
+        return any(_shows_a_request(part.__cause__ or part) or _shows_a_request(part) for part in error.exceptions)
+    is_of_socket = type(error) is OSError and error.errno is not None
+    replies = error, getattr(error, "response", None)
+    statuses = [getattr(reply, name, None) for reply in replies for name in ("status", "status_code", "http_status")]
+    is_of_server = any(status in range(500, 600) for status in statuses)
+    is_named = any(_LOST_REPLY.search(kind.__name__) for kind in type(error).__mro__)
+    is_worded = any(isinstance(part, str | int) and _SERVER_FAILURE.search(str(part)) for part in error.args)
+    return not isinstance(error, Exception) or is_of_socket or is_of_server or is_named or is_worded
