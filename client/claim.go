@@ -181,7 +181,8 @@ func (a *Attempt) failOp(token string, declined bool) *v1.Op {
 	return &v1.Op{Request: &v1.Op_Fail{Fail: &v1.FailRequest{Attempt: a.ref, Token: token, Declined: declined}}}
 }
 
-func (a *Attempt) fail(ctx context.Context, token string, declined bool) error {
-	_, err := a.report(ctx, a.failOp(token, declined))
+// fail gives a claim back as declined.
+func (a *Attempt) fail(ctx context.Context, token string) error {
+	_, err := a.report(ctx, a.failOp(token, true))
 	return err
 }

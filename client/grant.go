@@ -81,7 +81,7 @@ func (a *Attempt) newGrant(f *flight, e *Effect, granted *v1.ClaimResponse) *Gra
 			return
 		}
 		if g.leaveUnread(tokenSealed) {
-			_ = a.fail(g.ctx, g.token, true) // It is sent again when Call returns.
+			_ = a.fail(g.ctx, g.token) // It is sent again when Call returns.
 		}
 	})
 	return g

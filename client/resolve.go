@@ -115,7 +115,7 @@ func (a *Attempt) clear(ctx context.Context, w *wait, claims []*Claim, all bool)
 			if !ours || c.Epoch != a.ref.Epoch || !a.disown(c.Token) {
 				continue
 			}
-			err = a.fail(ctx, c.Token, true)
+			err = a.fail(ctx, c.Token)
 		case c.State == committed, c.State == duplicated, c.State == compensated, c.State == amended, c.State == void:
 			continue
 		case ours, all, c.State == found && w.long():

@@ -36,7 +36,7 @@ func (a *Attempt) markStarted(all ...*sending) error {
 	inParallel(all, func(s *sending) {
 		s.grant.vouch()
 		s.recorded = true
-		_ = a.fail(s.grant.ctx, s.grant.token, true)
+		_ = a.fail(s.grant.ctx, s.grant.token)
 	})
 	return <-errs
 }
