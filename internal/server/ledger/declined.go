@@ -36,9 +36,33 @@ func (x *call) bookDeclinesBefore(r *v1.ClaimRequest, s *step, chosen *claim) {
 	}
 }
 
+// repeatsDeclineOnTheWay reports whether a misled retry makes a call that was declined while the effect that it believes in still stood.
+// That decline may be why its step took the effect away, as when a dear room cannot be paid for. v.retraces is then nil.
+func (t rulebook) repeatsDeclineOnTheWay(r *v1.ClaimRequest, v *claimVerdict) bool {
+	s := v.step
+	if !t.usesBook(s, r) || v.grouped {
+		return false
+	}
+	return slices.ContainsFunc(s.misleadingCalls(), func(b *bookedCall) (declined bool) {
+		change := t.lastChangeOf(t.effectOf(b))
+		if change == nil {
+			return false
+		}
+		first, _ := s.place(b.place)
+		end, _ := s.place(change.at)
+		for _, e := range s.claims[min(max(first, end-callsSearched), end):end] {
+			c := t.claimAt(e.at)
+			if c.overlaps(&v.slot) && c.provider == r.Provider && c.purpose() == r.Terms.GetPurpose() && (!followsUp(r) || c.hasKey(r.Terms)) {
+				declined = c.state == void && c.commitSeq == 0
+			}
+		}
+		return declined
+	})
+}
+
 // declineAgain sets nothing right, since the call took nothing away that its second choice will not.
 func (x *call) declineAgain(r *v1.ClaimRequest, s *step, b *bookedCall) {
-	if b.reachedBy != s.began {
+	if b != nil && b.reachedBy != s.began {
 		x.noteCall(s, b.part, &wire.CallNote{Kind: wire.CallNote_KIND_REPEATED, Place: uint64(b.place), ClaimId: hashClaimID(r)})
 	}
 }
@@ -48,7 +72,7 @@ func (x *call) refuseAsDeclined(v *claimVerdict) *v1.Result {
 		"an earlier attempt made this call with no effect, and then chose another; ask for that, or repeat this call to make it anew")
 	refusal := result.GetError().Refusal
 	refusal.Declined, refusal.Advice = true, "Not done: the provider did not carry it out, and what is below was chosen instead."
-	if b := v.retraces; b.base != 0 && x.graph.at(b.part).how == relationOf[v1.Succession_SUCCESSION_REPLACE] {
+	if b := v.retraces; b != nil && b.base != 0 && x.graph.at(b.part).how == relationOf[v1.Succession_SUCCESSION_REPLACE] {
 		refusal.Cancelled = x.showList([]*claim{x.claimAt(b.base)}, 1, MaxRefusalPayloadBytes)[0]
 	}
 	return result
