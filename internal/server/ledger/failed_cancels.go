@@ -49,7 +49,7 @@ func (x *call) leaveUnreturned(f *fact, c *claim, unreturned int64) {
 	}
 	byHand := c.details().returned - began.details().returned
 	failedRefunds := max(c.totals().paid+byHand-began.totals().paid, 0)
-	x.leavePaid(f, c, plus(unreturned, failedRefunds-byHand))
+	x.leavePaid(f, c, min(plus(unreturned, failedRefunds), c.totals().paid))
 }
 
 // hearKept completes the fact of a worker's KEPT. If that answers a second try, a third needs a key of its own too.
@@ -77,7 +77,9 @@ func (x *call) failPartOfUndo(f *fact, c *claim, r *v1.ReportRequest) {
 	if !c.isLeaving() || f.status.state != duplicate || !x.mayGoBackInPart(c) {
 		return
 	}
-	if r.GetAmount() > 0 {
+	if returned := c.details().returned; c.remembers(eventOf("counted", returned, idIn(r.Receipt))) { // It was not made by hand.
+		x.leavePaid(f, c, plus(c.totals().paid, returned))
+	} else if r.GetAmount() > 0 {
 		x.leaveUnreturned(f, c, plus(r.GetAmount(), -f.fee))
 		f.status.remember(failedInPart(f.status.details().failedCancels), false)
 	}
@@ -111,7 +113,8 @@ func (x *call) countRefundByHand(f *fact, sale *claim, r *v1.ReportRequest) {
 		return
 	}
 	payments := slices.DeleteFunc(x.partsOf(sale), func(part *claim) bool { return moveOf(part.purpose(), part.details().own) <= 0 })
-	if sale.state != duplicate && len(payments) > 1 { // Its cancellation was several refunds, of any amounts.
+	anyFailed := slices.ContainsFunc(x.partsOf(sale), (*claim).failed)
+	if sale.state != duplicate && (len(payments) > 1 || anyFailed) { // Its cancellation's own refunds may have any amounts.
 		return
 	}
 	counted := eventOf("counted", back, []byte(r.Terms.Key))
