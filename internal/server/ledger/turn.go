@@ -18,6 +18,9 @@ type turnCall struct {
 	request *v1.ClaimRequest // The dry run of a claim.
 	// For a cancel or a keep, only the ruling and what explains it are set.
 	verdict claimVerdict
+	// The sale that it would make a new part of, if any, and what that has paid then.
+	sale      *plannedSale
+	paidAfter int64
 }
 
 // A turn is the judgement of all its calls.
@@ -28,6 +31,7 @@ type turn struct {
 	calls   []turnCall
 	dry     dryRun      // What the calls that were judged would do.
 	planned []*turnCall // The claims among them that would be granted, or were refused.
+	handed  []*claim    // The effects that the others would be handed.
 	sales   []*plannedSale
 	cost    turnCost
 }
@@ -138,6 +142,10 @@ func (c *turnCall) meets(need *v1.Need) bool {
 func (u *turn) judge(c *turnCall) {
 	v := &c.verdict
 	v.step = u.step
+	if o := u.handedOutdated(); o != nil && c.Keep == "" {
+		v.ruling, v.objection = claimObjected, o
+		return
+	}
 	if c.request != nil {
 		u.judgeClaimOfTurn(c)
 		return
@@ -191,6 +199,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 		v.plannedTwice = true // It will be handed what the first makes.
 		return
 	}
+	lost := u.dropLostSales(r, &v.slot)
 	// An effect that rests on a need which the turn changes will be unfounded. A need that the turn books is left to judgeBookedNeeds.
 	v.losesNeed = slices.ContainsFunc(r.Needs, u.changes)
 	r.Needs = slices.DeleteFunc(r.Needs, u.books)
@@ -200,8 +209,16 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 		v.dry.forgetFollowUps(p, p.released())
 	}
 	v.ruling = u.ruleOnClaim(r, v)
+	isHanded := v.ruling == claimExists && v.repeated != nil && v.retraces == nil && !followsUp(r)
+	if isHanded && u.atStrictLevel() && !u.losesNeededToken(r) && u.outdates(v.claim, c.Claim.Needs) {
+		*v = claimVerdict{step: v.step, slot: v.slot, unpriced: v.unpriced, losesNeed: v.losesNeed, dry: v.dry, mends: true}
+		v.ruling = u.ruleOnClaim(r, v)
+	}
+	if v.ruling == claimUnmet && followsUp(r) && len(lost) > 0 {
+		v.ruling = v.saleWouldBeLost(lost)
+	}
 	if v.ruling == claimGranted && followsUp(r) && v.stated == nil {
-		v.ruling = u.judgeFollowUpOfPlanned(r, v)
+		v.ruling = u.judgeFollowUpOfPlanned(c)
 	}
 	if passes := v.ruling == claimExists || v.ruling == claimCancelsFirst; (v.ruling == claimGranted || passes && u.atStrictLevel()) && u.losesNeededToken(r) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
@@ -213,14 +230,24 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted {
 		v.ruling = u.judgeBookedNeeds(c)
 	}
+	if v.ruling == claimGranted && len(r.Needs) < len(c.Claim.Needs) && (v.stated != nil || !followsUp(r)) {
+		total := r.Amount
+		if followsUp(r) {
+			total = v.atGrant.amount
+		}
+		v.ruling = u.judgeOwed(c, total)
+	}
 	if v.ruling == claimGranted && u.refundsFallBefore(c) {
-		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, "the turn refunds a fall in price, which may be in this amount already; leave the refund out, or set net")
+		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, refundsAFall)
+	}
+	if v.ruling == claimGranted {
+		v.ruling = u.judgeCarriedRefunds(c)
 	}
 	if earlier := u.plannedFor(v.base); v.ruling == claimGranted && earlier != nil && earlier.verdict.slot != v.slot {
 		v.ruling, v.unfit, v.others = claimBaseUnfit, "an earlier call of the turn takes its place", []*claim{v.base}
 	}
 	if v.ruling == claimExists && v.repeated != nil {
-		u.dry.kept = append(u.dry.kept, v.repeated)
+		u.dry.kept, u.handed = append(u.dry.kept, v.repeated), append(u.handed, v.claim)
 		if !u.leavesEffectOwed(r, v) {
 			u.dry.kept = append(u.dry.kept, v.claim)
 		}
@@ -230,7 +257,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted {
 		u.dry.cancelled, u.dry.amended = v.dry.cancelled, v.dry.amended
 		u.dry.beside = append(slices.Clip(v.dry.beside), plannedClaim{v.slot, v.asJudged(r).Budget, u.amountHeld(v.asJudged(r), v.base), r.Terms.GetCurrency(), !asksForPayment(r)})
-		u.planSale(v)
+		u.planSale(c)
 	} else {
 		u.dry.refusedOver = append(u.dry.refusedOver, v.others...)
 	}
@@ -266,17 +293,19 @@ func (u *turn) plannedFor(base *claim) *turnCall {
 
 // losesNeededToken reports whether an earlier call would give an effect that is needed by its token another amount or intent.
 func (u *turn) losesNeededToken(r *v1.ClaimRequest) bool {
-	return slices.ContainsFunc(r.Needs, func(need *v1.Need) bool {
-		base := u.findClaimByText(need.Token)
-		c := u.plannedFor(base)
-		if c == nil {
-			return false
-		}
-		change := c.verdict.asJudged(c.request)
-		onlyMovesMoney := followsUp(change) && change.Terms.Purpose != purposeAdd && u.isPayment(base)
-		namesTotal := change.Amount != 0 || change.AmountIsZero
-		return amends(change) && !onlyMovesMoney && (namesTotal && change.Amount != base.amount || c.verdict.slot != base.heldSlot())
-	})
+	return slices.ContainsFunc(r.Needs, func(need *v1.Need) bool { return u.alters(u.findClaimByText(need.Token)) })
+}
+
+// alters reports whether an earlier call would amend an effect to another amount or intent.
+func (u *turn) alters(base *claim) bool {
+	c := u.plannedFor(base)
+	if c == nil {
+		return false
+	}
+	change := c.verdict.asJudged(c.request)
+	onlyMovesMoney := followsUp(change) && change.Terms.Purpose != purposeAdd && u.isPayment(base)
+	namesTotal := change.Amount != 0 || change.AmountIsZero
+	return amends(change) && !onlyMovesMoney && (namesTotal && change.Amount != base.amount || c.verdict.slot != base.heldSlot())
 }
 
 func (u *turn) sameClaim(a, b *v1.ClaimRequest) bool {

@@ -14,6 +14,7 @@ type plannedSale struct {
 	balance
 	standing *claim    // Its last part before the turn, or nil if the turn opens it.
 	calls    []*stated // The turn's.
+	founder  *turnCall // The last of them that states needs, or nil.
 	peak     int64     // The most that it comes to.
 	unpriced bool      // One of them has no amount yet, so the later ones are judged only when they are made.
 }
@@ -83,7 +84,8 @@ func (p *plannedSale) add(call *stated, atGrant status) {
 }
 
 // planSale follows the first call of the turn that would be granted for a sale.
-func (u *turn) planSale(v *claimVerdict) {
+func (u *turn) planSale(c *turnCall) {
+	v := &c.verdict
 	if v.stated == nil || v.stated.purpose == unstated {
 		return
 	}
@@ -95,7 +97,16 @@ func (u *turn) planSale(v *claimVerdict) {
 		p.refundsLeft = u.refundsCarriedBy(v.stated)
 	}
 	p.add(v.stated, v.atGrant)
+	p.adopt(c)
 	u.sales = append(u.sales, p)
+}
+
+// adopt notes the call that has made the sale's last part.
+func (p *plannedSale) adopt(c *turnCall) {
+	c.sale, c.paidAfter = p, p.paid
+	if len(c.Claim.Needs) > 0 {
+		p.founder = c
+	}
 }
 
 // onlyFollowedUp returns the planned sale of a payment whose money the turn has only moved along, or nil.
@@ -156,13 +167,8 @@ func (u *turn) atLikelyPrice(c *turnCall) *v1.ClaimRequest {
 		return r
 	}
 	var price int64
-	var standing []*claim
 	currency := v.currencyForAccounts(r)
-	for _, need := range c.Claim.Needs {
-		named, _ := u.findNeeds([]*v1.Need{need}, nil)
-		standing = append(standing, named...)
-	}
-	for _, need := range oldestOf(standing, noLimit) {
+	for _, need := range u.standingFor(c.Claim.Needs) {
 		if !u.dry.cancels(need) && sameCurrency(need.currency(), currency) {
 			price = plus(price, need.amount)
 		}

@@ -56,13 +56,27 @@ func (u *turn) unseenAmong(effects []*claim) *objection {
 }
 
 // judgeFollowUpOfPlanned is judgeAfterPlanned, and counts the change of the sale's total in its budget.
-func (u *turn) judgeFollowUpOfPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
+func (u *turn) judgeFollowUpOfPlanned(c *turnCall) claimRuling {
+	r, v := c.request, &c.verdict
 	p := u.plannedSaleOf(r)
 	if p == nil {
 		return claimGranted
 	}
-	before := p.amount()
+	if u.atStrictLevel() {
+		if p.standing == nil && u.goesWithNeeds(p) {
+			return v.saleWouldBeLost(nil)
+		}
+		if lost := u.lostSuccessions(u.step, &p.slot, &v.dry); len(lost) > 0 {
+			v.others = lost
+			return claimSucceeded
+		}
+	}
+	before, parts := p.amount(), len(p.calls)
 	ruling := u.judgeAfterPlanned(r, v)
+	if len(p.calls) > parts {
+		p.adopt(c)
+		ruling = u.judgeOwed(c, p.amount())
+	}
 	i := slices.IndexFunc(v.dry.beside, func(other plannedClaim) bool { return other.slot == p.slot && other.budget != "" })
 	if ruling != claimGranted || i < 0 {
 		return ruling
@@ -106,4 +120,27 @@ func (u *turn) refundsFallBefore(c *turnCall) bool {
 		passesItOn := r.Amount == fall || r.Amount > fall && other.verdict.dry.cancelsNeedOf(u.rulebook, old)
 		return r.Terms.GetPurpose() == purposeRefund && other.verdict.slot == old.heldSlot() && passesItOn
 	})
+}
+
+// judgeOwed is owedBookings for a call that brings its sale to a total, with the needs that the call itself will have.
+func (u *turn) judgeOwed(c *turnCall, total int64) claimRuling {
+	if u.owesNothing(u.step) || !u.atStrictLevel() {
+		return claimGranted
+	}
+	r, after := c.request.CloneVT(), c.verdict
+	r.Needs, r.Amount = c.Claim.Needs, total
+	if followsUp(r) {
+		r.Follows = &v1.Follows{How: v1.Succession_SUCCESSION_AMEND}
+	}
+	for _, other := range u.planned {
+		if slices.ContainsFunc(r.Needs, other.meets) {
+			r.Amount = plus(r.Amount, -u.totalLeftBy(other))
+		}
+	}
+	after.needs = slices.DeleteFunc(u.standingFor(r.Needs), after.dry.cancels)
+	if owed := u.owedBookings(r, &after); len(owed) > 0 {
+		c.verdict.others = owed
+		return claimOwesBooking
+	}
+	return claimGranted
 }

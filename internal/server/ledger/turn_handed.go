@@ -1,0 +1,34 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A call of a turn may be handed an effect that stands. Earlier calls can outdate that, and later ones count on it.
+
+// outdates reports whether the calls so far would leave an effect unfit to be handed to a call with some needs.
+func (u *turn) outdates(effect *claim, needs []*v1.Need) bool {
+	if u.hasNeeds(effect) {
+		outgrows := func(c *turnCall) bool {
+			isWanted := func(wanted slot) bool { return wanted.overlaps(&c.verdict.slot) }
+			return c.verdict.ruling == claimGranted && !followsUp(c.request) && !amends(c.request) && slices.ContainsFunc(u.graph.at(effect.at).wants, isWanted)
+		}
+		return slices.ContainsFunc(u.standingNeeds(effect), u.loses) || slices.ContainsFunc(u.planned, outgrows)
+	}
+	_, unmet := u.findNeeds(slices.DeleteFunc(slices.Clone(needs), u.books), nil)
+	return unmet == nil && slices.ContainsFunc(needs, u.books)
+}
+
+// handedOutdated is nil unless an earlier call is handed an effect that has changed since the view, as when its refund has failed.
+// The step counts on it from then on, so whatever it asks next is STALE.
+func (u *turn) handedOutdated() *objection {
+	o := objection{kind: viewStale, view: u.viewOf(u.step, u.seen)}
+	for _, effect := range u.handed {
+		if ch := u.lastChangeOf(effect); ch != nil && effect.stands() && u.atStrictLevel() {
+			o.addIfUnseen(u.rulebook, u.step, ch, nil)
+		}
+	}
+	return o.ifAny()
+}
