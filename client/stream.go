@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,25 +61,13 @@ type stream struct {
 // frame is an encoded ExchangeRequest, after room for its header.
 type frame []byte
 
-// call is one caller's place to wait.
+// call is one caller's place to wait. It is never reused, so a late result cannot reach another caller.
 type call struct {
-	done    chan *v1.Result // nil if the link failed, or was set aside.
-	scratch []byte
+	done chan *v1.Result // nil if the link failed, or was set aside.
 }
 
-// buffer keeps only a small one for the next call.
-func (c *call) buffer(size int) []byte {
-	if size > 4<<10 {
-		return make([]byte, size)
-	}
-	c.scratch = slices.Grow(c.scratch[:0], size)[:size]
-	return c.scratch
-}
-
-var (
-	calls  = sync.Pool{New: func() any { return &call{done: make(chan *v1.Result, 1)} }}
-	frames = sync.Pool{New: func() any { return new(make(frame, duplex.HeaderBytes)) }}
-)
+// A frame belongs to its stream's queue, and then to the goroutine that sends it.
+var frames = sync.Pool{New: func() any { return new(make(frame, duplex.HeaderBytes)) }}
 
 func newStream(l *link) *stream {
 	return &stream{
@@ -135,15 +122,14 @@ func (s *stream) exchange(ctx context.Context, op *v1.Op, size int) (*v1.Result,
 		defer giveUpPlace()
 		defer time.AfterFunc(largeHeldFor, giveUpPlace).Stop()
 	}
-	c := calls.Get().(*call)
-	defer calls.Put(c)
+	c := &call{done: make(chan *v1.Result, 1)}
 	var (
 		id   uint64
 		full bool
 		err  error
 	)
 	s.link.code(size, func() {
-		body := c.buffer(size)
+		body := make([]byte, size)
 		if _, err = op.MarshalToSizedBufferVT(body); err == nil {
 			id, full = s.enqueue(c, body)
 		}
