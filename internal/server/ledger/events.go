@@ -47,6 +47,12 @@ func (t *Task) History(r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, *v1.Res
 
 // factsAround returns the offsets of the facts in the block that holds at.
 func (t *factLog) factsAround(at offset) (facts []offset) {
+	if heads, _ := t.headsAround(at); heads != nil {
+		for _, head := range heads {
+			facts = append(facts, head.At)
+		}
+		return facts
+	}
 	b := t.blockAt(at)
 	for c := history.Decoder(b.Data); len(c.Buf) > 0; {
 		f := fact{at: b.End() - offset(len(c.Buf))}
@@ -84,7 +90,7 @@ func (t *factLog) factsBeyond(at offset, backwards bool) func(yield func(offset)
 // event is nil for a fact that is only bookkeeping.
 func (t *hindsight) event(at offset) *v1.Event {
 	var f fact
-	t.read(at, &f)
+	t.readWhole(at, &f)
 	if f.cause == causeNoted {
 		return nil
 	}

@@ -151,6 +151,13 @@ const (
 
 // code handles all of a fact but the payload's bytes, which a writer appends itself.
 func (f *fact) code(c *codec) {
+	if size := f.codeHead(c); c.Reading && size > 0 {
+		f.payload = c.Take(size)
+	}
+}
+
+// codeHead stops after the size of the payload, which it returns.
+func (f *fact) codeHead(c *codec) uint64 {
 	kind := uint8(f.kind) | statesMoney*uint8(count(f.statesMoney()))
 	f.by.codeKind(c, &kind)
 	f.kind = factKind(kind &^ statesMoney)
@@ -229,9 +236,7 @@ func (f *fact) code(c *codec) {
 	}
 	size := uint64(len(f.payload))
 	c.Uint(&size)
-	if c.Reading && size > 0 {
-		f.payload = c.Take(size)
-	}
+	return size
 }
 
 func (f *fact) codeMove(c *codec) {

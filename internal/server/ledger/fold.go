@@ -32,7 +32,7 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	f.by = x.authorOf(f)
 	x.write(f)
 	if f.kind == factBegan || f.kind == factDecided || f.kind == factGranted || f.kind == factSet {
-		x.read(f.at, f) // Now its names are the history's.
+		x.readWhole(f.at, f) // Now its names are the history's.
 	}
 	x.task.folder().fold(f, s, c, x.env.Observer)
 	x.task.folder().noteWatch(f)
@@ -59,7 +59,7 @@ func (t folder) noteWatch(f *fact) {
 func (t folder) refoldFrom(at offset) {
 	for at < t.history.End() {
 		var f fact
-		at = t.read(at, &f)
+		at = t.readWhole(at, &f)
 		t.refold(&f, nil)
 		if f.finishesStep() {
 			t.packFinished()

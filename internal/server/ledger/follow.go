@@ -72,7 +72,7 @@ func (t *Task) Follow(from uint64, facts []byte) error {
 		facts = facts[size:]
 		for at < t.history.End() {
 			var f fact
-			at = t.read(at, &f)
+			at = t.readWhole(at, &f)
 			t.folder().refold(&f, t.env.Observer)
 			t.folder().noteWatch(&f)
 			t.folder().tellAccounts(&f)

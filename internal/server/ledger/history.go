@@ -91,9 +91,16 @@ func (t *factLog) owner() history.Owner {
 	return t.id
 }
 
-// read decodes the fact at an offset into f, which must be zero or that same fact, and returns the offset of
-// the next. The fact's names and payload share the history's memory.
+// read is readWhole, but leaves out a request, a receipt, a result or a decision's value. See heads.go.
 func (t *factLog) read(at offset, f *fact) offset {
+	c := history.Decoder(t.headAt(at))
+	f.at = at
+	return f.decodeHead(&c)
+}
+
+// readWhole decodes the fact at an offset into f, which must be zero or that same fact, and returns the offset of
+// the next. The fact's names and payload share the history's memory.
+func (t *factLog) readWhole(at offset, f *fact) offset {
 	data := t.bytesAt(at)
 	c := history.Decoder(data)
 	f.at = at
@@ -125,26 +132,39 @@ func (t *factLog) payload(at offset) []byte {
 
 func (t *factLog) readPayload(at offset) []byte {
 	var f fact
-	t.read(at, &f)
+	t.readWhole(at, &f)
 	return f.payload
 }
 
 // saveHistory writes the facts that are new since the last Save.
 func (t *factLog) saveHistory(w Writer) {
 	for h := &t.history; h.Saved() < h.End(); {
-		key := t.numberedKey(familyChunk, uint64(h.Saved()))
+		start := h.Saved()
+		key := t.numberedKey(familyChunk, uint64(start))
 		t.env.parts = h.NextChunk(t.env.parts[:0], t.env.tuning().ChunkBytes)
 		w.PutLasting(key, t.env.parts)
+		t.saveHeads(w, start, t.env.parts)
 		clear(t.env.parts)
 	}
 }
 
+// mostGrantBytes stay in memory for a task's calls under way, which may have 50 GB of requests.
+const mostGrantBytes = 16 << 20
+
 // trimHistory keeps the most recent blocks, and the grants of CLAIMED claims, whose Commit is about to ask
 // for them. The store must show the last Save.
 func (t archivist) trimHistory() {
+	room := mostGrantBytes
+	if t.mustSpareMemory() {
+		room = ordinaryHistoryBytes
+	}
 	t.history.Trim(t.recentBytes(), func(b history.Block) bool {
 		next := t.nextActive(anyClaimed, b.At, oldestFirst)
-		return next != nil && next.at < b.End()
+		if next == nil || next.at >= b.End() || cap(b.Data) > room {
+			return false
+		}
+		room -= cap(b.Data)
+		return true
 	})
 	t.copyNames()
 }

@@ -18,6 +18,7 @@ import (
 //
 //	family       the rest               value
 //	'h' chunk    offset                 whole facts, from that offset on
+//	'd' heads    offset                 a large chunk's facts without payloads. It may be absent; see heads.go
 //
 // A tombstone has its record in place of the first chunk; see tombstone.go.
 // A small task has nothing else. The others are written together, and describe the history
@@ -39,6 +40,7 @@ type family byte
 
 const (
 	familyChunk   family = 'h'
+	familyHeads   family = 'd'
 	familySummary family = 'z'
 	familyStep    family = 's'
 	familyClaim   family = 'c'

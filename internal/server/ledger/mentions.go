@@ -77,7 +77,7 @@ func (t *Task) eachFact(from uint64, size int, visit func(*fact)) (next uint64) 
 	}
 	var f fact
 	for end := min(at+offset(size), t.history.End()); at < end; f = (fact{}) {
-		at = t.read(at, &f)
+		at = t.readWhole(at, &f)
 		visit(&f)
 	}
 	return uint64(at)

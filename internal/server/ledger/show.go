@@ -11,7 +11,7 @@ import (
 func (t presenter) showDecision(at offset) *v1.Decision {
 	var f fact
 	t.readKind(at, factDecided, &f)
-	return &v1.Decision{Key: f.name, Value: f.payload, Epoch: f.epoch}
+	return &v1.Decision{Key: f.name, Value: t.readPayload(at), Epoch: f.epoch}
 }
 
 func (t folder) brief(c *claim) ClaimView {
@@ -30,6 +30,24 @@ func (t presenter) showWithChain(c *claim, chain []*v1.Amended) *v1.Claim {
 	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
 	shown.Amended = chain
 	return shown
+}
+
+// showIfFitting leaves out the payloads of a claim that would pass a limit, unless that is 0. It reads none that it knows to be too large.
+func (t presenter) showIfFitting(c *claim, limit int) *v1.Claim {
+	if limit == 0 {
+		return t.show(c)
+	}
+	least := t.payloadSize(c.at) + t.payloadSize(c.receipt)
+	if base := t.graph.amendedBy(c.at); base != 0 {
+		original := t.claimAt(t.graph.original(c.at))
+		least += t.payloadSize(original.at) + max(t.payloadSize(original.receipt), t.payloadSize(t.claimAt(base).receipt))
+	}
+	if least <= limit {
+		if shown := t.show(c); shown.SizeVT() <= limit {
+			return shown
+		}
+	}
+	return t.showList([]*claim{c}, 1, -1)[0]
 }
 
 // showBare leaves out the payloads.

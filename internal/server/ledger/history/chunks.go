@@ -41,6 +41,17 @@ func (c *Chunks) At(owner Owner, at Offset, read func() Block) Block {
 	return c.fetched[i]
 }
 
+// Has reports whether At would read nothing.
+func (c *Chunks) Has(owner Owner, at Offset) bool {
+	for _, chunk := range c.kept {
+		if chunk.owner == owner && chunk.holds(at) {
+			return true
+		}
+	}
+	_, fetched := search(c.fetched, at)
+	return fetched && owner == c.fetchedBy && c.fetchedBytes <= maxFetchedBytes
+}
+
 func (c *Chunks) keptOrRead(owner Owner, at Offset, read func() Block) Block {
 	for _, chunk := range c.kept {
 		if chunk.owner == owner && chunk.holds(at) {
