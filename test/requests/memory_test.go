@@ -86,3 +86,47 @@ func TestSmallRequestsWithLargeAnswersKeepANodeWithinItsMemory(t *testing.T) {
 		t.Errorf("that is past the limit of %d MiB", limitMiB)
 	}
 }
+
+var scans = flag.Int("scans", 0, "how many effects of 2 MiB one claim needs, up to 1000. Each takes 4 MiB of disk")
+
+func TestAClaimThatNeedsManyLargeEffectsIsQuickAndKeepsANodeWithinItsMemory(t *testing.T) {
+	const limitMiB, mostTime = 512, time.Second
+	if *scans == 0 {
+		t.Skip("it needs -scans 1000; package ledger has the short forms")
+	}
+	c := start(t, 1, "--memory", fmt.Sprint(limitMiB, "MiB"))
+	full, _ := c.keys("travel")
+	sdk, scan := c.connect(full, client.Stream), make([]byte, 1<<20)
+	must(0, sdk.SetProvider(t.Context(), client.Provider{Name: "air"}))
+	do := func(request any) *v1.Result { return must(sdk.Do(t.Context(), wire.OpOf(request))) }
+	beginning := func(step, id string) *v1.BeginRequest {
+		return &v1.BeginRequest{Task: "trip", Step: step, AttemptId: id, LeaseMs: 3_600_000, Takeover: true}
+	}
+	a, tokens := do(beginning("scans", "first")).GetBegin().Attempt, make([]string, *scans)
+	for i := range tokens {
+		intent := &v1.Intent{Kind: "scan", Subject: fmt.Sprint(i)}
+		tokens[i] = do(&v1.ClaimRequest{Attempt: a, ClaimId: intent.Subject, Provider: "air", Intent: intent, Request: scan}).GetClaim().Claim.Token
+	}
+	for _, token := range tokens {
+		do(&v1.CommitRequest{Attempt: a, Token: token, Receipt: scan})
+	}
+	charge := &v1.ClaimRequest{
+		Attempt: do(beginning("pay", "first")).GetBegin().Attempt, ClaimId: "charge", Provider: "air",
+		Intent: &v1.Intent{Kind: "payment"}, Needs: []*v1.Need{{Intent: &v1.Intent{Kind: "scan"}}},
+	}
+	for _, request := range []any{
+		charge, beginning("scans", "second"), &v1.GetTaskRequest{Task: "trip"}, &v1.GetStandingRequest{Task: "trip"},
+		&v1.ListEffectsRequest{Task: "trip"}, &v1.ListEntriesRequest{Task: "trip"},
+	} {
+		began := time.Now()
+		do(request)
+		took := time.Since(began)
+		if t.Logf("%T took %v", request, took); took > mostTime {
+			t.Error("that is too long")
+		}
+	}
+	peak := peakMiB(c.Nodes[0].Pid())
+	if t.Logf("the peak is %d MiB", peak); peak > limitMiB {
+		t.Errorf("that is past the limit of %d MiB", limitMiB)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"flag"
 	"io"
 	"net/http"
 	"testing"
@@ -16,6 +17,8 @@ import (
 	"intentledger/internal/tools/localcluster"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
+
+var basePort = flag.Int("base-port", 0, "of the nodes. The default is any that are free")
 
 // A cluster is secured, so that it can have several tenants.
 type cluster struct {
@@ -33,7 +36,7 @@ func must[T any](value T, err error) T {
 }
 
 func start(t *testing.T, nodes int, flags ...string) *cluster {
-	c := &cluster{t: t, Cluster: clustertest.StartWith(t, localcluster.Options{Nodes: nodes, Partitions: 4, Secure: true, ExtraArgs: flags})}
+	c := &cluster{t: t, Cluster: clustertest.StartWith(t, localcluster.Options{Nodes: nodes, BasePort: *basePort, Partitions: 4, Secure: true, ExtraArgs: flags})}
 	c.admin = must(apiclient.New(c.Nodes[0].Addr, c.Credentials))
 	c.http = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(certs.LoadPool(c.Credentials.CAFile))}, MaxIdleConnsPerHost: 16}
 	t.Cleanup(c.admin.Close)
