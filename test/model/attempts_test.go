@@ -40,7 +40,9 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 			return m.refuse("UNDONE", "a finished step lost an effect")
 		}
 		for _, a := range s.attempts {
-			a.id = ""
+			if !m.strict() {
+				a.id = ""
+			}
 		}
 	}
 	switch lost := m.undoing(s); {
@@ -74,7 +76,7 @@ func (m *record) newAttempt(s *step, id string) *attempt {
 	s.live = &attempt{
 		step: s, id: id, imports: id == "", epoch: s.epoch() + 1, beganAt: m.clock, granted: map[string]*claim{}, repeats: map[string]*claim{},
 		accounted: map[*claim]bool{}, repeated: map[*claim]bool{}, atOdds: map[*claim]bool{}, seq: map[*claim]uint64{},
-		keptUnasked: map[*claim]bool{}, keptBy: map[string]bool{},
+		keptUnasked: map[*claim]bool{}, keptBy: map[string]bool{}, refused: map[string]uint64{},
 	}
 	s.attempts = append(s.attempts, s.live)
 	return s.live
@@ -122,6 +124,7 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 		return m.refuse("FENCED", "a late Release")
 	}
 	m.fence(a)
+	died = died || a.stuck
 	overtaken := a.step.wasRefusedAsUndone() || m.undoing(a.step) != nil || slices.ContainsFunc(m.changes, func(ch *change) bool {
 		return ch.by != nil && !ch.isByStep(ch.effect.by.step) && ch.rank > a.step.rank
 	})
@@ -129,6 +132,8 @@ func (m *record) release(r *v1.Attempt, died bool) answer {
 	m.listDeath(a.step, died || overtaken)
 	if died || overtaken {
 		m.listAsDied(m.takenFrom(a.step), a.step)
+	} else {
+		m.noteStop(a.step)
 	}
 	return say("ok")
 }

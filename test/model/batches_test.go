@@ -37,9 +37,12 @@ func (m *record) claimAll(r *v1.ClaimAllRequest) answer {
 		s.counts = counts // The caller has not seen what the others are handed.
 		if reply := trial.claim(p); reply.refused() {
 			m.saw("a group was refused")
-			reply.logged = m.refuseGroup(refusedGroup{member, p.heldTo})
+			reply.logged = m.refuseGroup(refusedGroup{*p, reply})
 			return reply
 		}
+	}
+	if slices.ContainsFunc(r.Claims, m.running(r.Claims[0].Attempt).hasRefused) {
+		return m.refuse("CONFLICT", "a late copy of a group")
 	}
 	m.saw("a group was granted")
 	return m.grantGroup(r.Claims)
@@ -66,15 +69,19 @@ func (m *record) handsOver(member *v1.ClaimRequest, group []*v1.ClaimRequest) bo
 	return !m.claim(&plea{ClaimRequest: member, group: group}).refused()
 }
 
-// A refusedGroup leaves nothing but the effects, by number, over which a strict member was refused.
+// A refusedGroup leaves nothing but what the refusal of one member does.
 type refusedGroup struct {
-	member *v1.ClaimRequest
-	heldTo []int
+	member plea
+	reply  answer
 }
 
 func (m *record) refuseGroup(group refusedGroup) refusedGroup {
-	for _, n := range group.heldTo {
-		m.running(group.member.Attempt).atOdds[m.claims[n]] = true
+	p := group.member
+	if p.by = m.running(p.Attempt); p.by != nil {
+		m.noteRefusal(&p, group.reply)
+	}
+	for _, n := range p.heldTo {
+		p.by.atOdds[m.claims[n]] = true
 	}
 	return group
 }
@@ -156,7 +163,7 @@ func mayUseOldPrice(turn []answer, v view) bool {
 	})
 }
 
-// A judgedTurn leaves nothing but what its refusals as UNDONE do.
+// A judgedTurn leaves nothing but what its refusals as UNDONE do, and from level 6 on not even that.
 type judgedTurn struct {
 	attempt         *v1.Attempt
 	refusedAsUndone bool
@@ -164,6 +171,9 @@ type judgedTurn struct {
 }
 
 func (m *record) noteTurn(turn judgedTurn) judgedTurn {
+	if m.strict() {
+		return turn
+	}
 	a := m.running(turn.attempt)
 	a.refusedAsUndone = a.refusedAsUndone || turn.refusedAsUndone
 	for _, n := range turn.lostToAmendment {

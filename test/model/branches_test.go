@@ -1,5 +1,18 @@
 package model
 
+import (
+	"slices"
+
+	"intentledger/internal/server/wire"
+)
+
+func rareBranchesAt(level uint32) []string {
+	if level < wire.StrictLevel {
+		return rareBranches
+	}
+	return slices.Concat(rareBranches, []string{"CONFLICT: a late copy"})
+}
+
 // rareBranches must each be reached by some trip, or the traffic has stopped testing a rule. -v prints all the counts.
 var rareBranches = []string{
 	"BUSY: a later step is unfinished",

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 func (m *record) current() *v1.SetTaskRequest {
@@ -34,16 +33,20 @@ func (m *record) setTask(r *v1.SetTaskRequest) answer {
 func (m *record) budget(name string) *v1.Budget {
 	b := &v1.Budget{Name: name, Limit: m.current().GetBudgets()[name], Spent: m.fees[name]}
 	for _, c := range m.where(func(c *claim) bool { return c.asked.Budget == name && c.holds() }) {
-		switch {
-		case c.wasCommitted():
+		if c.wasCommitted() {
 			b.Spent += c.amount
-		case c.how == amend && m.reservesOnlyIncrease(c):
-			b.Reserved += max(c.amount-c.base.amount, 0)
-		default:
-			b.Reserved += c.amount
+		} else {
+			b.Reserved += m.reservedBy(c)
 		}
 	}
 	return b
+}
+
+func (m *record) reservedBy(c *claim) int64 {
+	if c.how == amend && m.reservesOnlyIncrease(c) {
+		return max(c.amount-c.base.amount, 0)
+	}
+	return c.amount
 }
 
 // reservesOnlyIncrease holds for an amendment unless its base went before any other claim had followed that.
@@ -94,7 +97,7 @@ func (m *record) fits(name string, more int64, slot *v1.Intent, bases []*claim, 
 // listOrphanedShares follows each request. Money is not kept for a step that has stopped without a person being told.
 func (m *record) listOrphanedShares() {
 	for _, c := range m.claims {
-		if clusterLevel >= wire.StrictLevel && c.keepsShare() && c.asked.Budget != "" && m.closed == nil && c.canceller.step.live == nil && !m.isLost(c) && !c.loose[stepDied] {
+		if m.strict() && c.keepsShare() && c.asked.Budget != "" && m.closed == nil && c.canceller.step.live == nil && !m.isLost(c) && !c.loose[stepDied] {
 			m.listAsDied([]*claim{c}, c.canceller.step)
 		}
 	}
@@ -108,7 +111,9 @@ func (m *record) checkBudget(p *plea) answer {
 	if p.how == amend || p.how == replace && p.base.holds() {
 		more -= p.base.amount
 	}
-	if (p.how != amend || more > 0) && !m.fits(p.Budget, more, p.Intent, []*claim{p.base, m.byToken(p.Follows.GetToken())}, p.group) {
+	bases := []*claim{p.base, m.byToken(p.Follows.GetToken())}
+	if (p.how != amend || more > 0) && !m.fits(p.Budget, more, p.Intent, bases, p.group) {
+		p.mayPass = m.fits(p.Budget, more-m.reservedUnderWay(p.Budget), p.Intent, bases, p.group)
 		return m.refuse("OVER_BUDGET", "a claim")
 	}
 	return answer{}

@@ -32,6 +32,8 @@ type plea struct {
 	beside        int64 // What the other claims of its group would reserve.
 	heldTo        []int // The effects over which it has put its attempt at odds.
 	needsItsGroup bool  // Another claim of its group would book something that it needs.
+	mayPass       bool  // Its refusal may pass unaided.
+	overInherited bool  // It is refused over an inherited effect.
 	mends         bool  // Its base was made for other needs.
 }
 
@@ -43,7 +45,7 @@ func (p *plea) leaving() *claim {
 	return p.base
 }
 
-func (m *record) claim(p *plea) answer {
+func (m *record) judgeClaim(p *plea) answer {
 	r := p.ClaimRequest
 	a := m.running(r.Attempt)
 	if a == nil {
@@ -122,6 +124,7 @@ func (m *record) judgeNew(p *plea) answer {
 		return m.meet(p, inTheWay[i])
 	}
 	if inTheWay != nil {
+		p.mayPass = !slices.ContainsFunc(inTheWay, func(c *claim) bool { return !c.in(claimed) })
 		return m.refuseOver(p, "CONFLICT", "the slot is held", inTheWay)
 	}
 	if refusal := m.checkSuccessions(p); refusal.refused() {
@@ -139,6 +142,7 @@ func (m *record) judgeNew(p *plea) answer {
 	}
 	bases, met := m.meetNeeds(p.Needs, p.leaving())
 	if !met || p.needsItsGroup || m.isReplacingNeed(p) {
+		p.mayPass = !p.needsItsGroup && m.needMayCome(p)
 		return m.refuse("UNMET", "a need")
 	}
 	if refusal := m.checkNeedsSeen(s, p.view, p.Needs, bases); refusal.refused() {
@@ -154,10 +158,14 @@ func (m *record) judgeNew(p *plea) answer {
 		return m.refuse("CONFLICT", "another step's equal refund", part)
 	}
 	if bookings := m.owedBookings(p, bases); bookings != nil {
+		p.overInherited = true
 		return m.refuse("DRIFT", "a booking is owed", bookings...)
 	}
 	if refusal := m.checkBudget(p); refusal.refused() {
 		return refusal
+	}
+	if p.group == nil && p.by.hasRefused(p.ClaimRequest) {
+		return m.refuse("CONFLICT", "a late copy")
 	}
 	if p.how == replace && p.base.holds() {
 		m.beginCancel(p.base, p.by)
@@ -181,6 +189,7 @@ func (m *record) refuseOver(p *plea, reason, cause string, claims []*claim) answ
 }
 
 func (m *record) holdAtOdds(p *plea, c *claim) {
+	p.overInherited = p.overInherited || slices.Contains(m.owed(p.by), c)
 	if p.Strict && slices.Contains(m.owed(p.by), c) {
 		p.by.atOdds[c], p.heldTo = true, append(p.heldTo, c.n)
 	}

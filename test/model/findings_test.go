@@ -138,6 +138,7 @@ func (m *record) personCancels(c *claim) {
 		m.compensate(c)
 		clear(c.loose)
 		c.wanted = endedUnasked
+		m.listChangedByHand(c)
 		return
 	case c.in(duplicate):
 		m.compensate(c)
@@ -158,6 +159,7 @@ func (m *record) personResolves(c *claim, f *v1.Finding) {
 	}
 	m.noteChange(c, nil, true)
 	m.compensate(c)
+	m.listChangedByHand(c)
 }
 
 func (m *record) report(r *v1.ReportRequest) answer {
@@ -173,7 +175,7 @@ func (m *record) report(r *v1.ReportRequest) answer {
 		m.turnsUp(c, nil, false)
 	case c.in(claimed, stray) || c.pending:
 		c.learn(nil, false)
-	default:
+	case !m.strict() || !c.holds() || c.ended:
 		return say("ok") // It brings no news, and leaves no record.
 	}
 	c.confirmed = true

@@ -2,11 +2,14 @@ package model
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
+
+	"intentledger/internal/server/wire"
 )
 
 var (
@@ -17,7 +20,20 @@ var (
 
 const seedsInCI = 2000
 
+// A setting is what a search's trips have in common.
+type setting struct {
+	level uint32
+	whole bool // It takes in what is known to disagree: see journal/bugs/VF7.
+}
+
+// Level 5 is that of a cluster which is being upgraded.
 func TestTheLedgerAnswersAsTheModelPredicts(t *testing.T) {
+	for _, level := range []uint32{wire.StrictLevel - 1, wire.StrictLevel} {
+		t.Run(fmt.Sprint("level", level), func(t *testing.T) { compare(t, setting{level: level}) })
+	}
+}
+
+func compare(t *testing.T, with setting) {
 	workers := uint64(min(runtime.GOMAXPROCS(0), 8))
 	tally := map[string]int{}
 	failures := map[string][]*failure{} // By kind.
@@ -27,7 +43,7 @@ func TestTheLedgerAnswersAsTheModelPredicts(t *testing.T) {
 		group.Go(func() {
 			for i := worker; i < *seeds; i += workers {
 				branches := map[string]int{}
-				failed := runTrip(*firstSeed+i, branches)
+				failed := runTrip(with, *firstSeed+i, branches)
 				mutex.Lock()
 				for branch := range branches {
 					tally[branch]++
@@ -57,7 +73,7 @@ func TestTheLedgerAnswersAsTheModelPredicts(t *testing.T) {
 	for _, branch := range slices.Sorted(maps.Keys(tally)) {
 		t.Logf("in %5d trips: %s", tally[branch], branch)
 	}
-	for _, branch := range rareBranches {
+	for _, branch := range rareBranchesAt(with.level) {
 		if tally[branch] == 0 && *seeds >= seedsInCI {
 			t.Errorf("no trip reached %q", branch)
 		}

@@ -42,12 +42,13 @@ func (m *record) meetNeeds(needs []*v1.Need, without *claim) (bases []*claim, me
 	met = true
 	for _, need := range needs {
 		named := filter(m.namedBy(need), func(c *claim) bool { return c != without })
-		unfit := func(c *claim) bool { return !c.in(committed) || c.pending || c.disputed || c.amountUnknown }
-		met = met && named != nil && !slices.ContainsFunc(named, unfit)
+		met = met && named != nil && !slices.ContainsFunc(named, (*claim).isUnfit)
 		bases = append(bases, named...)
 	}
 	return bases, met
 }
+
+func (c *claim) isUnfit() bool { return !c.in(committed) || c.pending || c.disputed || c.amountUnknown }
 
 func (m *record) pricedOn(prices []*v1.Priced, bases []*claim) bool {
 	var priced []*claim

@@ -252,6 +252,7 @@ func (m *record) meet(p *plea, c *claim) answer {
 	case choice == clientDecides || choice == keepIfDiffers:
 		return m.hand(p, c, true)
 	case choice == refuseIfDiffers || p.how == amend:
+		p.overInherited = c.by.step == p.by.step && c.by != p.by
 		return m.refuseOver(p, "DIFFERS", "another call", []*claim{c})
 	case choice == replaceIfDiffers:
 		p.base, p.how = c, replace

@@ -16,6 +16,11 @@ func (m *record) listUndoneBy(s *step) {
 			m.listAsDied(append(own, m.takenFrom(maker)...), maker)
 		}
 	}
+	for _, ch := range m.changes {
+		if ch.isByStep(s) && ch.rank == s.rank && m.closed == nil {
+			m.listStoppedOn(ch.effect)
+		}
+	}
 }
 
 // listRefusedRetry covers a stopped step that listUndoneBy has passed over.

@@ -27,6 +27,7 @@ const (
 
 // A record is all that the model knows of the task.
 type record struct {
+	level  uint32
 	log    []any           // Every request so far.
 	tokens []string        // As the ledger spelled them, by claim number.
 	views  map[string]view // By the ledger's spelling.
@@ -48,6 +49,7 @@ type record struct {
 
 type step struct {
 	name         string
+	calls        []answeredCall
 	rank         int // The clock at its first Begin, or its last reopening.
 	input        string
 	attempts     []*attempt
@@ -74,7 +76,9 @@ type attempt struct {
 	keptBy      map[string]bool // The claim ids that kept the effect which they would have replaced.
 	seq         map[*claim]uint64
 
-	refusedAsUndone bool // So its caller will drop the request.
+	refused         map[string]uint64 // By claim id: the highest seq that was refused for good.
+	stuck           bool              // It was refused over what it inherits, as its retries may be.
+	refusedAsUndone bool              // So its caller will drop the request.
 }
 
 // The fields that end in At are readings of the clock, and 0 until then.
@@ -132,18 +136,19 @@ type claim struct {
 	loose       map[v1.LooseEnd]bool
 	notes       []string // Of the people whose findings were recorded.
 	feeIsKnown  bool
+	stoppedOnIt []*step
 	diedWith    *step
 	diedAt      int // When it was last listed as STEP_DIED.
 	settledAt   int // By a person, or by a step that does without it.
 }
 
-func newRecord(tally map[string]int) *record {
-	return &record{views: map[string]view{}, tally: tally, steps: map[string]*step{}, fees: map[string]int64{}}
+func newRecord(level uint32, tally map[string]int) *record {
+	return &record{level: level, views: map[string]view{}, tally: tally, steps: map[string]*step{}, fees: map[string]int64{}}
 }
 
 // fork returns a record with the same past, on which requests can be tried out.
 func (m *record) fork() *record {
-	twin := newRecord(map[string]int{})
+	twin := newRecord(m.level, map[string]int{})
 	twin.tokens, twin.views = slices.Clone(m.tokens), m.views
 	for _, request := range m.log {
 		twin.predict(request)

@@ -10,10 +10,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-const (
-	clusterLevel = 5
-	nowMs        = 1_800_000_000_000
-)
+const nowMs = 1_800_000_000_000
 
 var key = ledger.Key{Namespace: "ns", Name: "trip"}
 
@@ -67,9 +64,9 @@ type replica struct {
 	store *store
 }
 
-func newReplica(tuning *ledger.Tuning) *replica {
+func newReplica(level uint32, tuning *ledger.Tuning) *replica {
 	s := &store{next: map[string][]byte{}}
-	env := &ledger.Env{Cluster: "cluster", Store: s, Tuning: tuning, Level: clusterLevel}
+	env := &ledger.Env{Cluster: "cluster", Store: s, Tuning: tuning, Level: level}
 	return &replica{Task: ledger.New(env, key), env: env, store: s}
 }
 

@@ -22,16 +22,16 @@ func (g *traffic) play(move func(*traffic)) {
 	move(g)
 }
 
-func runTrip(seed uint64, tally map[string]int) *failure {
-	return try(seed, tally, func(g *traffic) { g.run(*requests) })
+func runTrip(with setting, seed uint64, tally map[string]int) *failure {
+	return try(with, seed, tally, func(g *traffic) { g.run(*requests) })
 }
 
 // try plays a trip on a new task. It returns nil if the ledger and the model agree throughout.
-func try(seed uint64, tally map[string]int, play func(*traffic)) (failed *failure) {
+func try(with setting, seed uint64, tally map[string]int, play func(*traffic)) (failed *failure) {
 	dice := rand.NewPCG(seed, 0)
 	g := &traffic{trip: &trip{
-		model: newRecord(tally), seed: seed, dice: dice, rng: rand.New(dice),
-		leader: newReplica(nil), reloaded: newReplica(tiny), follower: newReplica(nil),
+		setting: with, model: newRecord(with.level, tally), seed: seed, dice: dice, rng: rand.New(dice),
+		leader: newReplica(with.level, nil), reloaded: newReplica(with.level, tiny), follower: newReplica(with.level, nil),
 	}}
 	defer func() {
 		switch cause := recover().(type) {
@@ -52,7 +52,7 @@ const openingMoves = 2
 // shrunk leaves out every move without which the trip still ends in the same kind of disagreement.
 func (f *failure) shrunk() *failure {
 	for i := len(f.played) - 1; i >= openingMoves; i-- {
-		shorter := try(f.seed, map[string]int{}, func(g *traffic) {
+		shorter := try(f.setting, f.seed, map[string]int{}, func(g *traffic) {
 			g.mishap = f.mishap
 			for _, move := range slices.Concat(f.played[:i], f.played[i+1:]) {
 				*g.dice = move.dice

@@ -14,6 +14,7 @@ import (
 
 // A trip sends each request to the model and to three copies of the real task, and compares them.
 type trip struct {
+	setting
 	model    *record
 	leader   *replica
 	reloaded *replica // It judges too, but keeps as little as it can in memory.
@@ -39,6 +40,10 @@ func (t *trip) require(ok bool, kind, format string, args ...any) {
 }
 
 func (t *trip) send(request any) *v1.Result {
+	if !t.whole && t.model.bookMayAnswer(request) {
+		t.model.saw("a request was kept from the call book")
+		return nil
+	}
 	m, cmd, from := t.model, command(request), t.leader.End()
 	want := m.predict(request)
 	blocked := t.leader.Blocked(cmd)
@@ -56,8 +61,15 @@ func (t *trip) send(request any) *v1.Result {
 	t.checkLaw(request, got)
 	t.checkCopies(request, result, from)
 	if t.rng.IntN(4) == 0 {
+		from, before := t.leader.End(), t.leader.getTask()
 		again := t.leader.Apply(command(request), nowMs, true)
-		t.require(!again.Changed, fmt.Sprintf("a repeated %T changed the task", request), "it got %v", m.read(request, again.Result))
+		_, isGroup := request.(*v1.ClaimAllRequest)
+		// The copy of a refused group may be refused at another member, and log that refusal too.
+		excused := isGroup && m.strict() && !t.whole && again.Result.GetError() != nil && t.leader.getTask().EqualVT(before)
+		t.require(!again.Changed || excused, fmt.Sprintf("a repeated %T changed the task", request), "it got %v", m.read(request, again.Result))
+		if again.Changed {
+			t.checkCopies(request, again.Result, from)
+		}
 	}
 	return result
 }

@@ -124,7 +124,7 @@ func (s *step) countsOn(c *claim) bool {
 // undoing returns the effects that the step counts on and that another step or a person has changed.
 func (m *record) undoing(s *step) (lost []*claim) {
 	for _, ch := range m.changes {
-		if s.countsOn(ch.effect) && !ch.isEnd() && !ch.isByStep(s) && ch.at > s.rank {
+		if s.countsOn(ch.effect) && !ch.isEnd() && !ch.isByStep(s) && ch.at > s.rank && !m.cancelledPast(ch, s) {
 			lost = append(lost, ch.effect)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 // An effect that goes is wanted until another takes its place, or somebody chooses to do without it.
@@ -96,7 +95,7 @@ func (m *record) forgetReplaced() {
 // doWithout is for a cancel of what has gone. A charge stays wanted for as long as the step that cancelled it may mean to pay anew.
 func (m *record) doWithout(a *attempt, c *claim) {
 	switch {
-	case !c.wanted, clusterLevel >= wire.StrictLevel && c.makesRoom && c.canceller.step != a.step && c.canceller.step.live != nil:
+	case !c.wanted, m.strict() && c.makesRoom && c.canceller.step != a.step && c.canceller.step.live != nil:
 	case c.needs == nil:
 		c.wanted, c.settledAt = false, m.clock
 	case c.canceller.step == a.step:
