@@ -57,6 +57,17 @@ func (m *record) reservesOnlyIncrease(c *claim) bool {
 
 func (c *claim) keepsShare() bool { return c.makesRoom && c.wanted && c.in(compensated) }
 
+// share is what a budget keeps for the replacement of an effect.
+func (c *claim) share() int64 {
+	switch {
+	case c.keepsShare():
+		return c.amount + c.rise
+	case c.makesRoom && c.in(cancelling):
+		return c.rise
+	}
+	return 0
+}
+
 // replaces reports whether a claim follows an effect, or follows uncommitted claims that do.
 func (c *claim) replaces(effect *claim) bool {
 	return c.base != nil && (c.base == effect || !c.base.wasCommitted() && c.base.replaces(effect))
@@ -68,10 +79,10 @@ func (m *record) fits(name string, more int64, slot *v1.Intent, bases []*claim, 
 	b := m.budget(name)
 	used, drawn := b.Reserved+b.Spent+more, map[*claim]int64{}
 	for _, c := range m.claims {
-		if c.asked.Budget != name || !c.keepsShare() {
+		share := c.share()
+		if c.asked.Budget != name || share == 0 {
 			continue
 		}
-		share := c.amount
 		for _, o := range m.claims {
 			counts := o.asked.Budget == name && (o.holds() && !o.in(stray, duplicate) || o.keepsShare())
 			if counts && o.n > c.n && (overlap(o.intent(), c.intent()) || o.replaces(c)) {

@@ -127,6 +127,7 @@ type claim struct {
 	keptBefore  *attempt // It had accounted for the effect when that was amended, and so inherits no amendment.
 	canceller   *attempt
 	swappedBy   *step
+	rise        int64    // How much dearer its replacement is.
 	makesRoom   bool     // It was cancelled for a replacement that is still to come.
 	withdrawnBy *attempt // The latest of its canceller's attempts to ask for it to go, if it has needs.
 	wanted      bool     // It has gone, and nobody has chosen to do without it.
