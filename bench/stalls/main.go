@@ -32,6 +32,7 @@ const (
 type options struct {
 	binary, dir, profiles string
 	times, cores          int
+	basePort              int
 	pin                   bool
 	timeout               time.Duration
 	nodeArgs              []string
@@ -95,6 +96,7 @@ func parseFlags() *options {
 	flag.StringVar(&o.profiles, "profiles", "", "keep each node's log, and its CPU profile of a case's first seconds, in this `folder`")
 	flag.IntVar(&o.times, "times", 1, "multiply each case's size by this, up to the case's limit")
 	flag.IntVar(&o.cores, "cores", 2, "cores for each node")
+	flag.IntVar(&o.basePort, "base-port", 0, "the first of the nodes' ports (default: free ones)")
 	flag.BoolVar(&o.pin, "pin", true, "give nodes and bystanders cores of their own; otherwise only set GOMAXPROCS, which suits a shared machine")
 	flag.DurationVar(&o.timeout, "timeout", 0, "give up a case's preparation, and then its work, after this `time` (default: 90s, and 30s more for each further time)")
 	flag.Func("node-arg", "one more `argument` for every node; may be repeated", func(arg string) error {

@@ -41,7 +41,7 @@ type rig struct {
 
 func startRig(ctx context.Context, o *options, c benchCase) (_ *rig, err error) {
 	r := &rig{options: o, name: c.name}
-	local := localcluster.Options{Dir: filepath.Join(o.dir, c.name), Binary: o.binary, Secure: c.tenants}
+	local := localcluster.Options{Dir: filepath.Join(o.dir, c.name), Binary: o.binary, Secure: c.tenants, BasePort: o.basePort}
 	if o.pin {
 		local.CPUs = func(i int) []int { return o.nodeCPUs[i] }
 	}

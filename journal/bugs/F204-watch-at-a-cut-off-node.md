@@ -1,5 +1,7 @@
 # F204: `watch` stays silent at a node that is cut off
 
+Status: fixed.
+
 A model tester found it on real nodes. It posted nothing, said nothing and tried no other address.
 
 **Cause.** A page in which no partition had answered counted as an answer.

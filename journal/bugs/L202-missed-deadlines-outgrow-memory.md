@@ -1,5 +1,7 @@
 # L202: missed deadlines outgrow memory
 
+Status: fixed.
+
 A model tester found it on real nodes. 300,000 tasks missed their deadline, and all three nodes passed `--memory`, again after a restart too.
 
 **Cause.** The sweep made each idle task live, whatever memory was left. A start loaded all live tasks.

@@ -1,5 +1,7 @@
 # L205: retention keeps memory short
 
+Status: fixed.
+
 A model tester found it on real nodes. After a crowd had made nodes of 512 MiB short of memory, no new work began for 30 s, while retention ran with no rests.
 
 **Cause.** The pacer heard of overload only with a committed write. With every new task shed, it took the node for idle.

@@ -1,5 +1,7 @@
 # S203: mending takes time by the square of the damage
 
+Status: fixed.
+
 A model tester found it on real nodes. A node that had lost 140 MiB of history files mended 2% of 800,000 tasks in 90 s.
 
 **Cause.** For each 512 holes, all the others were read from the store, sorted and copied.

@@ -14,4 +14,4 @@ Shedding at the first try, or for a pull that is slower than the writes, would l
 
 **Cost.** A rebuild may be made twice or more, and its partition then begins fewer tasks until it ends.
 
-**Tests.** `TestASnapshotKeepsItsEntriesOnlyUpToTheCeiling`, and those in `snapshot/race_test.go`. The shedding has not run on real nodes.
+**Tests.** `TestAStalledPullKeepsNoLogPastItsCeiling`, `TestASnapshotKeepsItsEntriesOnlyUpToTheCeiling`, and those in `snapshot/race_test.go`. The shedding has not run on real nodes.

@@ -1,5 +1,7 @@
 # S207: open history files fill memory
 
+Status: fixed.
+
 A model tester found it on real nodes. Idle nodes of 1 GiB with 3,600 partitions refused every new task.
 
 **Cause.** Each partition's open history file kept its parity in the heap, up to 200 KiB.

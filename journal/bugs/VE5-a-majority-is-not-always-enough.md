@@ -1,6 +1,6 @@
 # VE5: "Work goes on once a majority is back" was not always so
 
-Status: the manual is corrected. J14 is open in part.
+Status: fixed in the manual. J14, VC1 and QC7 have their own states.
 
 The project's journal admitted this, and a model that read it listed it. It was untrue after a reboot beside a dead node (J14), and in two stalls (VC1 and QC7). Each has its own file.
 

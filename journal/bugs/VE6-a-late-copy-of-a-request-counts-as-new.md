@@ -10,4 +10,5 @@ A model reviewer found it by reading. A late copy of a refused claim was granted
 
 **Test.** `late_copies.txt` among the ledger's scenarios.
 
-**The limit.** After a refusal that may pass, or with no `seq`, a client may ask again with the very same bytes, and must be granted. A late copy is those bytes too.
+**The limit.** After a refusal that may pass, or with no `seq`, a client that follows 0.7.0's protocol may ask again with the very same bytes, and must be granted. A late copy is those bytes too.
+That proof covers only such clients. One that promised to raise `seq` after every refusal could be protected, but the protocol has no such promise, and none has been tried.

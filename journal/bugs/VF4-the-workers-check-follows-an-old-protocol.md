@@ -1,20 +1,22 @@
 # VF4: the outside check of workers follows 0.6.0
 
-Status: traced to the check, which is not in the repository.
+Status: fixed.
 
-The project's journal admitted this, and a model that read it listed it. As written, that check had about 500 complaints of steps that never end, and of loose ends.
+The project's journal admitted this, and a model that read it listed it. Unchanged, that check had 534 complaints at 33df3763.
 
-**The steps.** Its workers catch failures, and its person passes over claims that are only searched for. With `allow_undone`, and a person who settles those, every step of 1,342 tasks ended.
-Those two runs had kills, pauses, old and empty disks, reboots of all nodes and false majorities. They had no lost write, double booking, overspend or stale read.
+**Cause.** Its workers, its stand-in for a person and its checker follow an older protocol. A script looked each complaint up in the run's record:
 
-**The loose ends.** The unchanged checker still had 98 and 48 complaints. Each of the second run's was looked up in its record, by the [four rules](../released-checks.md#the-outside-checks-at-070) that the checker lacks:
+| Complaints | Of | What the record shows |
+| --: | --- | --- |
+| 291 | An unresolved claim | A payment with no needs is UNFOUNDED, and a booking that was granted before it was cancelled after it. |
+| 162 | A step that never ended | It was UNMET more than ten times. Its worker catches a failure without `allow_undone` (KU9). |
+| 37 | A close that did not end | It cancels, so an idempotent claim is only searched for. The person passes over such claims. |
+| 22 | STEP_DIED | The step was rightly UNDONE, or had lost an effect that it was handed. |
+| 11 | A close that never settled | It waits for a person, over listings that each have their cause. |
+| 7 | A claim in doubt, and the steps behind it | It is at a lookup provider, and may have gone without its token (PY4). The person passes over these too. |
+| 3 | A loose end that `ListWaiting` lacked | An UNMET step of that task was still being retried between the two reads. |
+| 1 | LOST after a close that keeps | The provider had cancelled the room 16 ms before the close was sent. |
 
-| Complaints | What the record shows |
-| --: | --- |
-| 43 | A payment with no needs is UNFOUNDED, and a booking that was granted before it was cancelled after it. |
-| 4 | An unfinished step is listed, and was rightly UNDONE or had lost an effect that it was handed. |
-| 1 | A closed task waits for a person, over such a claim. |
+**Fix.** [Its successor](../sdk-record.md) has those rules, a Go worker, cuts and power cuts.
 
-The first run's record was not kept. It had those three kinds, and one LOST room after a close that keeps.
-
-**Not done.** The checker was not given those rules, so it still fails. [VB4](VB4-a-failed-replacement-leaves-no-room.md) did not occur.
+**Test.** `test/checks/sdks/run`.

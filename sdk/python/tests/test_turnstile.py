@@ -1,0 +1,30 @@
+import asyncio
+
+from intentledger._core.turnstile import _Turnstile
+
+
+def test_a_backlog_goes_eight_at_a_time_in_the_order_of_its_arrival():
+    async def scenario():
+        turnstile, rounds = _Turnstile(), [[]]
+
+        async def job(number):
+            await turnstile.enter()
+            rounds[-1].append(number)
+
+        jobs = asyncio.gather(*map(job, range(24)))
+        while not jobs.done():
+            await asyncio.sleep(0)
+            rounds.append([])
+        return list(filter(None, rounds))
+
+    assert asyncio.run(scenario()) == [list(range(first, first + 8)) for first in (0, 8, 16)]
+
+
+def test_a_step_waits_for_its_turn_and_its_later_requests_do_not(ledger, task, monkeypatch):
+    turns, enter = [], _Turnstile.enter
+
+    async def counted(turnstile):
+        turns.append(await enter(turnstile))
+
+    monkeypatch.setattr(_Turnstile, "enter", counted)
+    assert ledger.run(task, "book", lambda attempt: attempt.decide("turns", len(turns))) == len(turns) == 1

@@ -1,0 +1,35 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Ledger } from "intentledger";
+import { turnstile } from "../dist/turnstile.js";
+
+test("a backlog goes eight at a time, in the order of its arrival", async () => {
+  const gone: number[] = [];
+  const jobs = Array.from({ length: 24 }, async (_, job) => {
+    await turnstile();
+    gone.push(job);
+  });
+  await jobs[7];
+  assert.equal(gone.length, 8);
+  await setImmediate();
+  assert.equal(gone.length, 16);
+  await Promise.all(jobs);
+  assert.deepEqual(gone, [...jobs.keys()]);
+});
+
+test("a backlog of steps waits for its turns", async () => {
+  const down = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1").unref();
+  await once(down, "listening");
+  const ledger = new Ledger({ addrs: [`127.0.0.1:${(down.address() as AddressInfo).port}`] });
+  const stop = new AbortController();
+  const begins = Promise.allSettled(Array.from({ length: 800 }, (_, job) => ledger.begin({ task: `t${job}`, step: "book", signal: stop.signal })));
+  await setImmediate();
+  const turn = turnstile();
+  stop.abort();
+  await begins;
+  await ledger.close();
+  assert.ok(turn, "nothing waits at the turnstile");
+});
