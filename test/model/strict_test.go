@@ -29,7 +29,7 @@ func (m *record) noteRefusal(p *plea, reply answer) {
 	if !p.mayPass && reply.text != "UNRESOLVED" {
 		p.by.refused[p.ClaimId] = max(p.by.refused[p.ClaimId], p.Seq)
 	}
-	p.by.stuck = p.by.stuck || p.overInherited && p.IfDiffers != clientDecides && p.by.beganAt > p.by.step.rank
+	p.by.stuck = p.by.stuck || p.overInherited && p.IfDiffers != clientDecides
 }
 
 func (a *attempt) hasRefused(r *v1.ClaimRequest) bool { return r.Seq <= a.refused[r.ClaimId] }

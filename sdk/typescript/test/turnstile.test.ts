@@ -4,7 +4,8 @@ import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Ledger } from "intentledger";
-import { turnstile } from "../dist/turnstile.js";
+
+const { turnstile } = (await import(new URL("turnstile.js", import.meta.resolve("intentledger")).href)) as typeof import("../dist/turnstile.js");
 
 test("a backlog goes eight at a time, in the order of its arrival", async () => {
   const gone: number[] = [];
