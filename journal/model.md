@@ -229,3 +229,19 @@ Those from 40,000,000 had one too. At 40044017 the model handed a retry a cancel
 So did those from 41,000,000. At 41004579 both refused an import, and named other effects, as at 13091606.
 And those from 42,000,000. At 42008910 a failed amendment took a room back from 10 to 20, and the model unlisted its charge of 10 when a second amendment kept that total.
 The 100,000 from 43,000,000 all agreed. At about one disagreement in 100,000, a clean run is partly luck.
+
+## Level 6
+
+Each seed now runs at levels 5 and 6. A model that wrote none of the ledger added late copies, stuck retries, earlier listings and a dearer replacement's share. It read those rules' code, so they are no second opinion.
+
+At first 82 of 2,000 trips disagreed. The ledger was wrong in these:
+
+| Seed | The ledger |
+| --- | --- |
+| 889 | did not list a reopened step that was refused over its own room, and gave up |
+| 684 | listed a sound effect for a turn's cancel that was only checked |
+| 300 | did not list a stopped step when a person cancelled its FOUND effect |
+| 366 | logs a second refusal for the copy of a refused group. That stays, and the test excuses it if the task reads the same. |
+
+The model has no call book, so a retry's claim that one may answer is not sent at level 6. `retries_test.go` compares such retries with crash-free runs.
+Seed 14896 is not settled: a replacement begins to cancel a disputed amendment, and its copy is then CONFLICT.

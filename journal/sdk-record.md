@@ -40,3 +40,9 @@ The contested tasks, their rate, the providers' and workers' faults, the 240 s a
 | Commit | Seed | Tasks | Grants | Node faults | Worker faults | Complaints |
 | --- | --: | --: | --: | --: | --: | --- |
 | ecfad999 | 1 | 2,433 | 14,411 | 25 | 188 | One, K901 |
+| b9caeab5 | 1 | 2,449 | 14,507 | 26 | 219 | Three for [K903](bugs/K903-goodwill-during-a-change-stops-it.md), and one that is not settled |
+
+In that one, a worker began a cancellation 15 ms after a close that keeps had been answered, and the room is LOST. It was probably handed the chore just before the close.
+The history does not show hand-outs, so the record cannot tell. The rule is unchanged.
+
+Both runs caught every forgery that fitted a task. The two for LOST rooms fitted none. They took 7 and 9 minutes on three cores, since a step that never ends is given 150 s.

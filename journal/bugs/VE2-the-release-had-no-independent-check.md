@@ -1,7 +1,7 @@
 # VE2: 0.7.0 had no independent check
 
-Status: the report is corrected. 0.8.0 needs a check after its last fix.
+Status: open until the record of the three SDKs has passed after the last fix of 0.8.0.
 
-The project's journal admitted this, and a model that read it listed it. The last check was of a commit whose fixes were then taken back, and its report still called them fixed.
+The project's journal admitted this, and a model that read it listed it. The last check was of a commit whose fixes were then taken back. Its report still called them fixed, and its rig was never committed.
 
-[The report](../independent-check-0.7.md) now says so. Model testers have since checked the released code, and their scripts are in `test/finds`.
+[The report](../independent-check-0.7.md) now says so. `test/checks/sdks/run` is in the repository, and [each of its two runs](../sdk-record.md#runs) found a bug.

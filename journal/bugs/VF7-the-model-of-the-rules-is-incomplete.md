@@ -1,11 +1,11 @@
 # VF7: the model of the rules is incomplete
 
-Status: open. No fix has been tried.
+Status: open in part.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. `test/model` disagrees on about one fresh trip in 100,000. It was several times changed to follow the ledger, and knows neither stated purposes nor the joined `Begin`.
+A model reviewer found it by reading the manual and the journal of 0.7.0. `test/model` was several times changed to follow the ledger, and stayed at level 5.
 
-**Trigger.** Fresh seeds.
+**Fix.** Another author brought it to [level 6](../model.md#level-6), which found three wrong listings.
 
-**The reviewer's view.** Bug: have another author extend it.
+**What is left.** It knows neither stated purposes, the joined `Begin` nor the call book. It excuses one note that the copy of a refused group logs.
 
-It has no failing test yet.
+**Tests.** `TestTheLedgerAnswersAsTheModelPredicts`. `TestKnownVF7TheModelPredictsTheCallBook` fails on the last two.
