@@ -40,4 +40,4 @@ The count of attempts also swung, since the heap could double between two collec
 
 Tests: `TestOnlyAGrowingHeapIsCollectedWhereItWouldBeShort`, `TestAHeapThatGrowsFastIsShortSooner` and `TestAnIdleTaskIsSavedAtOnceOnlyWhileMemoryIsShort`.
 
-On 0.8.0, one run with `-pin=false` on three cores let in 37,433 attempts, which finished in 10.4 s. CI does not run this timed case.
+On 0.8.0, one run with `-pin=false` on three cores let in 37,433 attempts, which finished in 10.4 s. Another, without cgo, let in 34,806, which took 10.0 s. CI runs it in `.ci/timed`, and only reports a miss.

@@ -86,10 +86,33 @@ func (m *record) forgetReplaced() {
 			return o.n > c.n && o.wasCommitted() && o.first() == c.first() || o.in(committed) && overlap(o.intent(), c.intent())
 		}
 		paidOtherwise := !m.isLost(c) && m.laterBases(c) != nil
-		if slices.ContainsFunc(m.claims, tookItsPlace) || paidOtherwise || m.closed.GetCancel() {
+		if m.makeUpFor(c, m.where(tookItsPlace)) || paidOtherwise || m.closed.GetCancel() {
 			c.wanted = false
 		}
 	}
+}
+
+// makeUpFor reports whether some effects are enough in place of one that has gone. From level 6 on, another step's stays must cover a room's nights.
+func (m *record) makeUpFor(gone *claim, later []*claim) bool {
+	wasMeant := func(o *claim) bool {
+		first := o.original()
+		return first.base == gone || first.by.step == gone.original().by.step || gone.canceller != nil && first.by.step == gone.canceller.step
+	}
+	nights := gone.intent().Span
+	if !m.strict() || nights == nil || slices.ContainsFunc(later, wasMeant) {
+		return later != nil
+	}
+	lineage := filter(later, func(o *claim) bool { return o.first() == gone.first() })
+	heir := lineage[max(len(lineage)-1, 0):] // If it has gone too, its nights are its own loss.
+	for night := nights.From; night < nights.To; night++ {
+		covers := func(o *claim) bool {
+			return (o.in(committed) || slices.Contains(heir, o)) && o.intent().Span.From <= night && night < o.intent().Span.To
+		}
+		if !slices.ContainsFunc(later, covers) {
+			return false
+		}
+	}
+	return true
 }
 
 // doWithout is for a cancel of what has gone. A charge stays wanted for as long as the step that cancelled it may mean to pay anew.
