@@ -6,6 +6,6 @@ A model tester found it on real nodes. A second cancel returned 0 of 220.
 
 **Cause.** The fix of C610 took one of a cancellation's two refunds for a refund by hand.
 
-**Fix.** Before UNDO_FAILED, an event counts only for a sale of one payment. Otherwise the second cancellation is listed.
+**Fix.** That fix is undone.
 
 **Test.** `half_cancels.txt` among the ledger's scenarios.

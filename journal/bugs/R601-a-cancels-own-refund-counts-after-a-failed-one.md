@@ -6,6 +6,6 @@ A model tester found it on real nodes. The next cancel was told 80 of 300.
 
 **Cause.** The fix of C610 counted any refund of another amount than was paid.
 
-**Fix.** It counts none once a part has failed, and UNDO_FAILED takes back one with its own id.
+**Fix.** That fix is undone.
 
 **Test.** `half_cancels.txt` among the ledger's scenarios.

@@ -6,6 +6,6 @@ A model tester found it on real nodes. The next cancel was told 140 of 220.
 
 **Cause.** The fix of C610 took it off an amount that already lacked it.
 
-**Fix.** What is left is the lesser of the failed amount and the sale's total.
+**Fix.** That fix is undone.
 
 **Test.** `half_cancels.txt` among the ledger's scenarios.

@@ -1,11 +1,9 @@
 # R603: a later step's hold takes a refund back
 
-Status: fixed.
+Status: open.
 
-A model tester found it on real nodes. Its capture was granted 300, not 280.
+A model tester found it on real nodes. One step cancels a charge with a refund of 20, and finishes. The next holds with no needs, and its capture for the same room is granted 300.
 
-**Cause.** The fix of N601 went by the needs of the hold, which had none.
+**Cause.** Refunds are carried over when a hold is granted, and `waivedFor` goes by the hold's needs. Taking such a hold to be for any booking took the refund off a flight (R608). Deciding at the capture is left to try.
 
-**Fix.** Such a hold may be for any booking that stands.
-
-**Test.** `carried_refunds.txt` among the ledger's scenarios.
+**Test.** `test/finds/new-rules/hold_in_a_later_step_takes_a_refund_back.py`.

@@ -1,13 +1,11 @@
-# SM21: the simulator takes a busy loop for one that spins
+# SM21: the auditor asks a machine that has gone
 
 Status: fixed.
 
-CI found it. Seed 9000001195 failed with "loop 1 of n4 spins".
+A sweep of the simulator found it. Seed 21,000,704,097 at b9caeab5 ended with no answer to a read.
 
-**Cause.** The check counted every pass that asked for another. For 5.7 s, callers that were refused at once made about 1,200 entries a second, and this follower applied about one in each pass. It was behind, and working.
+**Cause.** The simulator's. A restore after a switch drops the machines that have no copy, but clients went on picking from the old list. The audit spent its 180 s on 157 calls to the fourth. That may be SM20's unanswered calls too.
 
-**Fix.** A pass that applies an entry no longer counts. It does not reset the count either, so a spin under load is still caught. The limit, the workload and the seed are as they were.
+**Fix.** The restore shortens both lists. The limit is as it was.
 
-A second reader, a model, agreed, and planted three spins, which the check caught. It would miss a loop that feeds itself an entry in every pass.
-
-**Test.** That seed, which is in the range that CI runs.
+**Test.** That seed, at that commit with this change.

@@ -49,6 +49,9 @@ func (a *actor) restoreAllDisks() {
 		m.cutPower()
 	}
 	a.machines = a.machines[:len(a.copies)]
+	if a.pair != nil && a.pair.moved {
+		a.pair.second.machines = a.machines
+	}
 	// If all nodes hold all partitions, telling one of them must do.
 	told := a.machines
 	if len(a.machines) == a.replicas && a.chance(0.5) {

@@ -36,33 +36,46 @@ func (x *call) bookDeclinesBefore(r *v1.ClaimRequest, s *step, chosen *claim) {
 	}
 }
 
-// repeatsDeclineOnTheWay reports whether a misled retry makes a call that was declined while the effect that it believes in still stood.
-// That decline may be why its step took the effect away, as when a dear room cannot be paid for. v.retraces is then nil.
-func (t rulebook) repeatsDeclineOnTheWay(r *v1.ClaimRequest, v *claimVerdict) bool {
-	s := v.step
-	if !t.usesBook(s, r) || v.grouped {
-		return false
-	}
-	return slices.ContainsFunc(s.misleadingCalls(), func(b *bookedCall) (declined bool) {
+// declinedOnTheWay returns the claim that a misled retry repeats, if that was declined while the effect that the retry believes in
+// still stood. That may be why its step took the effect away, as when a dear room cannot be paid for. An attempt is told of each once.
+func (t rulebook) declinedOnTheWay(r *v1.ClaimRequest, s *step) (declined *claim) {
+	for _, b := range s.misleadingCalls() {
 		change := t.lastChangeOf(t.effectOf(b))
-		if change == nil {
-			return false
+		if change == nil || !t.usesBook(s, r) {
+			continue
 		}
 		first, _ := s.place(b.place)
 		end, _ := s.place(change.at)
 		for _, e := range s.claims[min(max(first, end-callsSearched), end):end] {
-			c := t.claimAt(e.at)
-			if c.overlaps(&v.slot) && c.provider == r.Provider && c.purpose() == r.Terms.GetPurpose() && (!followsUp(r) || c.hasKey(r.Terms)) {
-				declined = c.state == void && c.commitSeq == 0
+			if e.state != void {
+				continue
+			}
+			if c := t.claimAt(e.at); (s.seq(c) == 0 || s.seq(c) == r.Seq) && t.mayRepeat(r, c) {
+				return c
 			}
 		}
-		return declined
-	})
+	}
+	return nil
 }
 
-// declineAgain sets nothing right, since the call took nothing away that its second choice will not.
+// mayRepeat leaves out the request of a call that is priced from its needs, since those have changed.
+func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
+	if !c.overlaps(new(slotOf(r.Intent))) || c.provider != r.Provider || c.purpose() != r.Terms.GetPurpose() {
+		return false
+	}
+	if followsUp(r) {
+		return c.hasKey(r.Terms) && (len(r.PricedOn) > 0 || c.wasAskedFor(r))
+	}
+	return len(r.PricedOn) > 0 || t.sameCall(c, r)
+}
+
+// declineAgain sets nothing right, since the call took nothing away that its second choice will not. b is nil for a decline on the way.
 func (x *call) declineAgain(r *v1.ClaimRequest, s *step, b *bookedCall) {
-	if b != nil && b.reachedBy != s.began {
+	if b == nil {
+		if c := x.declinedOnTheWay(r, s); s.seq(c) == 0 {
+			x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: max(r.Seq, 1)}, s, nil)
+		}
+	} else if b.reachedBy != s.began {
 		x.noteCall(s, b.part, &wire.CallNote{Kind: wire.CallNote_KIND_REPEATED, Place: uint64(b.place), ClaimId: hashClaimID(r)})
 	}
 }

@@ -34,7 +34,7 @@ func (x *call) leavePaid(f *fact, c *claim, paid int64) {
 	x.sumUp(c, &f.status)
 }
 
-// leaveUnreturned is leavePaid for what a cancellation has failed to give back of the amount that it began with. A refund may have been made, or have failed, since.
+// leaveUnreturned is leavePaid for what a cancellation has failed to give back of the amount that it began with. A refund may have failed since.
 func (x *call) leaveUnreturned(f *fact, c *claim, unreturned int64) {
 	began, was := c.status, claimed
 	for at := c.at; at <= c.last; {
@@ -47,9 +47,8 @@ func (x *call) leaveUnreturned(f *fact, c *claim, unreturned int64) {
 		}
 		was = move.status.state
 	}
-	byHand := c.details().returned - began.details().returned
-	failedRefunds := max(c.totals().paid+byHand-began.totals().paid, 0)
-	x.leavePaid(f, c, min(plus(unreturned, failedRefunds), c.totals().paid))
+	failedRefunds := max(c.totals().paid-began.totals().paid, 0)
+	x.leavePaid(f, c, plus(unreturned, failedRefunds))
 }
 
 // hearKept completes the fact of a worker's KEPT. If that answers a second try, a third needs a key of its own too.
@@ -77,9 +76,7 @@ func (x *call) failPartOfUndo(f *fact, c *claim, r *v1.ReportRequest) {
 	if !c.isLeaving() || f.status.state != duplicate || !x.mayGoBackInPart(c) {
 		return
 	}
-	if returned := c.details().returned; c.remembers(eventOf("counted", returned, idIn(r.Receipt))) { // It was not made by hand.
-		x.leavePaid(f, c, plus(c.totals().paid, returned))
-	} else if r.GetAmount() > 0 {
+	if r.GetAmount() > 0 {
 		x.leaveUnreturned(f, c, plus(r.GetAmount(), -f.fee))
 		f.status.remember(failedInPart(f.status.details().failedCancels), false)
 	}
@@ -109,12 +106,10 @@ func (s *status) namesAnotherRefund(r *v1.ReportRequest) bool {
 // It leaves out a refund that may be the failed cancellation's own, as one of the whole sale or of one part may.
 func (x *call) countRefundByHand(f *fact, sale *claim, r *v1.ReportRequest) {
 	back, paid := -moveOf(r.Terms.Purpose, r.GetAmount()), sale.totals().paid
-	if x.endedWhole(sale) || back <= 0 || !x.mayGoBackInPart(sale) {
-		return
+	if r.Amount == nil && r.Outcome == v1.Report_REPORT_ENDED {
+		back = sale.details().returned
 	}
-	payments := slices.DeleteFunc(x.partsOf(sale), func(part *claim) bool { return moveOf(part.purpose(), part.details().own) <= 0 })
-	anyFailed := slices.ContainsFunc(x.partsOf(sale), (*claim).failed)
-	if sale.state != duplicate && (len(payments) > 1 || anyFailed) { // Its cancellation's own refunds may have any amounts.
+	if sale.state != duplicate || back <= 0 || !x.mayGoBackInPart(sale) {
 		return
 	}
 	counted := eventOf("counted", back, []byte(r.Terms.Key))

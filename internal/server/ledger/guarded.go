@@ -41,21 +41,21 @@ func (x *call) noteComingBack(claims ...*v1.ClaimRequest) {
 }
 
 // usesAnothersYes reports whether a claim would go on the yes that a guard got for some other call.
-func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTerms, guard v1.Guard) bool {
+func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTerms, r *v1.ClaimRequest) bool {
 	if slices.ContainsFunc(approved, func(then *wire.CallTerms) bool { return then.Id != "" || sameTerms(then, now) }) {
 		return false
 	}
 	isUsed := func(then *wire.CallTerms) bool { return u.cameBack(then) || u.wasMade(then, u.resumed()) }
-	mayHaveAsked := guard == v1.Guard_GUARD_PASSED
+	mayHaveAsked, mayCostAnything := r.Guard == v1.Guard_GUARD_PASSED, r.Amount == 0 && !r.AmountIsZero && r.Terms != nil && !followsUp(r)
 	anyUsed := mayHaveAsked && slices.ContainsFunc(approved, isUsed)
 	return slices.ContainsFunc(approved, func(then *wire.CallTerms) bool {
 		likePriced := then.Amount != nil && then.Money.GetCurrency() == now.Money.GetCurrency()
 		isCheaper := likePriced && now.GetAmount() < then.GetAmount()
 		switch {
 		case !competes(then, now): // A cheaper call of another kind is taken for a parallel one, whose guard asks nobody.
-			return mayHaveAsked && (then.Unmade.Intent.Kind == now.Unmade.Intent.Kind || !anyUsed && !isCheaper && now.GetAmount() != 0) && !isUsed(then)
+			return mayHaveAsked && (then.Unmade.Intent.Kind == now.Unmade.Intent.Kind || !anyUsed && (!isCheaper && r.Amount != 0 || mayCostAnything)) && !isUsed(then)
 		case !u.cameBack(then):
-			return guard != v1.Guard_GUARD_ASKED_NOBODY || !isCheaper
+			return r.Guard != v1.Guard_GUARD_ASKED_NOBODY || !isCheaper
 		case then.Amount == nil || then.Money.GetPurpose() != now.Money.GetPurpose():
 			return false
 		}

@@ -49,3 +49,11 @@ func (x *call) dropEchoOf(late *claim) {
 	sale = x.claimAt(sale.at)
 	x.setFlags(sale, sale.flags&^flagPartFailed|owed) // Nobody is to make it anew.
 }
+
+// lessLateRefunds returns a sale's balance without what those follow-ups have given back.
+func (t rulebook) lessLateRefunds(b balance, sale *claim) *balance {
+	for _, late := range t.partsBeside(sale) {
+		b.paid = signedPlus(b.paid, min(moveOf(late.purpose(), late.details().own), 0))
+	}
+	return &b
+}

@@ -117,6 +117,9 @@ func (x *call) followMove(c *claim, was *status) {
 	if was.state == void && c.state == duplicate && isFollowUp(c.purpose()) && x.atStrictLevel() {
 		x.dropEchoOf(c)
 	}
+	if c.state == void && was.state != void {
+		x.dropRises(c)
+	}
 	x.noteCorrection(c, was)
 	x.tellSilentCharges(c, was)
 	x.loseIfGone(c)

@@ -40,6 +40,7 @@ type place struct {
 	epoch           int    // Of the step's live attempt, or 0.
 	state           string // Of that claim.
 	amount, kept    int64
+	old             int64  // What a budget keeps once a call has come to nothing.
 	owner           string // The step that is replacing it.
 }
 
@@ -95,7 +96,7 @@ func (trip *sharesTrip) act(p *place, turn int) string {
 		p.state = "found"
 	case p.state == "in doubt":
 		trip.do("finding %s BARRED", p.id)
-		p.state, p.amount = "", 0
+		trip.comeToNothing(p)
 	case p.epoch == 0:
 		if p.state == "committed" || p.state == "" && draw < 30 {
 			trip.seen["rival"] += count(p.state == "")
@@ -123,12 +124,18 @@ func (trip *sharesTrip) act(p *place, turn int) string {
 		return problem
 	case draw < 70:
 		trip.do("fail %s %s declined", attempt, p.id)
-		p.state, p.amount = "", 0
+		trip.comeToNothing(p)
 	default:
 		trip.do("commit %s %s; release %[1]s", attempt, p.id)
-		p.state, p.kept, p.epoch = "committed", 0, 0
+		p.state, p.kept, p.old, p.epoch = "committed", 0, 0, 0
 	}
 	return ""
+}
+
+func (trip *sharesTrip) comeToNothing(p *place) {
+	if p.state, p.amount = "", 0; !trip.onCard {
+		p.kept = p.old
+	}
 }
 
 func (trip *sharesTrip) claim(p *place, attempt, id string, price int64) string {
@@ -141,7 +148,7 @@ func (trip *sharesTrip) claim(p *place, attempt, id string, price int64) string 
 		p.id, p.state, p.amount = id, "claimed", price
 	case verdict(result) == "UNRESOLVED":
 		trip.seen["replaced a found one"] += count(p.state == "found")
-		p.state, p.owner, p.kept = "cancelling", p.step, max(p.counts(), price)
+		p.state, p.owner, p.kept, p.old = "cancelling", p.step, max(p.counts(), price), max(p.old, p.amount)
 	default:
 		return "the claim is " + verdict(result)
 	}
