@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
 )
 
 // A request and a receipt of this size for each of MaxNeeds effects make 250 MiB.
@@ -48,6 +49,15 @@ func TestARequestReadsOnlyThePayloadsThatItShows(t *testing.T) {
 		h.run(&v1.FinishRequest{Attempt: h.begin("check", "first").Attempt, Requires: []*v1.Intent{{Kind: "scan"}}, Calls: many(len(scans), func(i int) *v1.CallOutcome {
 			return &v1.CallOutcome{End: v1.CallEnd_CALL_END_CANCEL_FAILED, Token: scans[i]}
 		})})
+	})
+	within("a Settle of them all", func() {
+		for _, token := range scans {
+			finding := &v1.Finding{Task: key.Name, Token: token, Outcome: v1.Outcome_OUTCOME_UNKNOWN}
+			settlement := &wire.Command{Kind: &wire.Command_Settlement{Settlement: &wire.Settlement{Finding: finding, AnswerBytes: 8 << 10}}}
+			if claims := h.Apply(settlement, h.nowMs, true).Result.GetSettle().GetClaims(); len(claims) != 1 || claims[0].Token != token {
+				t.Fatalf("the answer has %d claims", len(claims))
+			}
+		}
 	})
 	within("a retry that inherits them all", func() {
 		if inherited := h.begin("scans", "second").Inherited; len(inherited) != len(scans) {

@@ -34,7 +34,7 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 	if !x.answer {
 		return nil
 	}
-	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.show(x.claimAt(c.at))}}}}
+	return &v1.Result{Response: &v1.Result_Settle{Settle: &v1.SettleResponse{Claims: []*v1.Claim{x.showIfFitting(x.claimAt(c.at), int(s.AnswerBytes))}}}}
 }
 
 func (x *call) moveByFinding(c *claim, s *wire.Settlement) {

@@ -32,6 +32,24 @@ func (t presenter) showWithChain(c *claim, chain []*v1.Amended) *v1.Claim {
 	return shown
 }
 
+// showIfFitting leaves out the payloads of a claim that would pass a limit, unless that is 0. It reads none that it knows to be too large.
+func (t presenter) showIfFitting(c *claim, limit int) *v1.Claim {
+	if limit == 0 {
+		return t.show(c)
+	}
+	least := t.payloadSize(c.at) + t.payloadSize(c.receipt)
+	if base := t.graph.amendedBy(c.at); base != 0 {
+		original := t.claimAt(t.graph.original(c.at))
+		least += t.payloadSize(original.at) + max(t.payloadSize(original.receipt), t.payloadSize(t.claimAt(base).receipt))
+	}
+	if least <= limit {
+		if shown := t.show(c); shown.SizeVT() <= limit {
+			return shown
+		}
+	}
+	return t.showList([]*claim{c}, 1, -1)[0]
+}
+
 // showBare leaves out the payloads.
 func (t presenter) showBare(c *claim) *v1.Claim {
 	s := &v1.Claim{Intent: &v1.Intent{Kind: c.kind, Subject: c.subject}}

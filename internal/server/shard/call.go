@@ -107,7 +107,6 @@ func (c *Call) Finish(reply *wire.Reply) {
 	if c.request.MayHaveApplied && reply != nil && !c.holdsDespiteCopy(reply) {
 		reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the leader changed, or a message was lost; a write may or may not have landed")}
 	}
-	fitSettlement(c.Command.GetSettlement(), reply)
 	if c.origin != nil {
 		c.shard.answer(c, reply)
 		return
