@@ -1,6 +1,7 @@
 """A node's call interrupts in its guard, and the person edits the state or says no."""
 
 import asyncio
+import copy
 from contextlib import suppress
 from typing import Annotated, TypedDict
 
@@ -233,3 +234,15 @@ def test_a_yes_that_names_the_first_question_does_not_answer_the_second(ledger, 
     assert [agency.asks(graph, yes) for _ in range(3)] == [["flight"]] * 3 and hotel.standing() == ["room"]
     assert agency.asks(graph, Command(resume={agency.questions[0].id: True})) == []
     assert hotel.standing() == ["flight", "room"]
+
+
+def test_a_late_yes_pays_nothing_though_the_checkpointer_has_lost_the_no(ledger, task, bank):
+    protect = il.protect(provider=bank.provider, intent=il.Intent("payment"), before=lambda: interrupt("Pay?"))
+    graph = graph_of(lambda _: {"note": protect(lambda grant: bank.charge(grant.token, 300))()}, InMemorySaver())
+    assert run_graph(ledger, graph, {"cents": 0}, CONFIG, task=task, step="pay").interrupts
+    at_the_question = graph.checkpointer.writes
+    for given in Command(resume=False), YES:
+        graph.checkpointer.writes = copy.deepcopy(at_the_question)
+        with pytest.raises(il.NotPerformed):
+            run_graph(ledger, graph, given, CONFIG, task=task, step="pay")
+    assert bank.total() == 0

@@ -9,7 +9,7 @@ flight, and so would a yes that is delivered twice. So a guard gets only the ans
 
 import dataclasses
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
 import xxhash
@@ -17,11 +17,13 @@ from langchain_core.runnables.config import var_child_runnable_config
 from langgraph.errors import GraphInterrupt
 from langgraph.types import Command
 
+from .._core.attempt import KEY_PREFIX
 from .._core.effect import Effect
 from .._core.guards import Asker, Askers
 from .._gen.intentledger.v1 import ledger_pb as pb
+from .._values import encode
 
-_SCRATCHPAD = "__pregel_scratchpad"
+_SCRATCHPAD, _REFUSED = "__pregel_scratchpad", f"{KEY_PREFIX}refused/"
 
 
 class _Question(NamedTuple):
@@ -35,7 +37,9 @@ class _Question(NamedTuple):
 class Answers(Askers):
     """Those of a graph with a checkpointer. `memo` is empty unless it resumes a pause."""
 
-    def __init__(self, input: Any, memo: Mapping[str, Any], *, edited: bool) -> None:
+    def __init__(self, input: Any, memo: Mapping[str, Any], decided: Mapping[str, Any], *, edited: bool) -> None:
+        self.refused = {key: decision.value for key, decision in decided.items() if key.startswith(_REFUSED)}
+        """The answers on which a guard has stopped its call. The checkpointer has none until its node ends."""
         self.edited, self.had_a_no, self.resumes = edited, False, bool(memo)
         self.slots: dict[str, str] = dict(memo.get("slots", {}))
         """By a task and a place in its list of answers, the slot that the question was about."""
@@ -56,6 +60,9 @@ class Answers(Askers):
     @property
     def unasked(self) -> pb.Guard:
         return pb.Guard.ASKED_NOBODY if self.edited or self.had_a_no else pb.Guard.UNSPECIFIED
+
+    def refusals(self) -> dict[str, bytes]:
+        return dict(self.refused)
 
     def memo(self) -> dict[str, Any]:
         spent = {"spent": self.spent, "spent_by": self._digest or self._spent_by} if self.spent else {}
@@ -103,7 +110,19 @@ class _NodeAsker(Asker):
     def declined(self) -> bool:
         is_a_no = self._answers.resumes and bool(self._taken)
         self._answers.had_a_no |= is_a_no
+        if is_a_no and self._taken[-1] < len(self._scratchpad.resume):
+            self._answers.refused.setdefault(*self._answer_at(self._taken[-1]))
         return is_a_no
+
+    def was_refused(self) -> bool:
+        given = (self._answer_at(place) for place in self._taken if place < len(self._scratchpad.resume))
+        return any(self._answers.refused.get(key, answer) != answer for key, answer in given)
+
+    def _answer_at(self, place: int) -> tuple[str, bytes]:
+        answer = self._scratchpad.resume[place]
+        with suppress(Exception):  # As JSON, it is the same once it has been stored.
+            answer = encode(answer)
+        return _REFUSED + self._key(place), encode(_digest_of(answer))
 
     def spend_answers(self) -> bool:
         if not (self._answers.edited and self._taken):
