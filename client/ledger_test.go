@@ -31,6 +31,7 @@ func TestOnACluster(t *testing.T) {
 		releaseLetsCallsEnd, aDeadlineEndsAHungAttempt, aCancelledCallerStillCommits, anAbandonedClaimHoldsNoSlot,
 		aLateGrantIsDeclined, aLateCancelIsDisarmed, anAbandonedStepDoesNotCloseTheGate, parallelCallsShareAnAttempt,
 		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread, aPanicWithNoTokenIsNotFreedByAMiss,
+		aRepeatedChargeMakesNoRefusedRefundGood,
 		aNestedGuardsDeclineVoidsNothing, aRequiredEffectIsNotSkippedByAnEarlyFinish, aChargeWaitsForTheHotelBesideIt,
 		aReadThatRacesWithTheSealIsOneOrTheOther, onlyAReadOfANeededTokenIsMarked, aReadThatRacesWithAFenceIsOneOrTheOther,
 		aCheckThatGoesByTheStampIsNotMisled, onlyItsOwnRefusalReopensAStep,

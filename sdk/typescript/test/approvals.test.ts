@@ -158,3 +158,15 @@ test("a cheaper call of another kind may overtake the approved one", async () =>
   });
   assert.equal(hotel.calls, 2);
 });
+
+test("a repeated charge makes no refused refund good, but a corrected refund does", async () => {
+  const { step, stay } = await trip();
+  const sale = { ...stay, intent: payment, purpose: "charge", amount: 300 } as const;
+  const work = (corrects: boolean) => async (a: Attempt) => {
+    await a.perform(sale);
+    await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "too much", amount: 400 }), { code: "conflict" });
+    await a.perform(corrects ? { ...sale, purpose: "refund", key: "corrected", amount: 40 } : sale);
+  };
+  await assert.rejects(ledger.run(step, work(false)), { code: "unmet" });
+  await ledger.run(step, work(true));
+});
