@@ -1,6 +1,6 @@
 # A408: a proxy's file of 0.7.0 charges the card and leaves its task in doubt
 
-Status: fixed.
+Status: limit. An answer with only an id is fixed.
 
 A model tester found it. A tool has no `done`, and its idempotent provider answers with only an id. The proxy starts with a warning, and charges. No check can settle the call, so the task's calls are refused. mcp.md now states the rule. That breaks K116, K120. 0.7.0 does not have it.
 
@@ -11,3 +11,5 @@ A model tester found it. A tool has no `done`, and its idempotent provider answe
 Refusing the file at the start would also stop tools that answer with a status, which work. A success with other fields, such as `last4`, cannot be told from a failure with such fields, and still needs a `done`.
 
 Tests: `TestAnIdempotentToolMayAnswerWithAnID` in test/mcp.
+
+`test/finds/admitted/mcp_answer_with_no_status_stays_in_doubt.py` shows what is left. A bank may store a declined charge under its key, with an id and the card's digits, so the same bytes can mean either.

@@ -12,5 +12,8 @@ Test: "a request with private fields is refused before the claim" in `sdk/typesc
 
 **Narrowed.** A request is now refused if it holds a function anywhere, as `{ brand: "visa", number: () => "4242" }` does. The test in `doubts.test.ts` has that case.
 
-**Why the rest stays.** A method of a class may read a closure or a `WeakMap`, and only calling it would show that. The SDK must not call a method such as `charge()`.
-Such data is outside the request, as in [KU10](KU10-two-calls-with-no-request-count-as-one.md) and TS9.
+It is also refused if the source of its class reads a `WeakMap` by `this`, a `#private` field that was compiled away, a symbol's field or one that is not enumerable.
+Test: "a request whose method reads" in `doubts.test.ts`. Cost: a class that keeps only a cache there needs a `toJSON`.
+
+**Why the rest stays.** A method may read a closure, or call a function that does, and the SDK must not call a method such as `charge()`.
+That is [TS9](TS9-typescript-takes-two-calls-for-one.md), whose expected failure shows it.

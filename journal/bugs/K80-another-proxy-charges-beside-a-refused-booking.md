@@ -24,3 +24,5 @@ Test: `TestAChargeKnowsOfABookingThatCouldNotReachTheLedger`.
 
 **The limit.** Take a room of 300 and a charge of 900. In one run that is the room and its fees. In the other, a proxy on another machine was cut off as it tried to book a room of 900.
 The paying proxy and the ledger see the same in both.
+
+`test/finds/admitted/mcp_proxy_misses_a_failure_on_another_machine.py` shows it.

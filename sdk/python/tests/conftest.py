@@ -1,6 +1,7 @@
 """A real cluster for all tests. The rules that every SDK shares are in test/conformance."""
 
 import asyncio
+import gc
 import inspect
 import os
 import random
@@ -65,6 +66,13 @@ def cluster(binary, tmp_path_factory):
     with dev_cluster(binary, tmp_path_factory.mktemp("cluster"), 3) as addresses:
         os.environ["INTENTLEDGER_ADDR"] = ",".join(addresses)
         yield addresses
+
+
+@pytest.fixture(scope="module", autouse=True)
+def short_collections():
+    """A full collection stops the renewals too. On busy cores, one over all the frameworks can outlast a lease."""
+    gc.collect()
+    gc.freeze()
 
 
 @pytest.fixture
