@@ -22,3 +22,6 @@ Nor can the kit stop a goroutine: a crashed agent's other goroutines run on unti
 **Why the rest stays.** A retry's closure for another hotel looks like its closure for the same one. [KU10](KU10-two-calls-with-no-request-count-as-one.md) has the proof, and the attempt that failed in Python.
 
 `TestKnownGT6ARetryWithNoRequestIsHandedAnotherHotel` in client shows what is left.
+
+**An attempt in Go.** Reflection cannot read a closure. So a build refused to hand an earlier attempt's effect to a call with no request and no needs, unless it asked to keep.
+That test then passed. But 13 other scenarios of `TestOnACluster` failed, such as `decisionsOutliveAttempts`, since equal retries were refused too. So it was not kept.

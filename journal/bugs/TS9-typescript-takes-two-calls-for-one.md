@@ -21,6 +21,9 @@ A retry is still taken for a repeat if it differs only in data that is in neithe
 
 **Tests.** "two calls with no request" and "two tools that differ only in a closure" in `sdk/typescript/test/doubts.test.ts`.
 
-**Why the rest stays.** JavaScript cannot read a closure, so a retry's function for another hotel looks like its function for the same one. [KU10](KU10-two-calls-with-no-request-count-as-one.md) has the proof, and the attempt that failed in Python.
+**Why the rest stays.** Nothing says which values of a closure are the call's, so a retry's function for another hotel looks like its function for the same one. [KU10](KU10-two-calls-with-no-request-count-as-one.md) has the proof, and the attempt that failed in Python.
 
 `test/finds/clients/what_a_caller_leaves_unsaid.py TS9` shows what is left.
+
+**An attempt in TypeScript.** Node's inspector can read a closure after all, in about 0.15 ms. A build put a digest of the text and numbers that a call closes over into its tool's name, as Python does.
+It refused the retry for another hotel. But it also refused an equal retry that closes over its delivery's number, and one with a fresh bearer token. Both work in 0.7.0, and would fail only at their first crash, and then at every retry. So it was not kept.
