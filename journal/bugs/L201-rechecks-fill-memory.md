@@ -1,5 +1,7 @@
 # L201: rechecks fill memory for a day
 
+Status: open in part.
+
 A model tester found it on real nodes. After 64,000 finished trips whose first call had timed out, idle nodes of 1 GiB refused every new task.
 
 **Cause.** A voided claim is rechecked for a day. Its task is live for that long, and every replica kept every live task in memory.

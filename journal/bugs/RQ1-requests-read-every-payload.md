@@ -1,6 +1,6 @@
 # RQ1: requests read every payload that they name
 
-Status: fixed.
+Status: fixed, but for what 0.7.0 stored.
 
 A model found it by reading. A claim that needed 1,000 effects read all their requests and receipts on the loop, up to 2 GiB.
 So did a `Finish` that named them, a retry that inherited them, and a `Settle` of them.
