@@ -58,6 +58,12 @@ func (t rulebook) declinedOnTheWay(r *v1.ClaimRequest, s *step) (declined *claim
 	return nil
 }
 
+// stoppedOnTheWay reports whether the live attempt was told of such a decline, and is still misled. Its call may have been another.
+func (s *step) stoppedOnTheWay() bool {
+	wasTold := func(e stepClaim) bool { return e.state == void && e.at < s.began && s.seqIn(e.at) != 0 }
+	return len(s.misleadingCalls()) > 0 && slices.ContainsFunc(s.claims, wasTold)
+}
+
 // mayRepeat leaves out the request of a call that is priced from its needs, since those have changed.
 func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
 	if !c.overlaps(new(slotOf(r.Intent))) || c.provider != r.Provider || c.purpose() != r.Terms.GetPurpose() {

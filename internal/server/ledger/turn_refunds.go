@@ -47,6 +47,12 @@ func (u *turn) cancelledBefore(c *turnCall) *claim {
 		if !old.stands() || !old.overlaps(&c.verdict.slot) || !u.isStatedPayment(old) {
 			return false
 		}
+		tookThemOff := func(other *turnCall) bool {
+			return other.Claim.Terms.GetPurpose() == purposeCharge && len(other.Claim.Needs) > 0 && old.overlaps(&other.verdict.slot) && other.verdict.ruling == claimGranted
+		}
+		if slices.ContainsFunc(u.planned, tookThemOff) {
+			return false
+		}
 		paidFor := func(booking *claim) bool { return u.hasBase(old.at, booking) }
 		return old.unfounded() || u.dry.cancelsNeedOf(u.rulebook, old) || old.totals().paid > 0 && slices.ContainsFunc(u.standingFor(c.Claim.Needs), paidFor)
 	})
