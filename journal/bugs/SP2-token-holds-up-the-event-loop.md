@@ -1,18 +1,21 @@
 # SP2: reading a token holds up Python's event loop
 
-Status: fixed. The wait is bounded. The five cures in the table have failed.
+Status: open for one case, and otherwise fixed. The five cures in the table have failed.
 
 At an idempotent provider, `grant.token` waits until its read is on record ([P1](../unwanted-chores.md)). In a coroutine that stopped every other task of the loop
 for one write, or for a whole outage. Setting `grant.charged` before the call did the same.
 
 **Fix.** `await grant.read_token()` and `await grant.set_charged(amount)` suspend only their task. The plain forms still work, and give a `RuntimeWarning` when they hold up a loop.
 
-**The bound.** On a loop, the plain forms raise `Unavailable` with advice after 1.25 s with no node in touch, or after 5 s otherwise. Further ones raise at once, until the ledger answers anything.
+**The bound.** On a loop, `grant.charged` stops waiting, and `grant.token` raises `Unavailable` with advice, after 1.25 s with no node in touch, or after 5 s otherwise. Further ones raise at once, until the ledger answers anything.
 So an outage stops the loop once, and no longer for 30 s for each call. 1.25 s was chosen to outlast the pause of a second in A507 and A510, and to stay under this bug's own limit of 1.5 s.
 At an idempotent or fencing provider the grant is sealed, and its claim is given back. Elsewhere the call may have gone, so a check decides. What the tool returns after catching the error is no receipt.
 
-**Cost.** Such a tool's step fails in an outage that it used to wait out. At a lookup provider, an unpriced call that is cut short in `grant.charged` needs a hit or a person.
+**Cost.** Such a tool's step fails in an outage that it used to wait out.
 If only one partition is down, the others' answers end the refusals, so each call that it had granted can stop the loop for 5 s.
+
+**What is left.** The first price of a call with a budget or an account still waits, if its provider needs no token. Going on could pass the limit, and raising lost a call that was made (A601, A602).
+The script below shows that with `--price`.
 
 | Option | Why not |
 | --- | --- |

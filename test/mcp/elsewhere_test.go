@@ -59,3 +59,11 @@ func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 		"as an amendment": addition(`"amends": {"id": "{result.id}"}, "adds": "{args.cents}"`),
 	})
 }
+
+func TestACallThatNamedNoGuestIsMadeGoodByItsCorrection(t *testing.T) {
+	w := newWorld(t, clustertest.Start(t, 1).Addrs())
+	w.addCards()
+	w.start().expect(harbour("Quayside", object{"guest": nil}), "error: Not done")
+	w.start().expect(harbour("Quayside"), "ok")
+	w.start().expect(pay(), "ok")
+}

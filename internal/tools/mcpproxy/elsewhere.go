@@ -153,9 +153,11 @@ func (c *call) failedElsewhere(e *v1.Event) (_ *client.Intent, slot string) {
 	return failed, cmp.Or(note.Slot, slotDigest(c.step.Task, failed))
 }
 
-// makesGood takes any dates of the same subject for a call whose arguments named none.
+// makesGood takes any dates, and any subject, for a call whose arguments named none.
 func (c *call) makesGood(slot string) func(got *client.Intent) bool {
 	return func(got *client.Intent) bool {
-		return slot == slotDigest(c.step.Task, got) || slot == slotDigest(c.step.Task, &client.Intent{Kind: got.Kind, Subject: got.Subject})
+		return slices.ContainsFunc([]*client.Intent{got, {Kind: got.Kind, Subject: got.Subject}, {Kind: got.Kind}}, func(asked *client.Intent) bool {
+			return slot == slotDigest(c.step.Task, asked)
+		})
 	}
 }

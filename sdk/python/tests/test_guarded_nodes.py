@@ -246,3 +246,22 @@ def test_a_late_yes_pays_nothing_though_the_checkpointer_has_lost_the_no(ledger,
         with pytest.raises(il.NotPerformed):
             run_graph(ledger, graph, given, CONFIG, task=task, step="pay")
     assert bank.total() == 0
+
+
+@pytest.mark.parametrize("case", ["its step is within a node", "each yes has the same update"])
+def test_a_second_guard_takes_its_own_yes(ledger, task, hotel, case):
+    def run(given):
+        if case == "its step is within a node":
+            return [question.value for question in outer.invoke(given, CONFIG).get("__interrupt__", ())]
+        return agency.asks(alone, given)
+
+    def arrange(_):
+        return {"note": agency.book("room") + agency.book("flight")}
+
+    def step(state, config):
+        run_graph(ledger, graph_of(arrange), state, config, task=task, step="book")
+
+    agency, yes = Agency(ledger, task, hotel), Command(resume=True, update={"note": "fine by me"})
+    alone, outer = graph_of(arrange, InMemorySaver()), graph_of(step, InMemorySaver())
+    assert [run(given) for given in ({"cents": 0}, yes, yes)] == [["room"], ["flight"], []]
+    assert hotel.standing() == ["flight", "room"]

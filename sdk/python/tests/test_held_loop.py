@@ -121,6 +121,23 @@ def test_a_call_that_went_without_its_token_stays_on_record(ledger, task, outage
     assert [(c.state, c.amount) for c in ledger.get_task(task).open] == [("in_doubt", 25)]
 
 
+@pytest.mark.parametrize("needs_token", [False, True])
+def test_a_price_in_an_outage_costs_no_call_its_receipt(ledger, task, outage, needs_token):
+    async def charge(grant):
+        outage.over.clear()
+        try:
+            grant.charged = 25
+            return "charged"
+        finally:
+            outage.over.set()
+
+    async def work(attempt):
+        return (await attempt.perform(PAYMENT, charge, provider=task)).receipt
+
+    ledger.set_provider(il.Provider(task, needs_token=needs_token))
+    assert run(task, work, patience=0) == "charged" and ledger.standing(task).totals == {"payment": 25}
+
+
 @pytest.mark.parametrize("kind", ["lookup", "idempotent"])
 def test_a_batch_sends_each_item_once_across_a_hiccup(ledger, task, bank, outage, kind):
     async def book(grant):

@@ -304,9 +304,9 @@ class ApiError(Exception):
 
 LOST_REPLIES = [
     *(asyncio.CancelledError(), TimeoutError(), SystemExit(), ApiError(), OSError(errno.EHOSTUNREACH, "no route")),
-    *(http.client.IncompleteRead(b""), json.JSONDecodeError("cut short", "", 0), RuntimeError("the shop said 504")),
+    *(http.client.IncompleteRead(b""), json.JSONDecodeError("cut short", "", 0), RuntimeError("502 Bad Gateway")),
 ]
-OWN_REFUSALS = [ValueError(), ValueError("the limit is 500"), PermissionError("that needs a manager")]
+OWN_REFUSALS = [ValueError(), ValueError("Gateway Inn: 503 > 500"), PermissionError("that needs a manager")]
 
 
 @pytest.mark.parametrize("error", [*LOST_REPLIES, *OWN_REFUSALS], ids=repr)

@@ -1,6 +1,7 @@
 """An async tool reads `grant.token` at an idempotent provider, while the ledger's node is frozen for 3 s.
 
-Right: the event loop's other tasks run on. Wrong: they stop for as long as the node does."""
+Right: the event loop's other tasks run on. Wrong: they stop for as long as the node does.
+With --price it first prices a call that has a budget, at a provider that needs no token."""
 
 import asyncio
 import os
@@ -14,6 +15,7 @@ import time
 from typing import Any
 
 FREEZE = 3
+PRICES = "--price" in sys.argv
 LEDGER = f"{os.environ['BLACKBOX_BUILT']}/intentledger"
 
 
@@ -24,13 +26,20 @@ async def longest_stop(addr: str, node: subprocess.Popen[bytes]) -> float:
         node.send_signal(signal.SIGSTOP)
         os.waitpid(node.pid, os.WUNTRACED)
         threading.Timer(FREEZE, node.send_signal, [signal.SIGCONT]).start()
+        if PRICES and "--control" not in sys.argv:
+            grant.charged = 300
         return await grant.read_token() if "--control" in sys.argv else grant.token
 
     bank = il.Provider("bank", check=il.checks.idempotent(lambda claim: claim.token, key_life=86400))
     async with il.AsyncLedger(addr) as ledger:
+        terms = {}
+        if PRICES:
+            bank, terms = il.Provider("bank"), {"budget": "trip"}
+            await ledger.set_task("trip", budgets={"trip": 500})
         await ledger.set_provider(bank)
         async with await ledger.begin("trip", "pay", lease=30) as attempt:
-            paying, longest = asyncio.create_task(attempt.perform(il.Intent("payment"), charge, provider=bank)), 0.0
+            paying = asyncio.create_task(attempt.perform(il.Intent("payment"), charge, provider=bank, **terms))
+            longest = 0.0
             while not paying.done():
                 began = time.monotonic()
                 await asyncio.sleep(0.01)

@@ -120,8 +120,11 @@ class Grant(HasPart):
     def charged(self, amount: int | None) -> None:
         with self._charging(amount) as write:
             if write is not None and write.needed:
-                # The call may have gone without its token. After a timeout, a search that misses frees nothing.
-                self._block(write, "grant.charged", "await grant.set_charged(amount)", TimeoutError())
+                # The call may have gone, so an outage raises nothing here. The read of the token awaits the verdict.
+                has_limit = self._granted is not None and bool(self._granted.budget or self._granted.accounts)
+                self._block(write, "grant.charged", "await grant.set_charged(amount)")
+                if has_limit and not self._needs_token:  # No such read need come.
+                    write.block()
             elif write is not None:
                 write.block_outside_loop()
 
@@ -196,23 +199,25 @@ class Grant(HasPart):
         self._end_read()
 
     def _wait_for(self, write: Write) -> None:
-        self._block(write, "grant.token", "await grant.read_token()")
-
-    def _block(self, write: Write, name: str, instead: str, cause: Exception | None = None) -> None:
-        """A property cannot await, and must not stop an event loop for a whole outage."""
-        if asyncio._get_running_loop() is None:
-            return write.block()
-        if write.needed or not write.ended:
-            warnings.warn(f"{name} holds up the event loop at this provider: use `{instead}`", RuntimeWarning, 2)
-        if write.outwaits(self._is_outage):
-            return write.heed()
+        if self._block(write, "grant.token", "await grant.read_token()"):
+            return
         error = Unavailable(
-            f"the ledger does not answer, and {name} would stop the event loop until it does. "
-            f"Retry the step. To wait through an outage, use `{instead}`"
+            "the ledger does not answer, and grant.token would stop the event loop until it does. "
+            "Retry the step. To wait through an outage, use `await grant.read_token()`"
         )
         self._given_up.append(error)
         self._seal()
-        raise error from cause
+        raise error
+
+    def _block(self, write: Write, name: str, instead: str) -> bool:
+        """A property cannot await, so on an event loop it does not wait out an outage. Says whether the write ended."""
+        if asyncio._get_running_loop() is not None:
+            if write.needed or not write.ended:
+                warnings.warn(f"{name} holds up the event loop at this provider: use `{instead}`", RuntimeWarning, 2)
+            if not write.outwaits(self._is_outage):
+                return False
+        write.block()
+        return True
 
     def _unjudged_amount(self) -> Write | None:
         """The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider."""

@@ -12,9 +12,12 @@ _NAMES = {
 }
 _registered: set[type[BaseException]] = set()
 _LOST_REPLY = re.compile(
-    "Timeout|TimeLimit|Cancelled|Connection|Transport|Protocol|Disconnected|Incomplete|Payload|Decod|SSL|BadStatus|Rpc"
+    "Timeout|TimeLimit|Cancelled|Disconnected|IncompleteRead|BadStatusLine"
+    "|(Connection|Transport|Protocol|Payload|Decode|Decoding|SSL|Rpc)Error"
 )
-_SERVER_FAILURE = re.compile(r"\b50[234]\b|(status|http|code)\W{0,3}5\d\d\b|gateway|server error|timed? ?out", re.I)
+_SERVER_FAILURE = re.compile(
+    r"\b(status|http|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out", re.I
+)
 
 
 def pass_through(*kinds: type[BaseException]) -> None:

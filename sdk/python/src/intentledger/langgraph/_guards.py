@@ -45,6 +45,8 @@ class Answers(Askers):
         """By a task and a place in its list of answers, the slot that the question was about."""
         self.awaited = [_Question(*fields) for fields in memo["asking"]] if "asking" in memo else None
         """What the pause's guards asked, if that is known."""
+        self.sees_commands = True
+        """False within a node of another graph, which is the one that is given them."""
         self.asking: list[_Question] = []
         self.spent: dict[str, list[int]] = dict(memo.get("spent", {}))
         """By the namespace of a task, the places in its list of answers."""
@@ -166,7 +168,9 @@ class _NodeAsker(Asker):
         is_next = not self._taken or (self._taken[-1] == place and self._is_own(place))
         if self._takes_unnamed and self._is_awaited() and is_next:
             return self._scratchpad.get_null_resume(consume)
-        if self._scratchpad.get_null_resume(False) is not None:  # It stays, and must not pass for the next answer.
+        # The checkpointer keeps an answer that nobody has taken, and it must not pass for the next.
+        is_shown = not self._taken or self._taken[-1] == place
+        if self._answers.sees_commands and is_shown and self._scratchpad.get_null_resume(True) is not None:
             self._answers.spent.setdefault(self._task, [])
         return None
 
