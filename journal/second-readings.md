@@ -59,3 +59,48 @@ Another model read and accepted all three.
 | An ended part frees no slot. Many dependents take many commands. | `amend.txt`, `TestTheLossOfABaseIsSpreadOverManyCommands` |
 
 Both new tests failed on a plant. The old pages on the protocol, providers, SDKs, MCP and frameworks were not compared.
+
+## Changes from 33df3763 to 9986f56d
+
+Another model, which wrote none of them, compared each with its older form. Tests that only gained cases were not read. A *run* had no plant, unless the row names one.
+
+### Weaker
+
+| Check | Verdict | By |
+| --- | --- | --- |
+| `test/checks/sdks`, against [the old rig](sdk-record.md) | It lost "NotPerformed, but it stands", and missed 20 of 20 forgeries of that. | Run |
+| `overtaken` in its `sales.py` | It is new, and loose: but for refunds and seats, UNDONE passes over any real effect. It missed 20 of 20 that name an untouched flight. | Run |
+| That rig's node faults | Each old kind comes two or three times, for six. 720 s should make that up. Its new excuses for listings each need a cause in the record. | Reading |
+| Lost replies in `call_test.go`, `test_unsent.py` and `doubts.test.ts` | Wider than at 33df3763, but A603's fix took out "the shop said 504", which no longer counts as a call that may have left. | Run in Go, reading of the rest |
+| `shares_test.go`, second change | Still exact, and it keeps no less than at 33df3763. But it ends a dearer replacement's rise after a barred call too, so a retry may lose its room as in K901. R605 needed only declines. | Reading, and a run |
+
+With a repair, the first two caught 20 of 20 on both kept records, and had no new complaint. Neither repair is in the tree yet.
+
+### As strict, or new
+
+| Check | Verdict | By |
+| --- | --- | --- |
+| `sim/restore.go` (SM21) | Clients stop asking a machine that the restore has dropped. No limit or judgement changes. | Reading |
+| `wayfarer/firm/protected.go` | Wider: half of the attempts now leave out `SendsToken`. The other dice and the audit are the same. | Reading |
+| `storage/known_erasure_test.go` | The same assertion, for the rebuild's own partition. `TestARebuildHoldsUpNoOtherGroupsErasure` has the old case. | Reading |
+| `fixture/money_test.go` | The same checks. The erased room now ends on a date, and `tombstone_test.go` has the slot that does not. | Reading |
+| `backup/twins_test.go` | The same seed, trips, nodes and assertions, and three more cases. | Reading |
+| `TestALargeTaskThatIsDamagedEverywhereNeedsNoOperator` | The same damage, and it demands more. Coverage shows that it reaches `mend/large.go`. | Run |
+| The harnesses of `mend_test.go`, `loss_test.go` and `mending_test.go` | They drive the new path, with the same assertions. | Reading |
+| `TestACopyOfARunningNodesFolderIsNotWitnessed` | Only the copy is repeated, and only if a file has gone. The assertion runs once. | Reading |
+| `TestARandomTurnPassesJustIfItsCallsCanBeMade` | New. Its 20,000 seeds excuse no wrong pass, since N615's six lie above them. It excuses 30 wrong refusals by seed, and a clash within one slot with no cap on the count. N616 is open for both. | Reading, and a run |
+| `test/model` | Level 5 is as it was. Level 6 is new, and withheld a request from the call book in 67 of 300 trips. A refused group's copy must leave `GetTask` the same. VF7 is open for both. | Run |
+| `token_holds_up_the_loop.py` | The same limit. It now accepts `Unavailable`, if nothing is left behind and a retry goes. | Reading |
+| `known_seats_test.go`, deleted, and `outlived_refunds.txt` | The first is now an ordinary test in `tombstone_test.go`. The second has new words. | Reading |
+
+### From a third reader
+
+All five were by reading.
+
+| Check | Verdict |
+| --- | --- |
+| O607's script | As strict. On the old code it takes the old path. As before, any refusal of the retry passes. |
+| `shares_test.go`, first change | As exact, and it demands more: a budget keeps the dearer price too. |
+| `second_choices.txt` | Another exact answer, for R516, with counts of calls and cancels added. |
+| `late_parts.txt` | Another exact answer: KEPT and `cancel_refused`. It no longer covers CANCEL_UNPROVEN for such a sale, which a refund that shows during the cancel still needs. |
+| `TestAViewThatTheLogOutrunsPinsItNoLonger` | Weaker than at 295d862f: it passes without `r.sender.Unpin()`. The new `TestAStalledPullKeepsNoLogPastItsCeiling` fails on that. |
