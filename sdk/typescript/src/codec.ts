@@ -176,7 +176,7 @@ function hidesData(value: object): boolean {
 }
 
 /** A #private field, what TypeScript, Babel, esbuild and SWC make of one, or a WeakMap's entry. */
-const READS_PRIVATE = /\bthis\.#\w+\s*[^\w\s(]|private_?(field_?)?get\w*\)?\((\w+,\s*)?this\b|\.get\(this\)/i;
+const READS_PRIVATE = /\bthis\.#\w+\s*[^\w\s(]|private_?(field_?)?get\w*\)?\((\w+,\s*)?this\b(?!,\s*\w+,\s*"[ma]")|\.get\(this\)/i;
 
 /** A method must not be called, since it may be a `charge()`. So this goes by the source of its class. */
 function readsUnstored(source: string, value: object): boolean {

@@ -170,3 +170,14 @@ test("a repeated charge makes no refused refund good, but a corrected refund doe
   await assert.rejects(ledger.run(step, work(false)), { code: "unmet" });
   await ledger.run(step, work(true));
 });
+
+test("a smaller charge in its sale's place corrects a refused refund", async () => {
+  const { step, stay } = await trip();
+  const sale = { ...stay, intent: payment, purpose: "charge", amount: 300 } as const;
+  await ledger.run(step, async (a) => {
+    await a.perform(sale);
+    await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "too much", amount: 400 }), { code: "conflict" });
+    await a.perform({ ...sale, amount: 50, ifDiffers: "replace" });
+  });
+  assert.equal((await ledger.standing(step.task)).totals.payment, 50);
+});

@@ -127,7 +127,7 @@ for (const [where, source] of Object.entries(hiddenNumbers)) {
 
 test("a request whose methods read only what is stored goes", async () => {
   const { hotel, step, stay } = await trip();
-  const request = await cardOf("const names = new Map(); class Card { constructor(n) { this.n = n; } name() { return names.get(this.n) ?? this['n']; } }");
+  const request = await cardOf("const names = new Map(); class Card { constructor(n) { this.n = n; } #name() { return names.get(this.n) ?? this['n']; } name() { return this.#name(); } }");
   await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, request })).receipt);
   assert.equal(hotel.calls, 1);
 });
