@@ -58,5 +58,16 @@ func StopsWorkersUntil(d *wire.Directory) (unixMs int64) {
 	return unixMs
 }
 
+// WorkersExpiries lists in order when the keys expire that could pay.
+func WorkersExpiries(d *wire.Directory) (unixMs []int64) {
+	for _, k := range d.GetKeys() {
+		if !k.Key.Revoked && k.Key.Role >= v1.Role_ROLE_AGENT && k.Key.ExpiresAtMs != 0 {
+			unixMs = append(unixMs, k.Key.ExpiresAtMs)
+		}
+	}
+	slices.Sort(unixMs)
+	return unixMs
+}
+
 // ExpiryOf is the end of time for a key that does not expire.
 func ExpiryOf(key *v1.Key) (unixMs int64) { return cmp.Or(key.GetExpiresAtMs(), math.MaxInt64) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -54,8 +55,9 @@ type service struct {
 	countedUntil time.Duration
 	stallsAt     time.Duration // Unless a record that is on its way has been committed by then. 0 if none is.
 
-	directory        *wire.Directory // The copy that suspendedUntilMs is of.
+	directory        *wire.Directory // The copy that the next two are of.
 	suspendedUntilMs int64
+	expiriesMs       []int64
 	shutOut          bool
 }
 
@@ -90,13 +92,20 @@ func (l *leadership) serves() bool {
 func (l *leadership) watchShutOut() {
 	s := &l.service
 	if d := l.host.Directory(); d != s.directory {
-		s.directory, s.suspendedUntilMs = d, directory.StopsWorkersUntil(d)
+		s.directory, s.suspendedUntilMs, s.expiriesMs = d, directory.StopsWorkersUntil(d), directory.WorkersExpiries(d)
 	}
 	if s.shutOut {
 		s.countedUntil = l.host.Now()
 	}
 	doubt := l.host.ClockDoubt()
-	s.shutOut = l.host.UnixMs() < s.suspendedUntilMs || l.host.DistrustsKeys() || doubt != clock.Doubt{} && !doubt.Lasting
+	s.shutOut = l.host.UnixMs() < s.suspendedUntilMs || l.host.DistrustsKeys() || doubt != clock.Doubt{} && (!doubt.Lasting || l.doubtsAnExpiry())
+}
+
+// doubtsAnExpiry reports that a key is refused because it has expired by one clock, though not by the one that periods go by.
+func (l *leadership) doubtsAnExpiry() bool {
+	expiries := l.service.expiriesMs
+	next, _ := slices.BinarySearch(expiries, earliestUnixMs(l.host)+1)
+	return next < len(expiries) && expiries[next] <= latestUnixMs(l.host)
 }
 
 // uncounted is how long the partition has served since its record.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/clock"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
 )
@@ -46,5 +47,23 @@ func TestASuspendedKeyStopsNoPeriodOnceItHasExpired(t *testing.T) {
 	}
 	if g.run(10 * time.Second); !shrunk() {
 		t.Error("the period waits for a key that has expired")
+	}
+}
+
+func TestAPeriodStandsStillWhileClocksDisagreeWhetherAKeyHasExpired(t *testing.T) {
+	const day = 24 * time.Hour
+	for left, stands := range map[time.Duration]bool{-day: false, 7 * day: true, 60 * day: false} {
+		t.Run(left.String(), func(t *testing.T) {
+			g := newGroup(t)
+			leader := g.leader()
+			g.closeTask(&v1.CloseTaskRequest{Task: "trip", RetentionMs: 10_000})
+			key := &v1.Key{Name: "workers", Role: v1.Role_ROLE_AGENT, ExpiresAtMs: leader.UnixMs() + left.Milliseconds()}
+			leader.directory = &wire.Directory{Keys: []*wire.StoredKey{{Key: key}}}
+			leader.doubt = clock.Doubt{Behind: 30 * day, Lasting: true, ByMiddle: true}
+			g.run(20 * time.Second)
+			if shrunk := leader.partition.tasks.Get(ledger.Key{Namespace: namespace, Name: "trip"}).Task.Shrunk(); shrunk == stands {
+				t.Errorf("with a key that has %v left, the period has ended: %v", left, shrunk)
+			}
+		})
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// Two rules on acknowledgements that Raft needs only because a disk may go back in time.
+// Rules on acknowledgements that Raft needs only because a disk may go back in time.
 
 // holdAck keeps an acknowledgement from Raft until the leader's own log has the entry.
 // Every committed entry is then in the leader's report to a restarted peer.
@@ -28,6 +28,39 @@ func (r *Replica) releaseAcks() {
 			r.raft.Step(m)
 		}
 	}
+}
+
+// answersOldAppend takes an append that ends before what this replica knows earlier leaders to have committed. Raft would
+// acknowledge all of that. But an operator may have given those entries up, and the leader would then count
+// this replica for others at their indexes. So it acknowledges only the append, and the next ones show any difference.
+func (r *Replica) answersOldAppend(from uint64, m *wire.RaftMessage) bool {
+	end, term := m.Index+uint64(len(m.Entries)), m.Term
+	if term < r.term || r.applied.Term >= term {
+		return false
+	}
+	committed := r.lastCommitted()
+	if committed.Term >= term {
+		return false
+	}
+	if contradictsCommitted(committed, m) {
+		return true // The replica is erased once it has applied that far.
+	}
+	if end >= committed.Index {
+		return false
+	}
+	if term == r.term { // Otherwise a heartbeat brings the term, and the append is sent again.
+		r.afterSync(func() { r.sendRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), To: &from, Term: &term, Index: &end}) })
+	}
+	return true
+}
+
+// lastCommitted may be far ahead of the applied entry after a start.
+func (r *Replica) lastCommitted() storage.Point {
+	_, _, commit := r.log.HardState()
+	if term, err := r.log.Term(commit); err == nil && commit > r.applied.Index {
+		return storage.Point{Index: commit, Term: term}
+	}
+	return r.applied
 }
 
 // noteAck follows this replica's answer to an append.

@@ -67,6 +67,9 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 	case pb.MsgApp:
 		r.heardLeader(in.Term)
 		r.leaderCommit = in.Commit
+		if r.answersOldAppend(from, in) {
+			return
+		}
 		r.delayCommit(m)
 	case pb.MsgHeartbeat:
 		if current && r.standing.NoteAcknowledged(in.Match) {
