@@ -124,7 +124,7 @@ func mayHaveLeft(err error) bool {
 	return ofNetwork || garbled || cutShort || lostReply.MatchString(err.Error())
 }
 
-var lostReply = regexp.MustCompile(`(?i)\b(status|http|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|deadline exceeded|connection reset|\bEOF\b`)
+var lostReply = regexp.MustCompile(`(?i)\b(status|http|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b|\btimeout\b|deadline exceeded|connection reset|\bEOF\b`)
 
 // conclude returns the effect, and waits for its provider's word if the ledger needs that first.
 func (a *Attempt) conclude(s *sending) (*Claim, error) {

@@ -14,7 +14,7 @@ At an idempotent or fencing provider the grant is sealed, and its claim is given
 **Cost.** Such a tool's step fails in an outage that it used to wait out.
 If only one partition is down, the others' answers end the refusals, so each call that it had granted can stop the loop for 5 s.
 
-**What is left.** The first price of a call with a budget or an account still waits, if its provider needs no token. Going on could pass the limit, and raising lost a call that was made (A601, A602).
+**What is left.** The first price of a call with a budget or an account still waits, if its provider needs no token. So does such a price in a batch (A609). Going on could pass the limit, and raising lost a call that was made (A601, A602).
 The script below shows that with `--price`.
 
 | Option | Why not |

@@ -170,3 +170,21 @@ def test_a_tool_adds_its_fee_once_across_a_hiccup(task, bank, outage):
 
     outages = [outage]
     assert run(task, lambda _: charge([300])) == "charged" and bank.total() == 320
+
+
+def test_a_batch_that_is_priced_in_an_outage_keeps_to_its_budget(ledger, task, bank, outage):
+    async def pay(grants):
+        outage.over.clear()
+        threading.Timer(3, outage.over.set).start()
+        for grant in grants:
+            grant.charged = grant.request
+        return [bank.charge(await grant.read_token(), grant.charged) for grant in grants]
+
+    async def work(attempt):
+        items = [il.Item(il.Intent("payment", str(cents)), request=cents, budget="trip") for cents in (200, 900)]
+        await attempt.perform_all(items, pay, provider=bank.provider)
+
+    ledger.set_task(task, budgets={"trip": 500})
+    with pytest.raises(il.OverBudget):
+        run(task, work)
+    assert bank.total() == 0

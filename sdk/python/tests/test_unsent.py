@@ -305,6 +305,7 @@ class ApiError(Exception):
 LOST_REPLIES = [
     *(asyncio.CancelledError(), TimeoutError(), SystemExit(), ApiError(), OSError(errno.EHOSTUNREACH, "no route")),
     *(http.client.IncompleteRead(b""), json.JSONDecodeError("cut short", "", 0), RuntimeError("502 Bad Gateway")),
+    RuntimeError("the shop said 504"),
 ]
 OWN_REFUSALS = [ValueError(), ValueError("Gateway Inn: 503 > 500"), PermissionError("that needs a manager")]
 

@@ -94,7 +94,7 @@ test("a request that keeps data in a WeakMap or a closure is refused", async () 
   }
 });
 
-const lostReplies = [new Error("502 Bad Gateway"), Object.assign(new Error("it failed"), { response: { status: 500 } }), new SyntaxError("Unexpected end of JSON input")];
+const lostReplies = [new Error("the shop said 504"), new Error("502 Bad Gateway"), Object.assign(new Error("it failed"), { response: { status: 500 } }), new SyntaxError("Unexpected end of JSON input")];
 for (const error of [...lostReplies, new Error("Gateway Inn: 503 > 500")]) {
   const mayHaveLeft = lostReplies.includes(error);
   test(`a search frees ${mayHaveLeft ? "no" : "a"} call with no token after "${error.message}"`, async () => {

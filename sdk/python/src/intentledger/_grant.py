@@ -41,6 +41,7 @@ class Grant(HasPart):
         self._is_outage: Callable[[float], bool] = lambda waited: False
         self._given_up: list[Unavailable] = []
         """What the tool was told of an outage, if anything. Copies share it."""
+        self._in_batch = False
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._granted: pb.Claim | None = None
@@ -62,6 +63,7 @@ class Grant(HasPart):
             assert claim is not None
             grant = cls(claim.token, claim.fence, needs_token=needs_token)
             grant._granted, grant._needs = claim, [Claim(c) for c in answer.needs]
+            grant._in_batch = len(answers) > 1
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
                 grant._given_up = grants[0]._given_up
@@ -123,7 +125,7 @@ class Grant(HasPart):
                 # The call may have gone, so an outage raises nothing here. The read of the token awaits the verdict.
                 has_limit = self._granted is not None and bool(self._granted.budget or self._granted.accounts)
                 self._block(write, "grant.charged", "await grant.set_charged(amount)")
-                if has_limit and not self._needs_token:  # No such read need come.
+                if has_limit and (self._in_batch or not self._needs_token):  # No such read need come.
                     write.block()
             elif write is not None:
                 write.block_outside_loop()

@@ -16,7 +16,9 @@ _LOST_REPLY = re.compile(
     "|(Connection|Transport|Protocol|Payload|Decode|Decoding|SSL|Rpc)Error"
 )
 _SERVER_FAILURE = re.compile(
-    r"\b(status|http|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out", re.I
+    r"\b(status|http|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out"
+    r"|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b|\btimeout\b",
+    re.I,
 )
 
 
