@@ -29,6 +29,11 @@ That fleet sets `SendsToken`, so it does not pay for PY4. Of the costs below, on
 | Guards and the MCP proxy | A fact for each approved call. The proxy reads a folder for each call, and repeats a call twice if its answer is only an id. |
 | The log has a ceiling (S205) | A rebuild may begin again and shed new tasks. Over a link slower than the writes, it ends only once they ease. |
 | Leases overrun in an overload (VC6) | A dead attempt that nobody waits for is noticed up to 5 s later. |
+| Requests read only what they show (RQ1) | Past a task's first 4 MiB, one more small record and one more seek for each large chunk |
+| The Go SDK has no pool of calls | About four more allocations for each operation |
+| Large tasks are mended in little memory (J19) | With no whole replica, a task of over 16 MiB is read twice. |
+| A copy holds up only its own erasure (VE9) | A slow copy stores its partition's keys twice at the sender. |
+| `grant.token` stops waiting (SP2) | An async tool fails its step in an outage that it used to wait out. |
 | `salvage` prints a safe time (SG2) | Up to a minute more to reconcile, or much more from quiet folders of 0.7.0 |
 
 ## Rulings that do not wait for level 6

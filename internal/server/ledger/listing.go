@@ -117,7 +117,7 @@ func (x *call) followMove(c *claim, was *status) {
 	if was.state == void && c.state == duplicate && isFollowUp(c.purpose()) && x.atStrictLevel() {
 		x.dropEchoOf(c)
 	}
-	if c.state == void && was.state != void {
+	if c.state == void && was.state == claimed && x.stepOf(x.attemptOf(c.at)).live() {
 		x.dropRises(c)
 	}
 	x.noteCorrection(c, was)

@@ -40,7 +40,7 @@ type place struct {
 	epoch           int    // Of the step's live attempt, or 0.
 	state           string // Of that claim.
 	amount, kept    int64
-	old             int64  // What a budget keeps once a call has come to nothing.
+	old             int64  // What a budget keeps once a call has been declined.
 	owner           string // The step that is replacing it.
 }
 
@@ -96,7 +96,7 @@ func (trip *sharesTrip) act(p *place, turn int) string {
 		p.state = "found"
 	case p.state == "in doubt":
 		trip.do("finding %s BARRED", p.id)
-		trip.comeToNothing(p)
+		p.state, p.amount = "", 0
 	case p.epoch == 0:
 		if p.state == "committed" || p.state == "" && draw < 30 {
 			trip.seen["rival"] += count(p.state == "")

@@ -68,6 +68,15 @@ def sent_twice(events, run):
     events["p_resend"].append(events["p_act"][0])
 
 
+@forgery("NotPerformed, but it stands")
+def made_but_denied(events, run):
+    made = standing(events, kind="lodging")
+    require(any(effect[0] == made["token"] for effect in last(events)["effects"]))
+    grant = first(events["grant"], token=made["token"])
+    around = (o for o in events["op"] if o["t"] < grant["t"] < o["t1"])
+    first(around, op="perform", aid=grant["aid"])["err"] = "notperformed"
+
+
 @forgery("P1 acknowledged commit")
 def commit_lost(events, run):
     told = first((o["v"] for o in events["op"] if o["op"] == "perform" and not o["err"]), state="committed")
@@ -367,6 +376,15 @@ def refund_dropped_as_undone(events, run):
     result(events, step="chat-3").update(err="undone", over=[events["p_cancel"][-1]["token"]])
     events["end"] = [e for e in events["end"] if e["step"] != "chat-3" or "err" in e]
     events["p_act"] = [e for e in events["p_act"] if e["req"]["what"] != "case-2"]
+
+
+@forgery("a sale's step could not", sale=True)
+def undone_over_an_untouched_flight(events, run):
+    require(events["task"][0]["racing"])
+    flight = standing(events, kind="flight")
+    require(flight["t"] < first(events["start"], step="night")["t"])
+    result(events, step="night").update(err="undone", over=[flight["token"]])
+    events["end"] = [e for e in events["end"] if e["step"] != "night" or "err" in e]
 
 
 @forgery("the later request", sale=True)

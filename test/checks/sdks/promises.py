@@ -49,6 +49,16 @@ def last_word(task):
             task.complain("stands at the provider, unknown to the ledger", token, task.made[token]["p"])
 
 
+def not_performed(task):
+    for o in task.ops:
+        if o["op"] == "perform" and o["err"] == "notperformed":
+            for token, g in task.grants.items():
+                if g["aid"] == o["aid"] and o["t"] < g["t"] < o["t1"]:
+                    task.counts["calls told as not performed"] += 1
+                    if token in task.stands and not task.late(task.made[token]):
+                        task.complain("NotPerformed, but it stands", token)
+
+
 def durable(task):
     for step, decided in grouped(task.answered("decide"), "step").items():
         if len({o["v"] for o in decided}) > 1:
@@ -224,6 +234,7 @@ def sdk_errors(task):
 CHECKS = (
     tokens,
     last_word,
+    not_performed,
     durable,
     linearizable,
     epochs,

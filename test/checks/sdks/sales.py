@@ -4,6 +4,7 @@ Only if its steps race may it be listed in place of that."""
 
 import collections
 import itertools
+import math
 
 SIGNS = dict(book=1, add=1, charge=1, capture=1, hold=0, refund=-1)
 REFUNDS = {"chat-1": ("case-1", 7), "chat-2": ("case-1", 7), "chat-3": ("case-2", 13)}
@@ -73,8 +74,13 @@ def true_answers(task):
 
 
 def overtaken(task, step):
-    """Whether the step was UNDONE over real effects. A refund must have been made, on a charge that has gone."""
-    causes = task.made.keys() if step != "seats" else set()
+    """Whether the step was UNDONE over effects of a kind that has changed since it started.
+
+    A refund must have been made, on a charge that has gone."""
+    since = min((e["t"] for e in task.events["start"] if e["step"] == step), default=math.inf)
+    changes = [*task.made.values(), *task.gone.values()]
+    kinds = {task.made[e["token"]]["req"]["kind"] for e in changes if e["t"] > since and e["token"] in task.made}
+    causes = {token for token, e in task.made.items() if e["req"]["kind"] in kinds and step != "seats"}
     if step in REFUNDS:
         causes = {e["token"] for e in calls(task, kind="payment")} & task.gone.keys()
         causes = causes if calls(task, what=REFUNDS[step][0]) else set()
