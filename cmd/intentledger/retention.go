@@ -53,6 +53,7 @@ has not changed for that long and every span that stands in it ended that long a
 anything in it is open, pending, watched, held, listed or awaits approval. It needs an operator's key.
 
 Without --yes it only shows how many tasks the period would erase now. That cannot be undone.
+A kind keeps its stated unit until you give it another, or "unspecified".
 
 Examples:
   intentledger retention set 90d
@@ -84,6 +85,7 @@ func runRetentionSet(ctx context.Context, args []string) error {
 	wanted.PeriodMs = length.ms()
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		current, err := getRetention(ctx, client)
+		wanted.Spans = restate(current.GetRetention().GetSpans(), wanted.Spans)
 		if err == nil && length > 0 {
 			err = previewRetention(ctx, client, wanted)
 		}
@@ -104,12 +106,18 @@ func runRetentionSet(ctx context.Context, args []string) error {
 	})
 }
 
+// restate keeps the units that a change does not name. Without its unit, a slot may pass for time, and its task be erased.
+func restate(old, changed []*v1.KindUnit) []*v1.KindUnit {
+	kept := slices.DeleteFunc(slices.Clone(old), func(k *v1.KindUnit) bool {
+		return slices.ContainsFunc(changed, func(other *v1.KindUnit) bool { return other.Kind == k.Kind })
+	})
+	return slices.DeleteFunc(append(kept, changed...), func(k *v1.KindUnit) bool { return k.Unit == v1.SpanUnit_SPAN_UNIT_UNSPECIFIED })
+}
+
 func spanUnits() map[string]v1.SpanUnit {
 	units := map[string]v1.SpanUnit{}
 	for number := range v1.SpanUnit_name {
-		if unit := v1.SpanUnit(number); unit != v1.SpanUnit_SPAN_UNIT_UNSPECIFIED {
-			units[unitWord(unit)] = unit
-		}
+		units[unitWord(v1.SpanUnit(number))] = v1.SpanUnit(number)
 	}
 	return units
 }
@@ -119,11 +127,11 @@ func unitWord(unit v1.SpanUnit) string {
 }
 
 func describeRetention(r *v1.Retention) string {
-	if r.GetPeriodMs() == 0 {
-		return "The namespace has no retention period, so only a task that is closed with one is erased."
+	words := "The namespace has no retention period, so only a task that is closed with one is erased."
+	if r.GetPeriodMs() != 0 {
+		words = fmt.Sprintf("A task is erased once it has been idle for %v.", periodOf(r.PeriodMs))
 	}
-	words := fmt.Sprintf("A task is erased once it has been idle for %v.", periodOf(r.PeriodMs))
-	for _, k := range r.Spans {
+	for _, k := range r.GetSpans() {
 		words += fmt.Sprintf(" Spans of %q: %s.", k.Kind, unitWord(k.Unit))
 	}
 	return words

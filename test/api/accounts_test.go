@@ -392,6 +392,28 @@ func TestARetentionPeriodLeavesAccountsAsTheyAre(t *testing.T) {
 	g.shell.want(0, "set the limit to 1000", "account show card %s", g.at)
 }
 
+func TestAUnitThatIsStatedAfterTheCloseLetsATaskGo(t *testing.T) {
+	g := newBureau(t, 1)
+	g.try("porto", room("ann", 3, 6, 600), nil)
+	g.shell.want(0, "NOT erased", "task close porto --keep --retention 1s %s", g.at)
+	g.try("paris", room("bo", 20_000, 20_001, 100), nil)
+	g.shell.want(0, "", "task close paris --keep --retention 6s %s", g.at)
+	g.shell.eventually(1, "only a tombstone", "task standing paris %s", g.at) // So a sweep has put porto off.
+	g.shell.want(0, "", "retention set none --span lodging=days %s", g.at)
+	g.shell.eventually(1, "only a tombstone", "task standing porto %s", g.at)
+}
+
+func TestAStatedUnitLastsUntilItIsWithdrawn(t *testing.T) {
+	g := newBureau(t, 1)
+	g.try("porto", room("ann", 20_000, 20_002, 600), nil)
+	for _, setting := range []string{"90d --span lodging=no-time", "60d --span seats=no-time", "none"} {
+		g.shell.want(0, "", "retention set %s --yes %s", setting, g.at)
+		g.shell.want(0, `"lodging": no-time`, "retention show %s", g.at)
+	}
+	g.shell.want(0, "NOT erased", "task close porto --keep --retention 1h %s", g.at)
+	g.shell.want(0, "erased. Spans of \"seats\": no-time.\n", "retention set none --span lodging=unspecified %s", g.at)
+}
+
 func TestOnlyAnOperatorWithTheRightChangesALimit(t *testing.T) {
 	a := newAgency(t)
 	treasurer, support := a.key("treasurer --role operator --allow set-limit"), a.key("support --role operator --allow set-provider --allow close")

@@ -22,6 +22,8 @@ type sweep struct {
 	cursor  []byte
 	out     int    // The page's read, and then its commands that have no answer yet.
 	putOff  putOff // The page's read has it while that is under way.
+	// Those by which tasks were put off. A unit that is stated later may let one go.
+	retentions []*v1.StoredRetention
 
 	// The backlog is counted by a second cursor, which runs ahead.
 	counter []byte
@@ -42,6 +44,9 @@ const (
 func (l *leadership) sweepClosed(now time.Duration) {
 	if now < l.sweep.at || l.sweep.out > 0 {
 		return
+	}
+	if current := l.host.Retentions(); !slices.EqualFunc(l.sweep.retentions, current, (*v1.StoredRetention).EqualVT) {
+		l.sweep.putOff, l.sweep.retentions = putOff{}, current
 	}
 	var due, listed []ledger.Key
 	store, unixMs, cursor := l.tasks.Env.Store, earliestUnixMs(l.host), l.sweep.cursor
