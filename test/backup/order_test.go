@@ -166,3 +166,70 @@ func TestAPendingCaptureDoesNotWaitForItsRelease(t *testing.T) {
 	s.wantPaid("trip", 300)
 	s.reconcile(lines+"paid", "--apply").want(0, "Put right: 2.")
 }
+
+func TestACancellationThatMayNotCountOnAPendingPartIsListedWithNoFee(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	trips := map[string]struct{ purpose, end string }{"dropped": {"add", "cancelled"}, "declined": {"add", "failed"}, "bounced": {"refund", "failed"}}
+	const header, lines = "id,purpose,of,key,amount,status\n", "H-%s,book,,,300,paid\nP-%[1]s,%s,H-%[1]s,bag,80,%[3]s\nC-%[1]s,cancel,H-%[1]s,,300,paid\n"
+	first, second := header, header
+	for task, c := range trips {
+		old.sell(task, "book", client.Effect{Amount: 300, Purpose: client.Book}, "H-"+task)
+		first, second = first+fmt.Sprintf(lines, task, c.purpose, "pending"), second+fmt.Sprintf(lines, task, c.purpose, c.end)
+	}
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(first, "--apply").want(0, "Put right: 6.", "listed with no fee")
+	for task := range trips {
+		s.wantPaid(task, 0)
+		s.start("task show "+task).want(0, "cancel unproven")
+	}
+	s.reconcile(second, "--apply", "--until", time.Now().Format(time.RFC3339Nano)).want(1, "Put right: 3.")
+	s.reconcile(second).want(0)
+	for task := range trips {
+		s.wantPaid(task, 0)
+	}
+}
+
+func TestAPendingSaleIsCancelledWithItsRefundAndFee(t *testing.T) {
+	t.Parallel()
+	const header, sale = "id,purpose,of,key,amount,task,kind,status\n", "H-%[1]s,book,,,300,%[1]s,lodging,%[2]s\n"
+	const all = sale + "R-%[1]s,refund,H-%[1]s,noise,80,,,%[2]s\nC-%[1]s,cancel,H-%[1]s,,170,,,paid\n"
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(header+fmt.Sprintf(sale, "known", "pending"), "--apply", "--receipts", "bare").want(0)
+	for _, status := range []string{"pending", "paid"} {
+		s.reconcile(header+fmt.Sprintf(all, "known", status)+fmt.Sprintf(all, "new", status), "--apply").want(0)
+		s.wantPaid("known", 50)
+		s.wantPaid("new", 50)
+	}
+}
+
+func TestAFinalLineGivesAPendingCallTheReceiptThatItLacks(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.backUp(dir)
+	bare, full := old.claimRoom("bare"), old.claimRoom("full")
+	old.sell("part", "book", client.Effect{Amount: 300, Purpose: client.Book}, "H-3")
+	part := old.sell("part", "chat", client.Effect{Amount: 80, Purpose: client.Refund, Key: "noise"}, "R-3").Token
+	lines := "token,id,status,purpose,amount,task,kind,receipt,of,key\n" + bare + ",%[2]s,%[1]s,book,300,bare,lodging,,,\n" +
+		full + ",%[3]s,%[1]s,book,300,full,lodging,[7],,\n,H-3,paid,book,300,part,lodging,,,\n" + part + ",%[4]s,%[1]s,refund,80,part,lodging,,H-3,noise"
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(fmt.Sprintf(lines, "pending", "", "", ""), "--apply", "--receipts", "bare").want(0)
+	s.reconcile(fmt.Sprintf(lines, "paid", "H-1", "H-2", "R-3"), "--apply", "--receipts", "bare").want(0)
+	for token, want := range map[string]string{bare: "H-1", full: "[7]", part: "R-3"} {
+		if got := read(t, s.api.Review.FindClaim, &v1.FindClaimRequest{Token: token}).Claim; string(got.Receipt) != want || got.Pending {
+			t.Errorf("want the receipt %s in %v", want, got)
+		}
+	}
+}
+
+func TestAFinalSaleTakesItsSlotBeforeAPendingOne(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile("id,purpose,amount,task,kind,status\nH-1,book,200,trip,lodging,pending\nH-2,book,300,trip,lodging,paid", "--apply", "--receipts", "bare").want(1, "Put right: 1.")
+	s.wantPaid("trip", 300)
+}

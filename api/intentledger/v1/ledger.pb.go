@@ -6180,7 +6180,7 @@ type Finding struct {
 	// With EXISTS: the check returned a record and no verdict. The very receipt that was called pending then confirms nothing.
 	ReceiptOnly bool `protobuf:"varint,12,opt,name=receipt_only,json=receiptOnly,proto3" json:"receipt_only,omitempty"`
 	// With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
-	// taken as KEPT. Absent: it counts, and is listed as unproven.
+	// taken as KEPT. Absent: it counts, and is listed as unproven. A manual one always counts, and is listed if false.
 	CoversAmendments *bool `protobuf:"varint,13,opt,name=covers_amendments,json=coversAmendments,proto3,oneof" json:"covers_amendments,omitempty"`
 	// With manual: the Claim.version that its author saw. The finding is ignored if the claim has changed since.
 	// Without one, it is ignored if the same key has recorded the very same finding for the claim before.

@@ -39,10 +39,16 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 
 func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
 	before := x.history.End()
+	mayLeavePart := s.Finding.Manual && s.Finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.state != compensated && x.undidOnlyPart(c, s.Finding) && x.atStrictLevel()
 	if s.Finding.Outcome == v1.Outcome_OUTCOME_ENDED {
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, s.Finding) })
 	} else if !x.settleLooseEnds(c, s.Finding) {
 		x.settleState(c, s)
+	}
+	if mayLeavePart {
+		if now := x.claimAt(c.at); now.state == compensated {
+			x.setFlags(now, now.flags|flagUnproven)
+		}
 	}
 	if x.history.End() != before {
 		x.unwind()

@@ -144,6 +144,7 @@ func (x fixer) fixTask(ctx context.Context, findings []*Finding) error {
 // fixInRounds goes round while any fix succeeds, since a statement may list a charge before the room that it needs.
 func (x fixer) fixInRounds(ctx context.Context, left []*Finding) error {
 	x.sortFixes(left)
+	yields := x.putRivalsLast(left)
 	for _, f := range left {
 		if f.changesSale() && !f.isPending() {
 			x.sale(f).fixesLeft++
@@ -151,11 +152,16 @@ func (x fixer) fixInRounds(ctx context.Context, left []*Finding) error {
 	}
 	for before := 0; len(left) != before; left = slices.DeleteFunc(left, func(f *Finding) bool { return f.Fixed }) {
 		before = len(left)
+		progressed := false
 		for _, f := range left {
+			if yields[f] && progressed {
+				break
+			}
 			f.Refusal = x.fix(ctx, f)
 			if f.Fixed = f.Refusal == nil; !f.Fixed && !errors.As(f.Refusal, new(unfit)) && !backup.IsRowsFault(f.Refusal) {
 				return f.Refusal
 			}
+			progressed = progressed || f.Fixed
 		}
 	}
 	return nil
@@ -233,8 +239,15 @@ func (x fixer) confirmOrEnd(ctx context.Context, f *Finding) (*v1.Claim, error) 
 	finding := &v1.Finding{Token: one.Token, Outcome: v1.Outcome_OUTCOME_ENDED}
 	if f.Fix == Confirm {
 		finding.Outcome = v1.Outcome_OUTCOME_EXISTS
-		if !one.Pending { // Or it has the tool's own, which says more.
-			finding.Receipt = x.receipt(l)
+		finding.Receipt = x.receipt(l)
+		if one.Pending && !one.awaitsID() {
+			read, err := ask(ctx, x.options, x.options.Client.Review.FindClaim, &v1.FindClaimRequest{Token: one.Token})
+			if err != nil {
+				return nil, err
+			}
+			if len(read.GetClaim().GetReceipt()) > 0 { // The tool's own says more.
+				finding.Receipt = nil
+			}
 		}
 		if !one.hasAmount(l) {
 			finding.Amount = new(max(*l.Amount, -*l.Amount))

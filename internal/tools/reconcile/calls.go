@@ -108,6 +108,11 @@ func (c *call) movesNoMoney() bool {
 	return c.Purpose == purposeHold || c.Purpose == purposeRelease || c.Sale != "" && c.GetAmount() == 0
 }
 
+// awaitsID is true for a follow-up that was recorded from a pending line with no id. Its token stands in for that.
+func (c *call) awaitsID() bool {
+	return c.Pending && c.Sale != "" && c.Id == c.Token && c.ReceiptForm != v1.ReceiptForm_RECEIPT_FORM_OBJECT
+}
+
 func (c *call) saleIsCancelled() bool { return c.Returned != nil }
 
 func (c *call) sale() string { return cmp.Or(c.Sale, c.Token) }

@@ -18,6 +18,7 @@ type saleNow struct {
 	kind      string
 	paid      int64
 	unjoined  map[string]v1.ClaimState // By token: its follow-ups that are in doubt or FOUND.
+	pending   map[string]int64         // By token: the amounts of its follow-ups that count as paid, and may yet fail.
 	isFound   bool                     // Its first part is.
 	fixesLeft int
 }
@@ -41,14 +42,17 @@ func (c *Comparison) saleNameOf(f *Finding) saleName {
 func (x fixer) sale(f *Finding) *saleNow {
 	first := x.saleNameOf(f)
 	if first.line != nil {
-		x.sales[first] = cmp.Or(x.sales[first], &saleNow{})
+		x.sales[first] = cmp.Or(x.sales[first], &saleNow{pending: map[string]int64{}})
 	}
 	if x.sales[first] == nil {
 		s := &saleNow{lastPart: cmp.Or(f.Call.LastPart, f.Call.Token), kind: f.Call.Intent.GetKind(), paid: f.Call.SalePaid, unjoined: map[string]v1.ClaimState{}}
-		s.isFound = f.Call.State == found && f.Call.Sale == ""
+		s.isFound, s.pending = f.Call.State == found && f.Call.Sale == "", map[string]int64{}
 		for _, part := range x.followUps[first.token] {
 			if part.isOpen() || part.State == found {
 				s.unjoined[part.Token] = part.State
+			}
+			if part.Pending {
+				s.pending[part.Token] = part.GetAmount()
 			}
 		}
 		x.sales[first] = s
@@ -60,6 +64,11 @@ func (x fixer) sale(f *Finding) *saleNow {
 func (s *saleNow) follow(f *Finding, part *v1.Claim) {
 	if !f.isPending() {
 		s.fixesLeft--
+	}
+	if !part.Pending {
+		delete(s.pending, part.Token)
+	} else if f.Fix == Record && f.Line.Amount != nil {
+		s.pending[part.Token] = *f.Line.Amount
 	}
 	_, wasUnjoined := s.unjoined[part.Token]
 	delete(s.unjoined, part.Token)
@@ -79,6 +88,18 @@ func (s *saleNow) follow(f *Finding, part *v1.Claim) {
 func (s *saleNow) endsWith(part *v1.Claim) {
 	s.kind = part.Intent.GetKind()
 	s.lastPart, s.paid, s.isFound = part.Token, part.Amount-part.Part.GetHeld(), part.State == found
+}
+
+// doubtsFee reports whether a cancellation may seem to have a fee, or to give back too much, only because it has left out a pending part.
+func (s *saleNow) doubtsFee(fee int64) bool {
+	most := fee
+	for _, amount := range s.pending {
+		if 0 < amount && amount <= fee {
+			return true
+		}
+		most -= min(amount, 0)
+	}
+	return fee < 0 && most >= 0
 }
 
 // adoptFound commits the part of a sale that a finding's line has followed up or cancelled, if that is only FOUND.
@@ -123,13 +144,21 @@ func (x fixer) cancel(ctx context.Context, f *Finding) error {
 	}
 	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true), MadeAtMs: x.cancelledAtMs(f.Line)}
 	if l := f.Line; l.purpose == purposeCancel && l.Amount != nil && !x.awaitsFollowUp(f) {
-		if finding.Amount = new(s.paid + *l.Amount); *finding.Amount < 0 {
+		switch fee := s.paid + *l.Amount; {
+		case s.doubtsFee(fee):
+			finding.CoversAmendments = new(false) // The ledger then lists it as unproven.
+		case fee < 0:
 			return unfit{fmt.Errorf("it gives back %d, and the ledger has %d as paid", -*l.Amount, s.paid)}
+		default:
+			finding.Amount = &fee
 		}
 	}
 	now, err := x.settle(ctx, f, finding)
 	if err == nil && now.State != v1.ClaimState_CLAIM_STATE_COMPENSATED {
 		return unfit{fmt.Errorf("the claim is still %s; if its provider has cancelled it unasked, report that it ended", stateOf(now))}
+	}
+	if err == nil && !finding.GetCoversAmendments() {
+		f.Why += "; a part of it is pending, so it is listed with no fee"
 	}
 	return err
 }

@@ -139,7 +139,7 @@ func (c *Comparison) takePage(page *v1.ListCallsResponse) {
 
 func (c *Comparison) take(listed *v1.ProviderCall) {
 	one, isNamed := &call{ProviderCall: listed}, false
-	if one.ReceiptForm != 0 {
+	if one.ReceiptForm != 0 && !one.awaitsID() {
 		c.forms[one.ReceiptForm] = true
 	}
 	for _, name := range slices.Compact([]string{one.Token, one.Id}) {

@@ -89,6 +89,22 @@ func (x fixer) sortFixes(fixes []*Finding) {
 	})
 }
 
+// putRivalsLast returns the pending sales that could take a final one's slot. They may yet fail, so they wait while any other fix succeeds.
+func (x fixer) putRivalsLast(fixes []*Finding) map[*Finding]bool {
+	finalKinds, rivals := map[string]bool{}, map[*Finding]bool{}
+	sales := where(fixes, func(f *Finding) bool { return f.Fix == Import && x.fateOf(f.Line) == stands })
+	for _, f := range sales {
+		if !f.isPending() {
+			finalKinds[x.statement.cell(f.Line, "kind")] = true
+		}
+	}
+	for _, f := range sales {
+		rivals[f] = f.isPending() && finalKinds[x.statement.cell(f.Line, "kind")]
+	}
+	copy(fixes, slices.Concat(where(fixes, func(f *Finding) bool { return !rivals[f] }), where(fixes, func(f *Finding) bool { return rivals[f] })))
+	return rivals
+}
+
 // madeAt is zero unless the line has a time that can be read.
 func (c *Comparison) madeAt(l *Line) time.Time {
 	at, _ := backup.ParseMadeAt(c.statement.cell(l, "made-at"))

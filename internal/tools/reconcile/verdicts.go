@@ -41,8 +41,9 @@ func contrary(l *Line, lines []*Line) *Line {
 
 // judgePair is for a line and the one call that it fits.
 func (c *Comparison) judgePair(l *Line, one *call) Finding {
-	other, otherID := otherThan(l, one.lines), l.ID != "" && one.Id != "" && l.ID != one.Id
+	other, otherID := otherThan(l, one.lines), l.ID != "" && one.Id != "" && l.ID != one.Id && !one.awaitsID()
 	reversal, givenBack := contrary(l, one.lines), c.givenBack(one)
+	leftOut := one.Sale != "" && givenBack != nil && !one.isCountedIn(sumReturned(givenBack))
 	switch {
 	case !l.mayBeIn(one.Currency):
 		return one.inOtherCurrency(l)
@@ -72,7 +73,9 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return one.finding(Differs, NoFix, "the statement has it as pending, and the ledger as never made or ended")
 	case l.status == pending && one.Amount != nil && !one.hasAmount(l):
 		return one.withOtherAmount(l)
-	case l.status == pending, one.State == void, one.Ended, one.saleIsCancelled() && (l.status == cancelled || !l.givesBack()):
+	case l.status == pending && c.held && one.Pending && one.Sale == "" && sumReturned(givenBack) > 0:
+		return one.finding(Differs, Confirm, "the ledger has it as pending, and line %d gives its money back", givenBack[0].Number)
+	case l.status == pending, one.State == void, one.Ended, one.saleIsCancelled() && !leftOut && (l.status == cancelled || !l.givesBack()):
 		return match
 	case l.status == cancelled && one.Sale == "" && (one.isOpen() || one.Pending) && len(c.finalFollowUps(l)) > 0:
 		f := one.finding(Differs, Confirm, "the ledger has yet to hear that it was made, and then cancelled")
@@ -141,7 +144,7 @@ func (c *call) isCountedIn(returned int64) bool {
 	if c.State != found {
 		without -= c.GetAmount()
 	}
-	return c.saleIsCancelled() || c.Amount == nil || *c.Amount < 0 && returned == without+*c.Amount || *c.Amount > 0 && returned > without
+	return c.saleIsCancelled() && !c.Pending || c.Amount == nil || *c.Amount < 0 && returned == without+*c.Amount || *c.Amount > 0 && returned > without
 }
 
 // unlessInDoubt gives a finding its line, and takes its fix away if that is in doubt.
