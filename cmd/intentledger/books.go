@@ -28,7 +28,7 @@ func eventsAfter(ctx context.Context, client *apiclient.Client, task string, aft
 	return func(yield func(*v1.Event, error) bool) {
 		request := &v1.GetHistoryRequest{Task: task, Cursor: after, Limit: ledger.MaxHistoryLimit}
 		for more := true; more; more = request.Cursor != 0 {
-			page, err := client.Review.GetHistory(ctx, request)
+			page, err := readPage(ctx, client.Review.GetHistory, request)
 			if err != nil {
 				yield(nil, err)
 				return

@@ -48,7 +48,7 @@ func listStanding(ctx context.Context, client *apiclient.Client, task string, as
 	changed := false
 	var last *v1.GetStandingResponse
 	for last == nil || last.NextSeq != 0 {
-		page, err := client.Ledger.GetStanding(ctx, &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq()})
+		page, err := readPage(ctx, client.Ledger.GetStanding, &v1.GetStandingRequest{Task: task, AfterSeq: last.GetNextSeq()})
 		if err != nil {
 			return err
 		}

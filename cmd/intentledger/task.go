@@ -221,7 +221,7 @@ func runTaskHistory(ctx context.Context, args []string) error {
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		for request := (&v1.GetHistoryRequest{Task: name, NewestFirst: *newestFirst}); left > 0; {
 			request.Limit = uint32(min(left, ledger.MaxHistoryLimit))
-			page, err := client.Review.GetHistory(ctx, request)
+			page, err := readPage(ctx, client.Review.GetHistory, request)
 			if err != nil {
 				return err
 			} else if request.Cursor == 0 && len(page.Events) == 0 && page.NextCursor == 0 {

@@ -3154,7 +3154,7 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
 
   /**
    * With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
-   * taken as KEPT. Absent: it counts, and is listed as unproven.
+   * taken as KEPT. Absent: it counts, and is listed as unproven. A manual one always counts, and is listed if false.
    *
    * @generated from field: optional bool covers_amendments = 13;
    */

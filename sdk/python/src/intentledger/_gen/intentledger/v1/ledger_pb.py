@@ -4136,7 +4136,7 @@ class Finding(Message[_FindingFields]):
             ```
         covers_amendments:
             With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
-            taken as KEPT. Absent: it counts, and is listed as unproven.
+            taken as KEPT. Absent: it counts, and is listed as unproven. A manual one always counts, and is listed if false.
 
             ```proto
             optional bool covers_amendments = 13;
