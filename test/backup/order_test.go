@@ -233,3 +233,14 @@ func TestAFinalSaleTakesItsSlotBeforeAPendingOne(t *testing.T) {
 	s.reconcile("id,purpose,amount,task,kind,status\nH-1,book,200,trip,lodging,pending\nH-2,book,300,trip,lodging,paid", "--apply", "--receipts", "bare").want(1, "Put right: 1.")
 	s.wantPaid("trip", 300)
 }
+
+func TestARefundWhoseKeyIsNoneIsPartOfItsCancellation(t *testing.T) {
+	t.Parallel()
+	const sale = "id,purpose,of,key,amount\nH-1,book,,,300\n"
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.sell("trip", "book", client.Effect{Amount: 300, Purpose: client.Book}, "H-1")
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(sale+"C-1,cancel,H-1,,300", "--apply").want(0)
+	s.reconcile(sale + "C-1,cancel,H-1,,0\nR-1,refund,H-1,none,300").want(0)
+}

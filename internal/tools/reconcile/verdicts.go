@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/tools/backup"
@@ -264,7 +265,7 @@ func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
 	// With no id, a failure may be an earlier try or this one's end.
 	undoesIt := func(other *Line) bool { return other.status == failed && other.cancels(sale) && other.ID == l.ID }
 	failures := where(c.by(cmp.Or(l.ID, l.Token)).lines, undoesIt)
-	switch other := otherThan(l, withMoney); {
+	switch other, key := otherThan(l, withMoney), c.statement.cell(l, "key"); {
 	case l.status == failed && sale.GetReturned() != 0 && !sale.Ended && shown == nil:
 		return sale.finding(Differs, NoFix, "it has failed, and the ledger has this sale as cancelled")
 	case l.status == cancelled && !sale.saleIsCancelled() && shown == nil:
@@ -273,7 +274,7 @@ func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
 		return match
 	case len(failures) > 0:
 		return sale.finding(Ambiguous, NoFix, "line %d has this cancellation as failed", failures[0].Number)
-	case l.purpose == purposeRefund && c.statement.cell(l, "key") != "" && anyHas(withMoney, purposeCancel): // It is a call of its own.
+	case l.purpose == purposeRefund && key != "" && !strings.EqualFold(key, "none") && anyHas(withMoney, purposeCancel): // It is a call of its own.
 		return c.judgeFollowUp(l, sale)
 	case sale.saleIsCancelled() && (l.Amount == nil || returned == *sale.Returned):
 		return match
