@@ -53,7 +53,7 @@ func (s *site) awaitCopy() {
 func (s *site) spend(task, guest string, amount int64) error {
 	_, err := s.ledger.Run(s.t.Context(), client.Step{Task: task, Name: "book"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		_, err := a.Perform(ctx, client.Effect{
-			Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: 3, To: 6}}, Provider: "inn", Amount: amount,
+			Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: 22_037, To: 22_040}}, Provider: "inn", Amount: amount,
 			Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte(task), nil },
 		})
 		return nil, err

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -68,6 +70,11 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 		history := recordThroughFaults(t, cluster, seed)
 		for _, v := range check(history) {
 			t.Error(v)
+		}
+		if t.Failed() {
+			kept := filepath.Join(os.TempDir(), fmt.Sprintf("promises-%d-%d.jsonl", os.Getpid(), seed))
+			must(t, save(kept, history))
+			t.Fatalf("to check this record again: go run ./test/promises -check %s", kept)
 		}
 		counts := tally(history)
 		unseen = slices.DeleteFunc(unseen, func(what string) bool { return counts[what] > 0 })
