@@ -68,6 +68,15 @@ func (c *claim) share() int64 {
 	return 0
 }
 
+// dropRises follows a declined call. The next one for its place may be cheaper.
+func (m *record) dropRises(failed *claim) {
+	for _, c := range m.claims {
+		if failed.asked.Budget != "" && c.makesRoom && c.in(compensated) && (overlap(c.intent(), failed.intent()) || failed.replaces(c)) {
+			c.rise = 0
+		}
+	}
+}
+
 // replaces reports whether a claim follows an effect, or follows uncommitted claims that do.
 func (c *claim) replaces(effect *claim) bool {
 	return c.base != nil && (c.base == effect || !c.base.wasCommitted() && c.base.replaces(effect))

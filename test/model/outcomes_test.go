@@ -143,6 +143,7 @@ func (m *record) giveUpCall(c *claim, declined bool) {
 		m.turnsUp(c, nil, false)
 	case declined || c.unread:
 		c.state = void
+		m.dropRises(c)
 	default:
 		c.state = inDoubt
 	}
