@@ -104,3 +104,18 @@ All five were by reading.
 | `second_choices.txt` | Another exact answer, for R516, with counts of calls and cancels added. |
 | `late_parts.txt` | Another exact answer: KEPT and `cancel_refused`. It no longer covers CANCEL_UNPROVEN for such a sale, which a refund that shows during the cancel still needs. |
 | `TestAViewThatTheLogOutrunsPinsItNoLonger` | Weaker than at 295d862f: it passes without `r.sender.Unpin()`. The new `TestAStalledPullKeepsNoLogPastItsCeiling` fails on that. |
+
+## Changes from 9986f56d to 2712309c
+
+Another model, which wrote none of them, read each and ran none. The other changed tests only gained cases.
+
+| Check | Verdict |
+| --- | --- |
+| `dropRises` in `test/model` | Still exact, and right for a decline. But `fence` reaches it too, so the model drops the rise when an attempt ends with its token unread. The ledger keeps it then (`followMove`). A trip that gets there would demand the wrong budget. |
+| `shares_test.go`, BARRED | As exact, and it demands more: the rise outlasts a barred call again. That repairs the second change above. |
+| Lost replies in the three SDKs' tests | Stricter. Each has "the shop said 504" back, and keeps its other errors on both sides. |
+| `spend` in `backup/standby_test.go` | The same load, faults, limits and assertions. Days 3 to 6 count as an endless slot, whose task stays whole by design. Real dates get the test its tombstone. |
+| `token_holds_up_the_loop.py` | The same freeze and limit. `--price` adds a case, which is now an expected failure. CI does not run the form without it. |
+| `promises_test.go` | The same seeds, faults and checker. A failed round now saves its record and ends the test. That does not fix the failure that prompted it. |
+| `test/checks/sdks` | Stricter: `not_performed` is back, `overtaken` excuses less, and each has a forgery. `overtaken` still goes by kind, not by effect. |
+| The accepted request in `doubts.test.ts` | It demands more: the same reads now go through a private method. |
