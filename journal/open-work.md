@@ -5,31 +5,40 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 ## First
 
 1. A tester for the fixes that have had none. They are in the next section.
-2. The wrong money that has a fix left to try: R516, and the rest of A502, which also needs its expected failure.
-3. All the finds' scripts on one commit, 5,000 generated trips, and the roll from 0.7.0. Each held at some point of the release, but not on its last commit.
-4. The README's figures on a quiet host. [The last runs](costs-of-0.8.md) were noisy.
-5. A check of all three SDKs' recorded requests under every kind of fault, with its rig in the tree.
+2. The wrong answers that have a fix left to try: R603 (decide at the capture), K903 (another step's refund is goodwill while the change is unfinished), K609, N615 and the rest of VE6. VA1 and VD6 have untried narrowings.
+3. On one commit: all the finds' scripts and their variants, 5,000 generated trips, the cases, the roll from 0.7.0, and 100,000 fresh seeds each of sales, shares and retries. Each held earlier in the release, before many of its rules changed.
+4. `test/checks/sdks/run --seconds 720`, by someone who wrote no fix. Its two runs found K901 and K903, so it has yet to pass. With fewer seconds it has fewer faults than the old rig.
+5. The saturated fleet (QC7), whose first rig is lost, and 100,000 mixed simulator seeds. About 4,100 ran before SM21 stopped a sweep.
+6. The README's figures on a quiet host. [The last runs](costs-of-0.8.md) were noisy, and `wayfarer` now makes PY4's writes in half of its attempts.
 
 ## Least tested in 0.8.0
 
-- **No tester has tried these fixes:** O524, O525, SG2, QA8, VC14, VC5, J16, S205, VC2, VC4, VC6, VC8, VC9, VF1, VF9, CI1 to CI7, and those of A501 to A512, R511 to R515 and U501 to U505.
-- The testers of the other fixes had no time for the console, search, wrong clocks, `vouch`, VC10, G214, K80, T210, OR8, VB9, VB10, VB14, U406 or U407.
-- The fixes of the finds from 501 on caused over 20 more bugs, so expect some in the list above.
-- [The second readings](second-readings.md) say which changed tests have had one. `wayfarer` sets `SendsToken`, so its fault runs leave out PY4's writes.
-- Three failures on overloaded cores are not traced: a fenced attempt in Python's `test_reads_that_race_the_mark` (seen twice), a refused connection in TypeScript's conformance run,
-  and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered, where the rig's proxy is suspected.
-- `wayfarer`'s twenty generated workloads of 5 s had clean audits, but their generator is not in the tree.
-- Many tests of the first fixes of stalls, requests, keys and time were not seen to fail without them. Nor were the scenarios of K502, K510, K518, K526 to K528, R512, R513 and U502. Their scripts were.
-  The same goes for most tests of C501 to C521, and for those of VB14, VB18, C313, N106 and H10. Nobody has compared the successor of `TestAViewThatTheLogOutrunsPinsItNoLonger`.
-- 20 million tasks and the saturated fleet have not run again. No clean run of 100,000 fresh seeds of the simulator is on record.
-- The generated sales, shares and retries have each passed 100,000 fresh seeds, but not on the last commit.
-- `observed_trips_match_their_twins.py` and `workers_recover_from_an_outage.py`, in `test/finds/clients`, are not in CI.
-- [The model](model.md) runs at level 5, and knows neither stated purposes nor the call book. Seven transcripts of `replay.txt` are pinned to that level.
-- The record check of `test/finds/core` judges 143 of 152 core promises, many only in their main case, and none of the clients'. It still objects to turns that pass and are half made.
+- **No tester has tried these fixes:** O603 to O609, O612 to O616, U601 to U609, R610, R611, the last form of R605, and the deleted pool of the Go SDK. O614 changes what Raft acknowledges.
+  Those of A601 to A609 and R601 to R609 had only their own scripts run again.
+- **Testers only read these:** SG2, QA8, J16, S205, VC2, VC4, VC6, VC8, VC10, VF1, CI1, CI2, CI5, OR8, VB14 and K604.
+- Of the 85 or so finds from 601 on, about 35 came from other fixes among them. So expect more in the lists above.
+- [The second readings](second-readings.md) say which changed tests have had one. CI9's change is its reader's own, and nobody else has read it.
+- Two failures on overloaded cores are not traced: a refused connection in TypeScript's conformance run, and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered.
+  The lost lease in Python's `test_reads_that_race_the_mark` was probably a long garbage collection.
+- With the race detector, the search of `test/promises` once passed its 20 s in 36 runs on four cores. That record is clean without the detector.
+- Many tests of the first fixes of stalls, requests, keys and time were not seen to fail without them. Nor were most tests of C501 to C521, the newer cases of `second_choices.txt`,
+  or the tests of VB14, VB18, C313, N106, H10, A501, A507, A510, A604, C619, K606, O603 and O604. Their scripts were. The ledger's newer scenarios were seen to fail file by file.
+- [The model](model.md) knows neither stated purposes nor the call book. Seven of 10,000 fresh seeds disagreed at level 6, and are not traced.
+- The record check of `test/finds/core` leaves out C9, C13, C73, C148, C151, C152 and most of C74. It judges many others only in their main case.
 - Steps that began on 0.7.0 have no call book, and 15 of 250 such trips booked again on a retry.
-- The store's and the sockets' buffer pools have not been reviewed for ownership. A claim that needs 1,000 receipts of 1 MiB reads them all.
 - Scripts for 0.7.0 that run `key create --role agent` need `--allow all`. The copies in `test/finds` have it.
-- Each README in `test/finds` ends with its tester's leads.
+
+## Leads
+
+Each README in `test/finds` ends with its tester's. These may lose money or a booking:
+
+- The model's seed 14896: a replacement of a disputed room begins its cancellation, and is CONFLICT when it is judged again.
+- When an attempt's end voids an unread replacement, the budget seems to drop the dearer share, as after a decline. The model passes only if it does the same.
+- After a partly refunded charge is cancelled, a tip or a released hold in its slot makes the next charge forget the refund.
+- A late refund counts twice if its charge was replaced before its token was found. One that then fails is not listed.
+- Whether a call with no token may have left is judged by its error's type, status and wording (K602).
+- `reconcile` records no pending cancellation or release.
+- `feeOf`, `correctionSince` and `leaveUnreturned` walk a history with no limit, and a group of claims has no limit on its total cost.
 
 ## Outside checks that do not hold as written
 
@@ -55,7 +64,6 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 None of these has an expected failure.
 
-- All upkeep jobs at once [nearly stopped new work](pacing.md#the-present-pacer-at-full-size).
 - `TestDev` failed once: just after `dev` was ready, the first node heard from neither peer for at least 1.5 s. A stalled disk or unread sockets would both fit. It did not recur in 1,381 starts, some beside heavy use of the cores or the disk. A console test once saw four troubled groups just after a founding.
 - Twice, 24 nodes did not start within 90 s on two shared cores. On free cores they take 3 to 5 s.
 - In the scale model, erasing the oldest thirtieth writes far more from 256 GB on.

@@ -264,6 +264,7 @@ func (t *task) finish(req request) string {
 		s := t.step(by.Step)
 		s.live, s.done, s.result = false, true, string(req.Result)
 		t.listUndoneBy(by.Step)
+		t.listStoppedOnChangesOf(by.Step)
 	}
 	return ok
 }
