@@ -4,6 +4,9 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 ## First
 
+`.ci/run race-storage` had not ended after 28 minutes at 2712309c, where 33df3763 took nine. It is not traced, and without the detector the package passes in 38 s.
+Seven of its tests take over 40 s each. Suspect `TestReadsBesideRewritesFindEveryChunk` and `TestReadChunksMissesNothingThatIsNewAndReadsLittleElse` first, since the fixes of VE9 and RQ1 changed their code. Then:
+
 1. A tester for the fixes that have had none. They are in the next section.
 2. The wrong answers that have a fix left to try: R603 (decide at the capture), K903 (another step's refund is goodwill while the change is unfinished), K609, N615 and the rest of VE6. VA1 and VD6 have untried narrowings.
 3. On one commit: all the finds' scripts and their variants, 5,000 generated trips, the cases, the roll from 0.7.0, and 100,000 fresh seeds each of sales, shares and retries. Each held earlier in the release, before many of its rules changed.
