@@ -398,9 +398,11 @@ func TestAUnitThatIsStatedAfterTheCloseLetsATaskGo(t *testing.T) {
 	g.shell.want(0, "NOT erased", "task close porto --keep --retention 1s %s", g.at)
 	g.try("paris", room("bo", 20_000, 20_001, 100), nil)
 	g.shell.want(0, "", "task close paris --keep --retention 6s %s", g.at)
-	g.shell.eventually(1, "only a tombstone", "task standing paris %s", g.at) // So a sweep has put porto off.
+	g.shell.eventually(0, "Only a tombstone is left", "task show paris %s", g.at) // So a sweep has put porto off.
+	g.shell.want(0, "ann", "task standing porto %s", g.at)
 	g.shell.want(0, "", "retention set none --span lodging=days %s", g.at)
-	g.shell.eventually(1, "only a tombstone", "task standing porto %s", g.at)
+	g.shell.eventually(0, "Only a tombstone is left", "task show porto %s", g.at)
+	g.shell.want(1, "only a tombstone", "task standing porto %s", g.at)
 }
 
 func TestAStatedUnitLastsUntilItIsWithdrawn(t *testing.T) {
