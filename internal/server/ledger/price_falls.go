@@ -48,7 +48,7 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 		// A step that keeps the charge, and passes nothing on, may hold that an earlier refund has settled the fall.
 		leftToIt := func(fall priceFall) bool {
 			passesItOn := func(other *claim) bool { return fall.is(t.refundOf(other)) }
-			return refund.at < fall.at && t.graph.basisOf(sale.at).since > fall.at && !slices.ContainsFunc(refunds, passesItOn)
+			return max(refund.at, fall.at) < t.graph.basisOf(sale.at).since && !slices.ContainsFunc(refunds, passesItOn)
 		}
 		mayBeFor := func(fall priceFall) bool { return isIt(fall) || followsIt(fall) || leftToIt(fall) }
 		if refund.at > first && refund.mayPassOnFall() || isIt(all) || slices.ContainsFunc(falls, mayBeFor) {

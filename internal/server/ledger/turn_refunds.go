@@ -81,7 +81,7 @@ func (u *turn) passesOnEarlierFall(refund *turnCall, sale *claim, total int64) b
 		return len(falls) > 0
 	}
 	price := u.priceOfNeeds(sale) - (total - amount)
-	return price < plus(refund.paidAfter, amount) && (len(refund.Claim.Needs) > 0 || refund.paidAfter <= price)
+	return price < plus(refund.paidAfter, amount) && (len(refund.Claim.Needs) > 0 || u.mayBringToPrice(sale, u.step.name, refund.paidAfter, price))
 }
 
 // causesRefundedFall is refundsOfFalls for a refund from before the turn, and a planned fall.
