@@ -51,7 +51,7 @@ type pebbleKV struct {
 
 	failed    context.Context // Its cause is the first failure.
 	fail      context.CancelCauseFunc
-	halted    context.Context // Ends in halt, which may be holding Pebble's locks.
+	halted    context.Context // Ends in halt, which may be holding Pebble's locks, or when Close gives up.
 	setHalted context.CancelFunc
 }
 
@@ -64,7 +64,7 @@ func newPebble(dir folder, found []error, cacheLimit int64) *pebbleKV {
 	o := pebbleOptions()
 	o.CacheSize, o.MemTableSize = cacheLimit, uint64(baseCache(cacheLimit)/4) // Memtables start small, and count against the cache.
 	p.reclaimer.steer(o)
-	fs := &guardedFS{FS: p.files, pacer: &p.pacer, failed: p.failed, halt: p.halt, suspect: p.suspect}
+	fs := &guardedFS{FS: p.files, pacer: &p.pacer, failed: p.failed, halted: p.halted.Done(), halt: p.halt, suspect: p.suspect}
 	o.FS, o.Logger, p.guarded = fs, pebbleLogger{p.halt}, fs
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -120,11 +120,12 @@ func (p *pebbleKV) open(r *repair, tableSize int64) error {
 
 func (p *pebbleKV) openDB(o *pebble.Options) error {
 	var cache *blockCache
+	scheduler := newScheduler()
 	err := p.await(p.halted, func() (err error) {
 		cache = newBlockCache(o.CacheSize)
 		defer cache.Unref() // The store takes a reference of its own.
 		o = o.Clone()
-		o.Cache = cache.Cache
+		o.Cache, o.Experimental.CompactionScheduler = cache.Cache, scheduler
 		p.guarded.opening.Store(true)
 		defer p.guarded.opening.Store(false)
 		p.db, err = pebble.Open(p.dir.path, o)
@@ -134,7 +135,7 @@ func (p *pebbleKV) openDB(o *pebble.Options) error {
 		return p.noticed(err)
 	}
 	p.pebbleReader, p.finder.reader = pebbleReader{p.db, p}, p.db
-	p.reclaimer.ctx, p.reclaimer.cancel = context.WithCancel(p.failed)
+	p.reclaimer.start(p.failed, scheduler)
 	p.reclaimer.running.Go(func() { p.followShape(p.reclaimer.ctx, cache) })
 	return nil
 }
@@ -260,10 +261,9 @@ func (p *pebbleKV) flushNow() error { return p.guard(p.db.Flush) }
 // Close waits a while for a store that has failed, so that a damaged one can be replaced.
 func (p *pebbleKV) Close() error {
 	defer p.pacer.hurry()()
-	until, cancel := context.WithCancel(p.halted)
-	defer cancel()
-	defer context.AfterFunc(p.failed, func() { time.AfterFunc(closePatience, cancel) })()
-	return p.await(until, func() error {
+	// A store that has failed is never opened again, so it may as well halt after it has closed.
+	defer context.AfterFunc(p.failed, func() { time.AfterFunc(closePatience, p.setHalted) })()
+	return p.await(p.halted, func() error {
 		p.guarded.closing.Store(true)
 		defer p.guarded.closing.Store(false) // A repair opens the store twice.
 		p.reclaimer.stop()

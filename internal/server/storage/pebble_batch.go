@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -54,7 +55,12 @@ type reclaimer struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	turn    sync.Mutex
-	running sync.WaitGroup // A goroutine for each replica that was just dropped, one for erasure, and followShape.
+	running sync.WaitGroup // A goroutine for each replica that was just dropped, one for erasure, followShape and grantOften.
+
+	scheduler *pebble.ConcurrencyLimitScheduler
+	// scheduling ends once no compaction can begin. Pebble v2.1 panics if one is cancelled between being picked and being run.
+	scheduling    context.Context
+	endScheduling context.CancelFunc
 
 	commits         sync.RWMutex // Locked to keep batches out while a key is read and written again.
 	allowsNoGarbage atomic.Bool  // Pebble is to rewrite any blob file that has some.
@@ -96,12 +102,41 @@ func (r *reclaimer) compact(kv *pebbleKV, keys pebble.KeyRange) error {
 	}
 	r.manual.Store(true)
 	defer r.manual.Store(false)
-	// Pebble v2.1 panics if a compaction is cancelled between being picked and being run.
-	err := kv.db.Compact(context.WithoutCancel(r.ctx), keys.Start, keys.End, false)
+	err := kv.db.Compact(r.scheduling, keys.Start, keys.End, false)
 	return errors.Join(err, kv.finder.outdate()) // A kept iterator holds the old files.
 }
 
+// newScheduler returns Pebble's usual one, less its timer. No other constructor is exported.
+func newScheduler() *pebble.ConcurrencyLimitScheduler {
+	return pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+}
+
+func (r *reclaimer) start(failed context.Context, scheduler *pebble.ConcurrencyLimitScheduler) {
+	r.ctx, r.cancel = context.WithCancel(failed)
+	r.scheduler = scheduler
+	r.scheduling, r.endScheduling = context.WithCancel(context.Background())
+	r.running.Go(r.grantOften)
+}
+
+// grantOften is that timer. It starts a waiting compaction once Pebble allows a second.
+func (r *reclaimer) grantOften() {
+	for tick := time.Tick(100 * time.Millisecond); ; {
+		select {
+		case <-tick:
+			if free, slot := r.scheduler.TrySchedule(); free {
+				slot.Done()
+			}
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// stop does not wait for a compaction's turn, which may never come: a flush that fails, or a compaction that is due
+// and that Close refuses, is tried again ahead of it without end.
 func (r *reclaimer) stop() {
 	r.cancel()
+	r.scheduler.Unregister()
+	r.endScheduling()
 	r.running.Wait()
 }

@@ -32,6 +32,7 @@ type guardedFS struct {
 	vfs.FS
 	pacer   *pacer
 	failed  context.Context // The store's.
+	halted  <-chan struct{}
 	halt    func(error)
 	suspect func(name string, damage error) error
 	// beforeFlush makes durable what the flushed keys point to. It may be nil.
@@ -94,6 +95,13 @@ func (fs *guardedFS) setRewriting(name string) {
 // Create is where a rewrite's input is checked: the rewrite creates its output before it reads,
 // and holds none of Pebble's locks by then.
 func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isTable(name) || isBlob(name) {
+		select {
+		case <-fs.halted:
+			select {} // Nobody can close the store now, and Pebble would answer an error by trying again at once, for ever.
+		default:
+		}
+	}
 	// Pebble's Open starts a compaction that is due, and then waits for it, which can take minutes. It is started again afterwards.
 	if category == compactionWrites && isTable(name) && fs.opening.Load() {
 		return nil, pebble.ErrCancelledCompaction
