@@ -58,13 +58,21 @@ func (t rulebook) declinedOnTheWay(r *v1.ClaimRequest, s *step) (declined *claim
 	return nil
 }
 
-// stoppedOnTheWay reports whether the live attempt was told of such a decline, and is still misled. Its call may have been another.
-func (s *step) stoppedOnTheWay() bool {
-	wasTold := func(e stepClaim) bool { return e.state == void && e.at < s.began && s.seqIn(e.at) != 0 }
-	return len(s.misleadingCalls()) > 0 && slices.ContainsFunc(s.claims, wasTold)
+// neededOnTheWay returns what such a claim needed, for a retry that is about to price it. On those the same call comes out the same.
+func (t rulebook) neededOnTheWay(r *v1.ClaimRequest, s *step) []*claim {
+	if followsUp(r) || r.Follows != nil {
+		return nil
+	}
+	var needs []*claim
+	if declined := t.declinedOnTheWay(r, s); declined != nil {
+		for _, at := range t.partsNeededAtGrant(declined) {
+			needs = append(needs, t.claimAt(at))
+		}
+	}
+	return needs
 }
 
-// mayRepeat leaves out the request of a call that is priced from its needs, since those have changed.
+// mayRepeat leaves out the request of a call that has yet to be priced, and the amount of a priced follow-up, whose key names it.
 func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
 	if !c.overlaps(new(slotOf(r.Intent))) || c.provider != r.Provider || c.purpose() != r.Terms.GetPurpose() {
 		return false
@@ -72,7 +80,7 @@ func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
 	if followsUp(r) {
 		return c.hasKey(r.Terms) && (len(r.PricedOn) > 0 || c.wasAskedFor(r))
 	}
-	return len(r.PricedOn) > 0 || t.sameCall(c, r)
+	return r.Dry.GetNeedsOnly() || t.sameCall(c, r)
 }
 
 // declineAgain sets nothing right, since the call took nothing away that its second choice will not. b is nil for a decline on the way.

@@ -15,9 +15,6 @@ func (x *call) forgetRolledBack(s *step, why cause) {
 		return
 	}
 	gaveUp := why == causeReleased && !s.pausedBy(s.began)
-	if gaveUp && s.stoppedOnTheWay() {
-		x.abandonBook(s)
-	}
 	for _, b := range slices.Clone(s.book.from(s.began)) {
 		sale := x.graph.original(b.part)
 		if b.base == 0 || s.entry(sale) == nil || !b.isCancel() && !x.endsItsSale(b.part) {
