@@ -6,6 +6,6 @@ A model tester found it on real nodes. It is R607 for a charge that is priced fr
 
 **Cause.** Such a request cannot be compared, and each attempt was told anew.
 
-**Fix.** An attempt that gives up after such an answer, still misled, abandons the book. The next one is judged by what stands.
+**Fix.** A misled retry prices such a call on what the declined one needed, so the two can be compared. The first fix abandoned the book, and caused C701.
 
-**Test.** `second_choices.txt` in `test/conformance/scenarios`.
+**Test.** `declined_totals.txt` among the ledger's scenarios.

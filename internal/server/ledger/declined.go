@@ -83,11 +83,11 @@ func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
 	return r.Dry.GetNeedsOnly() || t.sameCall(c, r)
 }
 
-// declineAgain sets nothing right, since the call took nothing away that its second choice will not. b is nil for a decline on the way.
-func (x *call) declineAgain(r *v1.ClaimRequest, s *step, b *bookedCall) {
-	if b == nil {
-		if c := x.declinedOnTheWay(r, s); s.seq(c) == 0 {
-			x.record(&fact{kind: factSequenced, attempt: s.began, claim: c.at, number: max(r.Seq, 1)}, s, nil)
+// declineAgain sets nothing right, since the call took nothing away that its second choice will not.
+func (x *call) declineAgain(r *v1.ClaimRequest, v *claimVerdict) {
+	if s, b := v.step, v.retraces; b == nil {
+		if s.seq(v.declined) == 0 {
+			x.record(&fact{kind: factSequenced, attempt: s.began, claim: v.declined.at, number: max(r.Seq, 1)}, s, nil)
 		}
 	} else if b.reachedBy != s.began {
 		x.noteCall(s, b.part, &wire.CallNote{Kind: wire.CallNote_KIND_REPEATED, Place: uint64(b.place), ClaimId: hashClaimID(r)})
