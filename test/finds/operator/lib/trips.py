@@ -47,7 +47,8 @@ class Shop(rig.Shop):
 
     def find_or_bar(self, claim):
         receipt = super().find_or_bar(claim)
-        return self.il.Pending(receipt) if receipt and self.by_token[claim.token]["status"] == "pending" else receipt
+        status = receipt and self.by_token[claim.token]["status"]
+        return {"pending": self.il.Pending(receipt), "failed": self.il.Finding("ended")}.get(status, receipt)
 
     def cancel(self, claim):
         hook, self.before_cancel = self.before_cancel, None
