@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-The store's tests, with the race detector, once had not ended after 28 minutes. They used three cores, and had started over 10 million goroutines, where a sound run starts 200,000. The dump of their stacks crashed.
+The store's tests, with the race detector, once had not ended after 28 minutes. They used three cores, and had started over 10 million goroutines, where a whole run now starts 90,000. The dump of their stacks crashed.
 
 **Cause.** Pebble tries a failed flush or compaction again at once, on a new goroutine, until it is closed. `Close` first waited for a reclaim, the compaction that follows a dropped or replaced partition or an erasure. That wait could be endless in two ways:
 

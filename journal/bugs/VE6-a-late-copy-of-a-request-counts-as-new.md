@@ -12,3 +12,4 @@ A model reviewer found it by reading. A late copy of a refused claim was granted
 
 **The limit.** After a refusal that may pass, or with no `seq`, a client that follows 0.7.0's protocol may ask again with the very same bytes, and must be granted. A late copy is those bytes too.
 That proof covers only such clients. One that promised to raise `seq` after every refusal could be protected, but the protocol has no such promise, and none has been tried.
+It would take a new field, a write for each round of a wait, and changes to all three SDKs. `test/finds/admitted/late_copy_after_a_passing_refusal.py` shows the limit.
