@@ -25,6 +25,7 @@ The contested tasks, their rate, the providers' and workers' faults, the 240 s a
 | A payment may be UNFOUNDED, if a booking that was granted before it was cancelled after it. | [Loose ends](../docs/loose-ends.md#unfounded) |
 | A released step may be STEP_DIED, if it was rightly UNDONE or lost an effect that it was handed. | [Stopped steps](../docs/loose-ends.md#stopped-steps) |
 | A room may be LOST, if a worker had its cancellation before a close was answered, or its step was then rightly UNDONE. | N106 and VB4 |
+| A room may be LOST, if its replacement was granted and sent, the provider booked nothing, the caller was told so, and the step finished. | [VB4](bugs/VB4-a-failed-replacement-leaves-no-room.md). Steps give `allow_undone`, and stop after five choices. |
 | A finished step counts on what any of its attempts was handed. | [The protocol](../docs/protocol.md#keeping-a-trip-right) |
 | There are ten kinds of node fault, for six. They stop after 240 s, and not at the end of a round, so each comes two or three times, for six. | Cuts and power cuts, within eight minutes |
 | A missed forgery, an unlisted error, a call that hangs and a worker that exits each fail the run. | They were only printed. |
@@ -41,8 +42,12 @@ The contested tasks, their rate, the providers' and workers' faults, the 240 s a
 | --- | --: | --: | --: | --: | --: | --- |
 | ecfad999 | 1 | 2,433 | 14,411 | 25 | 188 | One, K901 |
 | b9caeab5 | 1 | 2,449 | 14,507 | 26 | 219 | Three for [K903](bugs/K903-goodwill-during-a-change-stops-it.md), and one that is not settled |
+| 3b3f918d | 1 | 7,278 | 42,976 | 76 | 562 | One, and two missed forgeries. All were the checker's. |
 
-In that one, a worker began a cancellation 15 ms after a close that keeps had been answered, and the room is LOST. It was probably handed the chore just before the close.
+In the one that is not settled, a worker began a cancellation 15 ms after a close that keeps had been answered, and the room is LOST. It was probably handed the chore just before the close.
 The history does not show hand-outs, so the record cannot tell. The rule is unchanged.
 
-Both runs caught every forgery that fitted a task. The two for LOST rooms fitted none. They took 7 and 9 minutes on three cores, since a step that never ends is given 150 s.
+The first two runs caught every forgery that fitted a task. The two for LOST rooms fitted none. They took 7 and 9 minutes on three cores, since a step that never ends is given 150 s.
+
+The third had 720 s of faults. A step's fifth choice replaced a room, the provider declined it, and the step finished. The room was LOST, as the manual says, but the checker allowed that only after an UNDONE or a close.
+The missed forgeries gave a false UNDONE to a step that also had a true one, and one true one satisfied the checker. Now each must have its cause. With these two changes the same record passes.

@@ -264,11 +264,32 @@ def lost_but_rebooked(events, run):
     events["waiting"].append(dict(claim=claim, why="forged", remedy="forged"))
 
 
-@forgery("cancelled for a replacement", rare=True)
-def replacement_dropped_unasked(events, run):
-    listed(events, "LOST")
+def failed_replacements(events, run):
+    """Those of an open task's LOST room. It also drops the task's UNDONE answers, which are the other excuse."""
+    token = listed(events, "LOST")["token"]
     require(not last(events)["desc"].get("closure"))
     events["end"] = [e for e in events["end"] if e.get("err") != "undone"]
+    trip = Trip(events, run)
+    return [o for o in events["op"] if trip.replaces(o, token) and trip.failed_at_the_provider(o, token)]
+
+
+@forgery("cancelled for a replacement", rare=True)
+def replacement_dropped_unasked(events, run):
+    require(not failed_replacements(events, run))
+
+
+@forgery("cancelled for a replacement", rare=True)
+def replacement_never_granted(events, run):
+    requests = [o["req"] for o in failed_replacements(events, run)]
+    require(requests)
+    events["grant"] = [e for e in events["grant"] if e["req"] not in requests]
+
+
+@forgery("cancelled for a replacement", rare=True)
+def replacement_refused_by_the_ledger(events, run):
+    require(failed := failed_replacements(events, run))
+    for o in failed:
+        o["err"] = "overbudget"
 
 
 @forgery("a keeping close cut", rare=True)

@@ -240,9 +240,20 @@ class Trip:
             return "LOST without cause"
         if self.succeeded(t):
             return "LOST, but its successor was committed"
+        if self.finished(h.step) and any(self.failed_at_the_provider(o, t) for o in asked):
+            return None
         if self.closure and not self.finished(h.step) and not self.refused_rightly(h.step):
             return None if self.handed_out_before_the_close(t) else "a keeping close cut a replacement in half"
         return None if self.refused_rightly(h.step) else "cancelled for a replacement that was never made"
+
+    def failed_at_the_provider(self, o, t):
+        """Whether the ledger let the replacing call go, it booked nothing, and its caller was told so."""
+        return o["err"] == "notperformed" and any(
+            (g["aid"], g["req"]) == (o["aid"], o["req"])
+            and self.gone[t] < g["t"] < o["t1"]
+            and g["token"] not in self.act
+            for g in self.events["grant"]
+        )
 
     def handed_out_before_the_close(self, t):
         closed = min(o["t1"] for o in self.events["op"] if o["op"] == "close")

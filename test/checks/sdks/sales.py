@@ -74,7 +74,7 @@ def true_answers(task):
 
 
 def overtaken(task, step):
-    """Whether the step was UNDONE over effects of a kind that has changed since it started.
+    """Whether the step was UNDONE, and only over effects of a kind that has changed since it started.
 
     A refund must have been made, on a charge that has gone."""
     since = min((e["t"] for e in task.events["start"] if e["step"] == step), default=math.inf)
@@ -84,7 +84,8 @@ def overtaken(task, step):
     if step in REFUNDS:
         causes = {e["token"] for e in calls(task, kind="payment")} & task.gone.keys()
         causes = causes if calls(task, what=REFUNDS[step][0]) else set()
-    return any(e["step"] == step and e.get("over") and set(e["over"]) <= causes for e in task.events["end"])
+    refusals = [set(e["over"]) for e in task.events["end"] if e["step"] == step and e.get("over")]
+    return bool(refusals) and all(over <= causes for over in refusals)
 
 
 def every_step_ends(task):
