@@ -191,6 +191,10 @@ class Trip:
                 return "dies"
             self.ask("Commit", **named, pending="pending" in call)
             self.work()
+        if call["purpose"] == "REFUND" and not answer.get(
+            "granted"
+        ):  # It may have been carried over from another sale.
+            return "handed"
         kind = SLOTS[call["slot"]]["kind"]
         self.got = {slot: token for slot, token in self.got.items() if SLOTS[slot]["kind"] != kind} | {
             call["slot"]: claim["token"]
