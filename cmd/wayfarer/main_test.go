@@ -87,6 +87,14 @@ func TestWholeWorkersDie(t *testing.T) {
 	}
 }
 
+func TestAToolThatIsKilledBeforeItsReadParksItsStep(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/unread.json")
+	if o.mustBeClean(t); o.ParkedSteps == 0 {
+		t.Error(o.output)
+	}
+}
+
 func TestWorkersThatDieAlsoServeChores(t *testing.T) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/fleet.json")

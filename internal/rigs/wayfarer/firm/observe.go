@@ -9,7 +9,6 @@ import (
 	"intentledger/client"
 	"intentledger/internal/rigs/audit"
 	"intentledger/internal/rigs/wayfarer/report"
-	"intentledger/internal/rigs/wayfarer/workload"
 )
 
 // observe sees every request that the SDK sends, those that it makes by itself included.
@@ -85,6 +84,8 @@ func (a *attempt) observe(t client.TraceEvent) {
 		}
 		e.Token = audit.TokenOf(op.Resolve.Token)
 		a.answered(e, what, t.Result.GetResolve().GetClaim())
+	case *v1.Op_Mark:
+		a.f.parked.marked(op.Mark, e.Outcome)
 	case *v1.Op_Fail:
 		a.saw(e, audit.Saw, t.Result.GetFail().GetClaim())
 	case *v1.Op_Finish:
@@ -150,7 +151,7 @@ func (a *attempt) answered(e audit.Event, what audit.What, c *client.Claim) {
 		a.f.orphans.saw(c.Token, e.State, e.At)
 	}
 	// Waiting would be in vain. Anything else that is in doubt gets checked.
-	if e.State == audit.InDoubt && e.Outcome != audit.Fenced && a.f.undecidable(c.Provider) && a.behind == "" {
+	if e.State == audit.InDoubt && e.Outcome != audit.Fenced && a.f.undecidable(c) && a.behind == "" {
 		if a.behind = c.Token; a.giveUp != nil {
 			a.giveUp()
 		}
@@ -159,9 +160,4 @@ func (a *attempt) answered(e audit.Event, what audit.What, c *client.Claim) {
 
 func resolved(s audit.State) bool {
 	return s == audit.Committed || s == audit.Void || s == audit.Compensated
-}
-
-func (f *Firm) undecidable(name string) bool {
-	i := slices.Index(f.names, name)
-	return i >= 0 && (f.providers[i].Kind == workload.Opaque || f.providers[i].Kind == workload.Lookup && f.lateCallBound(i) == 0)
 }

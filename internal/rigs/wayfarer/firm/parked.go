@@ -9,8 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/rigs/audit"
+	"intentledger/internal/rigs/wayfarer/workload"
 )
 
 // parkedSteps wait behind claims that no check can decide. A zombie's receipt still may, so
@@ -18,12 +20,33 @@ import (
 type parkedSteps struct {
 	mu     sync.Mutex
 	byTask map[*task][]parkedStep // each has a hold on its task
+	unread sync.Map               // the tokens of tools that said that they start, and have had no read acknowledged
 }
 
 type parkedStep struct {
 	step   *step
 	behind string
 	next   delivery
+}
+
+func (p *parkedSteps) marked(mark *v1.MarkRequest, outcome audit.Outcome) {
+	switch {
+	case mark.Started:
+		p.unread.Store(mark.Token, nil)
+	case mark.Read && outcome == audit.OK:
+		p.unread.Delete(mark.Token)
+	}
+}
+
+// undecidable is true if no miss may void c. The ledger's word that a token is unread counts only if the worker's own requests bear it out.
+func (f *Firm) undecidable(c *client.Claim) bool {
+	i := slices.Index(f.names, c.Provider)
+	if i < 0 {
+		return false
+	}
+	_, unread := f.parked.unread.Load(c.Token)
+	kind := f.providers[i].Kind
+	return kind == workload.Opaque || kind == workload.Lookup && (f.lateCallBound(i) == 0 || unread && c.TokenUnread)
 }
 
 func (f *Firm) park(a *attempt) {
@@ -62,7 +85,7 @@ func (f *Firm) watchParked(ctx context.Context) {
 	}
 }
 
-// wakeParked delivers the parked steps whose claims are no longer in doubt.
+// wakeParked delivers the parked steps whose claims are decided, or can now be.
 func (f *Firm) wakeParked(ctx context.Context) {
 	f.parked.mu.Lock()
 	tasks := slices.Collect(maps.Keys(f.parked.byTask))
@@ -84,7 +107,7 @@ func (f *Firm) wakeParked(ctx context.Context) {
 func (f *Firm) wake(t *task, open []*client.Claim) {
 	inDoubt := map[string]bool{}
 	for _, c := range open {
-		inDoubt[c.Token] = stateOf(c) == audit.InDoubt
+		inDoubt[c.Token] = stateOf(c) == audit.InDoubt && f.undecidable(c)
 	}
 	f.parked.mu.Lock()
 	defer f.parked.mu.Unlock()
