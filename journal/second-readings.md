@@ -119,3 +119,12 @@ Another model, which wrote none of them, read each and ran none. The other chang
 | `promises_test.go` | The same seeds, faults and checker. A failed round now saves its record and ends the test. That does not fix the failure that prompted it. |
 | `test/checks/sdks` | Stricter: `not_performed` is back, `overtaken` excuses less, and each has a forgery. `overtaken` still goes by kind, not by effect. |
 | The accepted request in `doubts.test.ts` | It demands more: the same reads now go through a private method. |
+
+## Changes after 0cfdaef1
+
+Each reader was a model that did not write the change.
+
+| Check | Verdict |
+| --- | --- |
+| `TestAUnitThatIsStatedAfterTheCloseLetsATaskGo` (CI11) | The old wait could never end. The new test has the same periods and limit, and two more demands. |
+| `test/checks/sdks`, 5efdc3e0 | It allows one more case, as the manual does: a replacement that was granted and then declined, whose old room must be listed as LOST. Each UNDONE now needs its own cause, which is stricter. The reader judged the record again. |
