@@ -1,9 +1,10 @@
 """Runs random steps with and without failed attempts, at a provider that declines some calls and keeps its own books.
 
-    python3 test/finds/core/lib/reruns.py FIRST_SEED COUNT [--wild] [--once] [--sure]
+    python3 test/finds/core/lib/reruns.py FIRST_SEED COUNT [--wild | --other] [--once] [--sure]
 
 A retry must leave the provider's books as a run with no failure does. With --wild the attempts differ, catch any refusal, and use more
 of the API. They are then held only to their own answers. With --once each step has one failed attempt, and with --sure no call is declined.
+With --other the failed attempts pick other hotels and cards, and only what stands in the end is compared.
 No node may die. Each trip that breaks a rule is shrunk and printed."""
 
 import collections
@@ -20,7 +21,7 @@ import plain
 from plain import encoded, gist, intent, state
 from story import refusal
 
-WILD = "--wild" in sys.argv
+WILD, OTHER = "--wild" in sys.argv, "--other" in sys.argv
 SLOTS = dict(room=intent("lodging", "ann", (1, 4)), car=intent("car"), pay=intent("payment"))
 SLOTS |= dict(bob=intent("lodging", "bob", (1, 4)), short=intent("lodging", "ann", (1, 3)), pay2=intent("payment", "b"))
 SIGNS = dict(HOLD=0, RELEASE=0, REFUND=-1)
@@ -32,7 +33,7 @@ class Died(Exception):
 
 def draw(rand):
     def call(slot, purpose, what, amount, **more):
-        how = rand.choice(["KEEP", "REPLACE", "REPLACE", "REPLACE", "SWAP", "SWAP", "KEEP_OR_SWAP"])
+        how = rand.choice(["KEEP", "REPLACE", "REPLACE", "REPLACE", "SWAP", "SWAP", "KEEP_OR_SWAP"][OTHER : 7 - OTHER])
         made = dict(slot=slot, purpose=purpose, what=what, amount=amount, how=how, **more)
         if rand.random() < 0.22 and "--sure" not in sys.argv:
             made["what"] = "declined"
@@ -213,7 +214,8 @@ class Trip:
         self.told.append(f"[{step}]")
         for n, call in enumerate(calls):
             self.told.append(
-                " ".join(str(k if v is True else v) for k, v in call.items() if v) + " cancel" * ("cancel" in call)
+                " ".join(str(k if v is True else v) for k, v in call.items() if v and k != "else")
+                + " cancel" * ("cancel" in call)
             )
             went = self.call(call, end if n == len(calls) - 1 else "")
             self.told[-1] += f" -> {went}"
@@ -251,17 +253,24 @@ def judge_one(addr, before, calls, cuts):
     attempts = [
         ([c for n, call in enumerate(calls[:at]) for c in other.get(n, [call])], end) for at, end, other in cuts
     ]
+    if OTHER:
+        attempts = [([call | call.get("else", {}) for call in some], end) for some, end in attempts]
+        calls = [{name: value for name, value in call.items() if name != "else"} for call in calls]
     if not WILD and (free := Trip(addr).play(before, [(calls, "finish")])).ended != "ok":
         return "", None
     trip = Trip(addr).play(before, [*attempts, (calls, "finish")])
     if not WILD:
         trip.told.append(f"with no failure: {free.books}")
+        if OTHER and (trip.ended != "ok" or trip.listed):
+            return "", None
         if trip.ended != "ok":
             trip.wrong = f"the retry is {trip.ended}"
         elif sorted(s for s in trip.books if s[2]) != sorted(s for s in free.books if s[2]):
             trip.wrong = "other sales stand"
-        elif trip.books != free.books and not any(
-            "cancel" in c or c["purpose"] == "RELEASE" for c in calls
+        elif (
+            not OTHER
+            and trip.books != free.books
+            and not any("cancel" in c or c["purpose"] == "RELEASE" for c in calls)
         ):  # Or it may be a rollback.
             trip.wrong = "a sale is made again"
     return trip.wrong and trip.wrong + ", unlisted" * (not trip.listed), f"{'; '.join(trip.told)}; books: {trip.books}"
@@ -276,6 +285,9 @@ def judge(addr, seeds):
         calls = [room | dict(what="savoy", amount=450)] + [
             c for _ in range(rand.randint(2, 5 + 3 * WILD)) for c in draw(rand)
         ]
+        for call in calls * OTHER:
+            if call.get("purpose") in ("BOOK", "CHARGE", "HOLD") and rand.random() < 0.4:
+                call["else"] = dict(what="other", amount=call["amount"] and call["amount"] + rand.choice([0, 30]))
         cuts = [
             (
                 rand.choice([len(calls), rand.randint(1, len(calls))]),
