@@ -33,7 +33,8 @@ def story(lab):
         lab.clock(name, wall=midnight - soon)
     use_zone(midnight + DAY // 2)
     first = Cluster(lab, "a").init().shop()
-    first.cli("account", "set", "card", *"--limit 1000 --currency usd --every day --zone Europe/Lisbon".split())
+    daily = "--every", "day", "--zone", "Europe/Lisbon"
+    first.cli("account", "set", "card", "--limit", 1000, "--currency", "usd", *daily)
     pay(first, "first")
     if time.time() > soon:
         raise RuntimeError("the first charge came too late")
