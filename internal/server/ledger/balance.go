@@ -26,7 +26,10 @@ func (t rulebook) balanceOf(sale *claim) balance {
 	}
 	b.refundsLeft = t.refundedOf(first)
 	for _, part := range parts {
-		if part.purpose() == purposeCapture && !part.failed() {
+		if part.purpose() != purposeCapture {
+			continue
+		}
+		if b.refundsLeft = plus(b.refundsLeft, t.refundsAddedBy(part)); !part.failed() {
 			var granted fact
 			t.readKind(part.at, factGranted, &granted)
 			b.noteCapture(part.stated, granted.status.details().own)

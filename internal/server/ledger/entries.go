@@ -104,7 +104,7 @@ func (x *call) enter(c *claim, f *fact) {
 		next.editDetails(func(d *details) { d.own = next.amount - x.claimAt(at).amount })
 	}
 	after, e := x.movedBy(c, next), &f.entry
-	e.saleTotals = saleTotals{after.paid - before.paid + f.fee, after.held - before.held}
+	e.saleTotals = saleTotals{after.paid - before.paid + f.fee, x.heldByMove(c, next, before, after)}
 	if e.part == 0 && (e.saleTotals != saleTotals{} || f.fee != 0) {
 		e.purpose, e.source = x.purposeOfMove(c, &c.status, next), sourceOf(f)
 	}

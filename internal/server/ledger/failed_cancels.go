@@ -106,28 +106,31 @@ func (s *status) namesAnotherRefund(r *v1.ReportRequest) bool {
 // It leaves out a refund that may be the failed cancellation's own, as one of the whole sale or of one part may.
 func (x *call) countRefundByHand(f *fact, sale *claim, r *v1.ReportRequest) {
 	back, paid := -moveOf(r.Terms.Purpose, r.GetAmount()), sale.totals().paid
-	if r.Amount == nil && r.Outcome == v1.Report_REPORT_ENDED {
-		back = sale.details().returned
+	counted := sale.amountsOf(countedByHand(r.Terms.Key))
+	ended := r.Outcome == v1.Report_REPORT_ENDED
+	if r.Amount == nil && ended && len(counted) == 1 {
+		back = counted[0]
 	}
-	if sale.state != duplicate || back <= 0 || !x.mayGoBackInPart(sale) {
+	hasFailed := sale.remembers(moveOfID(r.Terms.Key, -back, false)) || sale.remembers(moveOfID(r.Terms.Key, 0, false))
+	if sale.state != duplicate || back <= 0 || hasFailed || !x.mayGoBackInPart(sale) {
 		return
 	}
-	counted := eventOf("counted", back, []byte(r.Terms.Key))
 	mayBeOwn := back >= paid || back == sale.details().returned && sale.remembers(failedInPart(sale.details().failedCancels)) ||
 		sale.remembers(failedRefund([]byte(r.Terms.Key))) ||
 		slices.ContainsFunc(x.partsOf(sale), func(part *claim) bool { return moveOf(part.purpose(), part.details().own) == back })
 	if back == paid && sale.state == duplicate && sale.details().failedCancels == 1 && sale.remembers(failedRefund(nil)) {
 		mayBeOwn = sale.remembers(failedRefund([]byte(r.Terms.Key))) || sale.details().returned > 0 // A refund of it all would have been the one that failed.
 	}
-	switch ended := r.Outcome == v1.Report_REPORT_ENDED; {
-	case ended && sale.remembers(counted):
+	switch wasCounted := slices.Contains(counted, back); {
+	case ended && wasCounted:
 		x.leavePaid(f, sale, plus(paid, back))
-	case !ended && !mayBeOwn && !sale.remembers(moveReported(r, false)):
-		if f.status.remember(counted, false); f.status.remembers(counted) && !sale.remembers(counted) {
-			x.leavePaid(f, sale, paid-back)
-		}
+	case !ended && !mayBeOwn && !wasCounted && f.status.rememberAmount(countedByHand(r.Terms.Key), back):
+		x.leavePaid(f, sale, paid-back)
 	}
 }
+
+// countedByHand is the event that countRefundByHand has counted a refund of an id.
+func countedByHand(id string) string { return eventOf("counted", 0, []byte(id)) }
 
 // failMoreOfUndo takes word that another of its refunds has failed as well.
 func (x *call) failMoreOfUndo(c *claim, r *v1.ReportRequest) {

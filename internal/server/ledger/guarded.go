@@ -50,7 +50,7 @@ func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTer
 	anyUsed := mayHaveAsked && slices.ContainsFunc(approved, isUsed)
 	return slices.ContainsFunc(approved, func(then *wire.CallTerms) bool {
 		likePriced := then.Amount != nil && then.Money.GetCurrency() == now.Money.GetCurrency()
-		isCheaper := likePriced && now.GetAmount() < then.GetAmount()
+		isCheaper := likePriced && sizeOf(now) < sizeOf(then)
 		switch {
 		case !competes(then, now): // A cheaper call of another kind is taken for a parallel one, whose guard asks nobody.
 			return mayHaveAsked && (then.Unmade.Intent.Kind == now.Unmade.Intent.Kind || !anyUsed && (!isCheaper && r.Amount != 0 || mayCostAnything)) && !isUsed(then)
@@ -59,10 +59,13 @@ func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTer
 		case then.Amount == nil || then.Money.GetPurpose() != now.Money.GetPurpose():
 			return false
 		}
-		isDearer := !likePriced || now.GetAmount() > then.GetAmount() // Otherwise it is a fallback that the yes covers.
+		isDearer := !likePriced || sizeOf(now) > sizeOf(then) || (now.GetAmount() < 0) != (then.GetAmount() < 0) // Otherwise it is a fallback that the yes covers.
 		return isDearer && (mayHaveAsked || sameAsk(then, now))
 	}) && !u.wasTried(now)
 }
+
+// sizeOf is how much a call moves. An addition below 0 gives that back.
+func sizeOf(terms *wire.CallTerms) uint64 { return uint64(max(terms.GetAmount(), -terms.GetAmount())) }
 
 // competes reports whether two calls would open a sale in overlapping slots, or make the same follow-up there.
 func competes(a, b *wire.CallTerms) bool {

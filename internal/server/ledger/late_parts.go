@@ -50,10 +50,44 @@ func (x *call) dropEchoOf(late *claim) {
 	x.setFlags(sale, sale.flags&^flagPartFailed|owed) // Nobody is to make it anew.
 }
 
-// lessLateRefunds returns a sale's balance without what those follow-ups have given back.
-func (t rulebook) lessLateRefunds(b balance, sale *claim) *balance {
-	for _, late := range t.partsBeside(sale) {
-		b.paid = signedPlus(b.paid, min(moveOf(late.purpose(), late.details().own), 0))
+// afterLateParts returns a sale's totals once some of those follow-ups are counted.
+func (totals saleTotals) afterLateParts(late []*claim) saleTotals {
+	for _, part := range late {
+		totals = totals.after(part.stated, part.details().own)
 	}
+	return totals
+}
+
+// withLateParts returns a sale's balance as its provider has it.
+func (t rulebook) withLateParts(b balance, sale *claim) *balance {
+	b.saleTotals = b.afterLateParts(t.partsBeside(sale))
 	return &b
+}
+
+// heldByMove is what a claim's move does to the money that its provider holds. before and after are the claim's own totals, which leave out
+// what a late capture or release has taken from the hold.
+func (t rulebook) heldByMove(c *claim, next *status, before, after saleTotals) int64 {
+	if !isFollowUp(c.purpose()) && c.purpose() != purposeHold {
+		return after.held - before.held
+	}
+	if next.commitSeq != 0 || c.purpose() == purposeHold {
+		if before.held == after.held {
+			return 0
+		}
+		late := t.partsBeside(c)
+		return after.afterLateParts(late).held - before.afterLateParts(late).held
+	}
+	if c.state != duplicate && next.state != duplicate || !t.atStrictLevel() {
+		return 0
+	}
+	sale := t.heir(t.baseOf(c))
+	others := slices.DeleteFunc(t.partsBeside(sale), func(late *claim) bool { return late.at == c.at })
+	heldWith := func(s *status) int64 {
+		totals := t.movedBy(sale, &sale.status).afterLateParts(others)
+		if s.state == duplicate {
+			totals = totals.after(c.stated, s.details().own)
+		}
+		return totals.held
+	}
+	return heldWith(next) - heldWith(&c.status)
 }

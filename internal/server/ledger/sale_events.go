@@ -23,7 +23,12 @@ func eventOf(what string, amount int64, id []byte) string {
 
 // moveReported is the event that a report's move was made, or else that it has failed.
 func moveReported(r *v1.ReportRequest, made bool) string {
-	return eventOf(strconv.FormatBool(made), moveOf(r.Terms.Purpose, r.GetAmount()), []byte(r.Terms.Key))
+	return moveOfID(r.Terms.Key, moveOf(r.Terms.Purpose, r.GetAmount()), made)
+}
+
+// moveOfID takes 0 for an event with no amount.
+func moveOfID(id string, moved int64, made bool) string {
+	return eventOf(strconv.FormatBool(made), moved, []byte(id))
 }
 
 func (s *status) remembers(event string) bool {
@@ -45,6 +50,26 @@ func (s *status) remember(event string, explained bool) {
 	if len(s.details().events) < MaxAmendments*eventBytes {
 		s.editDetails(func(d *details) { d.events += event + string(rune(count(explained))) })
 	}
+}
+
+// rememberAmount stores an amount in the place of the next event's hash. It reports whether there was room.
+func (s *status) rememberAmount(event string, amount int64) bool {
+	if len(s.details().events) >= (MaxAmendments-1)*eventBytes {
+		return false
+	}
+	s.remember(event, false)
+	s.remember(string(binary.BigEndian.AppendUint64(nil, uint64(amount))), false)
+	return true
+}
+
+// amountsOf returns those that rememberAmount has stored with an event.
+func (s *status) amountsOf(event string) (amounts []int64) {
+	for heard := s.details().events; len(heard) > eventBytes; heard = heard[eventBytes:] {
+		if strings.HasPrefix(heard, event) {
+			amounts = append(amounts, int64(binary.BigEndian.Uint64([]byte(heard[eventBytes:][:eventHashBytes]))))
+		}
+	}
+	return amounts
 }
 
 // explainsAnother reports whether one of a sale's cancellations has yet to be heard of as a refund.

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A step cancels a room's charge, which had a refund of 20, and finishes. The task now does without that charge, so the 20 come
+// off no other payment than one for the same room. A hold need not say what it is for, so there its capture decides.
+
+// waivedFor returns the partly refunded charges for some bookings, which a step has cancelled and whose refunds no later sale has taken over.
+// hold is the sale that is to be captured, or nil.
+func (t rulebook) waivedFor(bookings []*claim, s *slot, hold *claim) []*claim {
+	if !t.atStrictLevel() {
+		return nil
+	}
+	return slices.DeleteFunc(t.latelyGoneFrom(s), func(gone *claim) bool {
+		if t.refundedOf(gone) == 0 || gone.totals().paid == 0 || !t.isStatedPayment(gone) {
+			return true
+		}
+		mayHaveTakenOver := func(other *claim) bool {
+			if other.commitSeq == 0 || t.graph.original(other.at) <= gone.at {
+				return false
+			}
+			if hold != nil && t.graph.original(other.at) == t.graph.original(hold.at) {
+				return t.refundedOf(t.firstPart(hold)) > 0 || t.pricedByCaller(hold) || slices.Contains(t.refundSourcesOf(hold), gone.at)
+			}
+			return !t.isBareHold(t.heir(other))
+		}
+		left := new(gone.heldSlot())
+		later := slices.Concat(t.latelyGoneFrom(left), t.holders(left), take(t.members(t.graph.latestOf(gone.at)), salesSearched))
+		if slices.ContainsFunc(later, mayHaveTakenOver) {
+			return true
+		}
+		paidFor := t.needsAtGrant(gone)
+		return !slices.ContainsFunc(bookings, func(c *claim) bool { return slices.Contains(paidFor, t.graph.original(c.at)) })
+	})
+}
+
+// isBareHold reports whether a sale has taken no money, and carries no refunds on.
+func (t rulebook) isBareHold(sale *claim) bool {
+	return t.onlyHeld(sale) && t.refundedOf(sale) == 0 && !sale.flags.has(flagNeedsNet)
+}
+
+// refundsForCapture returns terms with only the sales whose refunds a follow-up takes over. It is nil for most.
+func (t rulebook) refundsForCapture(hold *claim, r *v1.ClaimRequest) *stated {
+	if r.Terms.Purpose != purposeCapture || len(r.Needs) == 0 || t.changeLog == nil {
+		return nil
+	}
+	bookings, _ := t.findNeeds(r.Needs, nil)
+	waived := t.waivedFor(bookings, new(hold.heldSlot()), hold)
+	if len(waived) == 0 {
+		return nil
+	}
+	return &stated{refundsFrom: waived[0].at, alsoFrom: t.mergedWith(waived[0], waived)}
+}
+
+// waivedRefunds is what the caller of a dry run is to take off for such charges. effect has the slot or had it, and may be nil.
+func (t rulebook) waivedRefunds(effect *claim, r *v1.ClaimRequest, v *claimVerdict) int64 {
+	if !r.Terms.GetNet() || r.Terms.Purpose == purposeBook || len(v.needs) == 0 {
+		return 0
+	}
+	if followsUp(r) {
+		if effect == nil {
+			return 0
+		}
+		return t.refundsCarriedBy(t.refundsForCapture(effect, r))
+	}
+	if waived := t.waivedFor(v.needs, &v.slot, nil); len(waived) > 0 && (effect == nil || t.isBareHold(effect)) {
+		return t.refundedOf(waived[0])
+	}
+	return 0
+}
