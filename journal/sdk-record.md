@@ -25,7 +25,7 @@ The contested tasks, their rate, the providers' and workers' faults, the 240 s a
 | A payment may be UNFOUNDED, if a booking that was granted before it was cancelled after it. | [Loose ends](../docs/loose-ends.md#unfounded) |
 | A released step may be STEP_DIED, if it was rightly UNDONE or lost an effect that it was handed. | [Stopped steps](../docs/loose-ends.md#stopped-steps) |
 | A room may be LOST, if a worker had its cancellation before a close was answered, or its step was then rightly UNDONE. | N106 and VB4 |
-| A room may be LOST, if its replacement was granted and sent, the provider booked nothing, the caller was told so, and the step finished. | [VB4](bugs/VB4-a-failed-replacement-leaves-no-room.md). Steps give `allow_undone`, and stop after five choices. |
+| A room may be LOST, if its replacement was granted and its tool ran, the provider booked nothing, the caller was told so, and the step finished. | [VB4](bugs/VB4-a-failed-replacement-leaves-no-room.md). Steps give `allow_undone`, and stop after five choices. |
 | A finished step counts on what any of its attempts was handed. | [The protocol](../docs/protocol.md#keeping-a-trip-right) |
 | There are ten kinds of node fault, for six. They stop after 240 s, and not at the end of a round, so each comes two or three times, for six. | Cuts and power cuts, within eight minutes |
 | A missed forgery, an unlisted error, a call that hangs and a worker that exits each fail the run. | They were only printed. |
