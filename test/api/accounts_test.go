@@ -416,6 +416,15 @@ func TestAStatedUnitLastsUntilItIsWithdrawn(t *testing.T) {
 	g.shell.want(0, "erased. Spans of \"seats\": no-time.\n", "retention set none --span lodging=unspecified %s", g.at)
 }
 
+func TestAStatedUnitIsChangedHoweverItsKindIsSpelled(t *testing.T) {
+	g := newBureau(t, 1)
+	for range 2 {
+		g.shell.want(0, "", "retention set none --span Seats=no-time %s", g.at)
+	}
+	g.shell.want(0, "", "retention set none --span SEATS=unspecified %s", g.at)
+	g.shell.want(0, "is erased.\n", "retention show %s", g.at)
+}
+
 func TestOnlyAnOperatorWithTheRightChangesALimit(t *testing.T) {
 	a := newAgency(t)
 	treasurer, support := a.key("treasurer --role operator --allow set-limit"), a.key("support --role operator --allow set-provider --allow close")

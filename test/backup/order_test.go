@@ -206,6 +206,32 @@ func TestAPendingSaleIsCancelledWithItsRefundAndFee(t *testing.T) {
 	}
 }
 
+func TestAPendingSaleGivesItsCancellationNoFee(t *testing.T) {
+	t.Parallel()
+	const header, sale = "id,purpose,of,amount,task,kind,status\n", "H-%[1]s,book,,300,%[1]s,lodging,pending\n"
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(header+fmt.Sprintf(sale, "known-0")+fmt.Sprintf(sale, "known-250"), "--apply", "--receipts", "bare").want(0)
+	lines, doubted := header, map[string]int{"known-0": 0, "known-250": 250, "new-0": 0, "new-250": 250}
+	for task, returned := range doubted {
+		lines += fmt.Sprintf(sale+"C-%[1]s,cancel,H-%[1]s,%[2]d,,,paid\n", task, returned)
+	}
+	lines += fmt.Sprintf(sale+"C-%[1]s,cancel,H-%[1]s,300,,,paid\n", "returned")
+	s.reconcile(lines, "--apply").want(0, "listed with no fee")
+	s.reconcile(lines, "--apply").want(1, "its cancellation gave back 300")
+	if claims := read(t, s.api.Ledger.GetTask, &v1.GetTaskRequest{Task: "returned"}).Open; len(claims) > 0 {
+		t.Errorf("a sale that has no fee in any case is listed: %v", claims)
+	}
+	for task := range doubted {
+		s.wantPaid(task, 0)
+		s.start("task show "+task).want(0, "cancel unproven")
+		token := read(t, s.api.Ledger.GetTask, &v1.GetTaskRequest{Task: task}).Open[0].Token
+		s.start("settle " + task + " " + token + " --state compensated --outcome cancelled --amount 50 --note final").want(0)
+		s.wantPaid(task, 50)
+	}
+}
+
 func TestAFinalLineGivesAPendingCallTheReceiptThatItLacks(t *testing.T) {
 	t.Parallel()
 	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()

@@ -236,7 +236,8 @@ type ProviderCall struct {
 	CancelledAtMs int64                  `protobuf:"varint,17,opt,name=cancelled_at_ms,json=cancelledAtMs,proto3" json:"cancelled_at_ms,omitempty"`
 	Key           string                 `protobuf:"bytes,18,opt,name=key,proto3" json:"key,omitempty"` // Of a follow-up.
 	Intent        *Intent                `protobuf:"bytes,19,opt,name=intent,proto3" json:"intent,omitempty"`
-	Step          string                 `protobuf:"bytes,20,opt,name=step,proto3" json:"step,omitempty"` // Empty if no step is known to have made it.
+	Step          string                 `protobuf:"bytes,20,opt,name=step,proto3" json:"step,omitempty"`                                      // Empty if no step is known to have made it.
+	ReleasesRest  bool                   `protobuf:"varint,21,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"` // As in Terms.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +412,13 @@ func (x *ProviderCall) GetStep() string {
 	return ""
 }
 
+func (x *ProviderCall) GetReleasesRest() bool {
+	if x != nil {
+		return x.ReleasesRest
+	}
+	return false
+}
+
 var File_intentledger_v1_calls_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_calls_proto_rawDesc = "" +
@@ -427,7 +435,7 @@ const file_intentledger_v1_calls_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\x1d.intentledger.v1.ProviderCallR\x05calls\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x17\n" +
-	"\arest_us\x18\x03 \x01(\x04R\x06restUs\"\xa8\x05\n" +
+	"\arest_us\x18\x03 \x01(\x04R\x06restUs\"\xcd\x05\n" +
 	"\fProviderCall\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x0e\n" +
@@ -449,7 +457,8 @@ const file_intentledger_v1_calls_proto_rawDesc = "" +
 	"\x0fcancelled_at_ms\x18\x11 \x01(\x03R\rcancelledAtMs\x12\x10\n" +
 	"\x03key\x18\x12 \x01(\tR\x03key\x12/\n" +
 	"\x06intent\x18\x13 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x12\n" +
-	"\x04step\x18\x14 \x01(\tR\x04stepB\t\n" +
+	"\x04step\x18\x14 \x01(\tR\x04step\x12#\n" +
+	"\rreleases_rest\x18\x15 \x01(\bR\freleasesRestB\t\n" +
 	"\a_amountB\b\n" +
 	"\x06_totalB\v\n" +
 	"\t_returned*t\n" +

@@ -88,6 +88,7 @@ func (m *ProviderCall) CloneVT() *ProviderCall {
 	r.Key = m.Key
 	r.Intent = m.Intent.CloneVT()
 	r.Step = m.Step
+	r.ReleasesRest = m.ReleasesRest
 	if rhs := m.Amount; rhs != nil {
 		tmpVal := *rhs
 		r.Amount = &tmpVal
@@ -245,6 +246,9 @@ func (this *ProviderCall) EqualVT(that *ProviderCall) bool {
 		return false
 	}
 	if this.Step != that.Step {
+		return false
+	}
+	if this.ReleasesRest != that.ReleasesRest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -412,6 +416,18 @@ func (m *ProviderCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasesRest {
+		i--
+		if m.ReleasesRest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Step) > 0 {
 		i -= len(m.Step)
@@ -682,6 +698,9 @@ func (m *ProviderCall) SizeVT() (n int) {
 	l = len(m.Step)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleasesRest {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1544,6 +1563,26 @@ func (m *ProviderCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Step = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasesRest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReleasesRest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2471,6 +2510,26 @@ func (m *ProviderCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Step = stringValue
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasesRest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReleasesRest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6180,12 +6180,14 @@ type Finding struct {
 	// With EXISTS: the check returned a record and no verdict. The very receipt that was called pending then confirms nothing.
 	ReceiptOnly bool `protobuf:"varint,12,opt,name=receipt_only,json=receiptOnly,proto3" json:"receipt_only,omitempty"`
 	// With CANCELLED of an amended effect. True: every part is undone. False: it does not count, and is
-	// taken as KEPT. Absent: it counts, and is listed as unproven. A manual one always counts, and is listed if false.
+	// taken as KEPT. Absent: it counts, and is listed as unproven. A manual one always counts, and is listed if false, amended or not.
 	CoversAmendments *bool `protobuf:"varint,13,opt,name=covers_amendments,json=coversAmendments,proto3,oneof" json:"covers_amendments,omitempty"`
 	// With manual: the Claim.version that its author saw. The finding is ignored if the claim has changed since.
 	// Without one, it is ignored if the same key has recorded the very same finding for the claim before.
-	Version       uint64 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
-	MadeAtMs      int64  `protobuf:"varint,15,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // With CANCELLED: its Unix time, which picks the statement that should show it. 0: now.
+	Version  uint64 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
+	MadeAtMs int64  `protobuf:"varint,15,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // With CANCELLED: its Unix time, which picks the statement that should show it. 0: now.
+	// With a manual CANCELLED: it is a statement's line, and says nothing of a forgotten call that may have taken the effect's place.
+	FromStatement bool `protobuf:"varint,16,opt,name=from_statement,json=fromStatement,proto3" json:"from_statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6323,6 +6325,13 @@ func (x *Finding) GetMadeAtMs() int64 {
 		return x.MadeAtMs
 	}
 	return 0
+}
+
+func (x *Finding) GetFromStatement() bool {
+	if x != nil {
+		return x.FromStatement
+	}
+	return false
 }
 
 // Each finding lands or fails alone. One for a timed-out chore still counts.
@@ -7060,7 +7069,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +
 	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\x87\x04\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xae\x04\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
@@ -7078,7 +7087,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11covers_amendments\x18\r \x01(\bH\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x0e \x01(\x04R\aversion\x12\x1c\n" +
 	"\n" +
-	"made_at_ms\x18\x0f \x01(\x03R\bmadeAtMsB\t\n" +
+	"made_at_ms\x18\x0f \x01(\x03R\bmadeAtMs\x12%\n" +
+	"\x0efrom_statement\x18\x10 \x01(\bR\rfromStatementB\t\n" +
 	"\a_amountB\v\n" +
 	"\t_correctsB\x14\n" +
 	"\x12_covers_amendments\"E\n" +

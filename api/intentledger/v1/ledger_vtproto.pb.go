@@ -1811,6 +1811,7 @@ func (m *Finding) CloneVT() *Finding {
 	r.ReceiptOnly = m.ReceiptOnly
 	r.Version = m.Version
 	r.MadeAtMs = m.MadeAtMs
+	r.FromStatement = m.FromStatement
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4691,6 +4692,9 @@ func (this *Finding) EqualVT(that *Finding) bool {
 		return false
 	}
 	if this.MadeAtMs != that.MadeAtMs {
+		return false
+	}
+	if this.FromStatement != that.FromStatement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10097,6 +10101,18 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FromStatement {
+		i--
+		if m.FromStatement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MadeAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeAtMs))
 		i--
@@ -12549,6 +12565,9 @@ func (m *Finding) SizeVT() (n int) {
 	}
 	if m.MadeAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MadeAtMs))
+	}
+	if m.FromStatement {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26233,6 +26252,26 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStatement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromStatement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -40883,6 +40922,26 @@ func (m *Finding) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromStatement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FromStatement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

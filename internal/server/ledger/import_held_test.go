@@ -176,3 +176,109 @@ func TestAnImportedReleaseMayHaveBeenPartOfACapture(t *testing.T) {
 	}
 	r.must(&v1.FinishRequest{Attempt: capture.Attempt})
 }
+
+func TestAForgottenChargeDisputesOneThatIsBeingCancelled(t *testing.T) {
+	lost, r := restoredTrip{newReplica(t, nil)}, restoredTrip{newReplica(t, nil)}
+	again := saleOf("payment", 450)
+	line := lineOf("upgrade", again)
+	lost.make("hotel", saleOf("room", 300))
+	line.Token = lost.ask("before the loss", again).Claim.Token
+	r.make("hotel", saleOf("room", 300))
+	old := r.make("pay", saleOf("payment", 300))
+	r.run(&v1.ResolveRequest{Attempt: r.begin("upgrade", "lost").Attempt, Token: old, Resolution: v1.Resolution_RESOLUTION_CANCEL})
+	r.hold()
+	r.run(line)
+	r.env.Held = false
+	r.state(old, v1.Outcome_OUTCOME_CANCELLED)
+	if r.ask("upgrade", again).GetGranted() {
+		t.Fatal("the new charge is made again")
+	}
+	r.must(&v1.ReleaseRequest{Attempt: again.Attempt})
+	if r.must(line); strings.Contains(strings.ToLower(r.openInWords()), "disputed") {
+		t.Errorf("once the charge is recorded, the list has %q", r.openInWords())
+	}
+}
+
+func TestAStatementsCancellationLeavesARoomOvertaken(t *testing.T) {
+	r, room, line := overtakenRoom(t)
+	r.env.Held = false
+	r.must(&wire.Settlement{Finding: &v1.Finding{Task: key.Name, Token: room, Outcome: v1.Outcome_OUTCOME_CANCELLED, Manual: true, Note: "line 2", FromStatement: true}})
+	retry := saleOf("room", 400)
+	if r.ask("upgrade", retry).GetGranted() || r.Claim(room).State != v1.ClaimState_CLAIM_STATE_COMPENSATED {
+		t.Fatal("the new room is booked again, or the old one stands")
+	}
+	r.must(&v1.ReleaseRequest{Attempt: retry.Attempt})
+	if r.must(line); r.openInWords() != "" {
+		t.Errorf("once the new room is imported, the list has %q", r.openInWords())
+	}
+}
+
+func TestAChargeIsImportedThoughItsRoomHasAPendingAddition(t *testing.T) {
+	r, pay := restoredTrip{newReplica(t, nil)}, saleOf("payment", 300)
+	parking := followUpLine("parking", v1.Purpose_PURPOSE_ADD, r.make("hotel", saleOf("room", 300)), 50)
+	parking.Intent, parking.Needs, parking.Pending = &v1.Intent{Kind: "room"}, nil, true
+	r.hold()
+	r.must(parking)
+	if c := r.must(lineOf("pay", pay)).GetResolve().Claim; c.State != v1.ClaimState_CLAIM_STATE_COMMITTED || !c.Unfounded {
+		t.Errorf("the charge is %v", c)
+	}
+}
+
+// followUpLine is a statement's line for a call that a step gave a key.
+func followUpLine(step string, purpose v1.Purpose, sale string, amount int64) *v1.ImportRequest {
+	line := lineOf(step, saleOf("payment", amount))
+	line.Terms = &v1.Terms{Purpose: purpose, Of: sale, Key: "id-" + step, StepKey: &step}
+	return line
+}
+
+func TestAnImportKeepsTheKeyOfARefundThatItTookOffInAnyWay(t *testing.T) {
+	hold := func(r restoredTrip) string {
+		line := lineOf("new-pay", saleOf("payment", 900))
+		line.Terms.Purpose, line.Needs = v1.Purpose_PURPOSE_HOLD, nil
+		return r.must(line).GetResolve().Claim.Token
+	}
+	for name, c := range map[string]struct {
+		pay       func(restoredTrip)
+		handedOut bool
+	}{
+		"a hold":         {func(r restoredTrip) { hold(r) }, true},
+		"a net capture":  {func(r restoredTrip) { r.must(followUpLine("take", v1.Purpose_PURPOSE_CAPTURE, hold(r), 470)) }, true},
+		"a full capture": {func(r restoredTrip) { r.must(followUpLine("take", v1.Purpose_PURPOSE_CAPTURE, hold(r), 550)) }, false},
+		"a room that got cheaper": {func(r restoredTrip) {
+			r.must(lineOf("new-pay", saleOf("payment", 470)))
+			r.env.Held = false
+			for _, kind := range []string{"room", "payment"} {
+				less := saleOf(kind, -30)
+				less.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_ADD, Key: "no-breakfast"}
+				less.Attempt, less.ClaimId = r.begin("cheaper", "a").Attempt, kind
+				token := r.must(less).GetClaim().Claim.Token
+				r.must(&v1.CommitRequest{Attempt: less.Attempt, Token: token, Finish: kind == "payment"})
+			}
+		}, true},
+	} {
+		r, again := rebookedAfterARefund(t), saleOf("payment", 80)
+		c.pay(r)
+		r.env.Held = false
+		again.Terms, again.Needs = &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: "case-7"}, nil
+		if got := r.ask("chat-2", again); got.GetGranted() || (string(got.GetClaim().GetReceipt()) == "goodwill") != c.handedOut {
+			t.Errorf("after %s, the same refund gets %v", name, got)
+		}
+	}
+}
+
+func TestAnImportedMoveIsRepeatedOnlyOnceTheOldStayHasGone(t *testing.T) {
+	for _, gone := range []bool{true, false} {
+		r, first, move := restoredTrip{newReplica(t, nil)}, saleOf("room", 300), saleOf("room", 450)
+		first.Intent.Span, move.Intent.Span = &v1.Span{From: 1, To: 3}, &v1.Span{From: 7, To: 9}
+		old := r.make("hotel", first)
+		move.Follows, move.IfDiffers = &v1.Follows{Token: old, How: v1.Succession_SUCCESSION_SWAP}, v1.IfDiffers_IF_DIFFERS_REFUSE
+		if r.hold(); gone {
+			r.state(old, v1.Outcome_OUTCOME_CANCELLED)
+		}
+		r.must(lineOf("move", move))
+		r.env.Held = false
+		if got := r.ask("move", move); got.GetGranted() || (string(got.GetClaim().GetReceipt()) == "move") != gone {
+			t.Errorf("the old stay has gone: %v, and the retry gets %v", gone, got)
+		}
+	}
+}

@@ -145,6 +145,9 @@ func acceptsEnds(c *claim, to state, finding *v1.Finding) bool {
 // settledByHand is the table of what a person may say of a loose end.
 func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 	ends, stands := c.looseEnds(), c.state == committed
+	if finding.FromStatement && c.flags.has(flagOvertaken) {
+		ends &^= flagDisputed
+	}
 	switch finding.Outcome {
 	case v1.Outcome_OUTCOME_KEPT: // It is right as it is.
 		switch {

@@ -59,7 +59,7 @@ func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
 	}
 	shown.Id, shown.ReceiptForm = providersID(t.payload(c.receipt), idField)
 	if c.stated != nil {
-		shown.Key = strings.Clone(c.stated.key)
+		shown.Key, shown.ReleasesRest = strings.Clone(c.stated.key), c.stated.releasesRest
 	}
 	if shown.Id == "" && c.madeOutside() {
 		shown.Id = shown.Key // A webhook need not give a receipt.

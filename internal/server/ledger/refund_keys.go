@@ -28,6 +28,11 @@ func (t rulebook) followUpsOf(sale *claim, purpose v1.Purpose) iter.Seq[*claim] 
 				if part.purpose() == purpose && t.refundedOf(part) <= sales[n].honoured && !yield(part) {
 					return
 				}
+				for _, at := range part.stated.refundSources() { // A capture may have taken refunds over.
+					if purpose == purposeRefund && t.refundedOf(part) <= sales[n].honoured {
+						sales = append(sales, source{at, t.refundedOf(part)})
+					}
+				}
 			}
 			first := parts[0]
 			earlier := first.stated.refundSources()
@@ -83,7 +88,7 @@ func (t rulebook) madeWithKey(sale *claim, terms *v1.Terms, asker *step) (part *
 			carried := t.partWithKey(other, terms)
 			return other.state == committed && carried != nil && carried.at == part.at
 		}
-		return part, first.at > part.at && (t.pricedByCaller(sale) || t.importTookOff(first, part)) ||
+		return part, first.at > part.at && (t.pricedByCaller(sale) || t.importTookOff(sale, part)) ||
 			slices.ContainsFunc(t.holdersWithRefunds(gone.heldSlot().atAnyTime(), gone), carriesIt)
 	}
 	return nil, false
@@ -133,6 +138,18 @@ func (t rulebook) pricedByCaller(sale *claim) bool {
 }
 
 // importTookOff reports whether a sale is imported, carries a refund on, and was not charged in full.
-func (t rulebook) importTookOff(first, refund *claim) bool {
-	return first.imported() && t.refundedOf(first) >= t.refundedOf(refund) && plus(first.totals().paid, t.refundedOf(refund)) <= t.priceOfNeeds(first)
+func (t rulebook) importTookOff(sale, refund *claim) bool {
+	parts := t.partsOf(sale)
+	if !parts[0].imported() || t.refundedOf(parts[0]) < t.refundedOf(refund) {
+		return false
+	}
+	payment := parts[0]
+	for _, part := range parts {
+		if part.purpose() == purposeCapture && !part.failed() {
+			payment = part
+		}
+	}
+	isNet := func(part *claim) bool { return plus(part.totals().paid, t.refundedOf(refund)) <= t.priceOfNeeds(part) }
+	followsPrice := plus(sale.totals().paid, t.refundedOf(sale)) == t.priceOfNeeds(sale) // The bookings may have got cheaper since.
+	return payment.purpose() == purposeHold || isNet(payment) || followsPrice
 }

@@ -39,7 +39,8 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 
 func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
 	before := x.history.End()
-	mayLeavePart := s.Finding.Manual && s.Finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.state != compensated && x.undidOnlyPart(c, s.Finding) && x.atStrictLevel()
+	unsure := s.Finding.CoversAmendments != nil && !*s.Finding.CoversAmendments
+	mayLeavePart := s.Finding.Manual && s.Finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.state != compensated && unsure && x.atStrictLevel()
 	if s.Finding.Outcome == v1.Outcome_OUTCOME_ENDED {
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, s.Finding) })
 	} else if !x.settleLooseEnds(c, s.Finding) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -95,36 +94,6 @@ func (c *Comparison) taskOf(f *Finding) string {
 		return c.statement.cell(cmp.Or(c.saleLine(f), f.Line), "task")
 	}
 	return f.Call.Task
-}
-
-// rank orders a task's fixes. Those of sales that the ledger has come first. Each other sale then gets all of its own: bookings
-// before what needs them, and a sale that was undone or moved before the one that took its slot.
-func (x fixer) rank(f *Finding, moved map[saleName]bool) []int {
-	within := []int{slices.Index(fixOrder, f.Fix), 0}
-	if f.isPending() { // It might hold up the others.
-		within[1] = math.MaxInt
-	} else if f.Fix == Record { // A capture comes before its hold's release, and its refund.
-		within[1] = int(f.Line.purpose)
-	} else if f.Fix == Cancel && f.Line.purpose != purposeCancel { // Only the cancellation's own line shows a fee.
-		within[1] = 1
-	}
-	sale, place := x.saleLine(f), 1
-	if f.Fix == Import {
-		sale = f.Line
-	} else if sale == nil {
-		return append([]int{0, 0}, within...)
-	}
-	if x.statement.cell(sale, "needs") != "" {
-		place += 3
-	}
-	switch {
-	case x.fateOf(sale) != stands:
-	case moved[saleName{line: sale}]:
-		place++
-	default:
-		place += 2
-	}
-	return append([]int{place, sale.Number}, within...)
 }
 
 // fixTask gives a line that also cancels its sale a second fix. It is put right only if both are made.
@@ -239,7 +208,7 @@ func (x fixer) confirmOrEnd(ctx context.Context, f *Finding) (*v1.Claim, error) 
 	finding := &v1.Finding{Token: one.Token, Outcome: v1.Outcome_OUTCOME_ENDED}
 	if f.Fix == Confirm {
 		finding.Outcome = v1.Outcome_OUTCOME_EXISTS
-		finding.Receipt = x.receipt(l)
+		finding.Receipt, finding.Pending = x.receipt(l), f.isPending() && one.Sale != ""
 		if one.Pending && !one.awaitsID() {
 			read, err := ask(ctx, x.options, x.options.Client.Review.FindClaim, &v1.FindClaimRequest{Token: one.Token})
 			if err != nil {
@@ -254,7 +223,7 @@ func (x fixer) confirmOrEnd(ctx context.Context, f *Finding) (*v1.Claim, error) 
 		}
 	}
 	now, err := x.settle(ctx, f, finding)
-	if err == nil && (f.Fix == Confirm && (now.State == claimed || now.State == inDoubt || now.State == void || now.Pending) || f.Fix == End && !now.Ended) {
+	if err == nil && (f.Fix == Confirm && (now.State == claimed || now.State == inDoubt || now.State == void || now.Pending && !finding.Pending) || f.Fix == End && !now.Ended) {
 		err = unfit{fmt.Errorf("the claim is still %s; its attempt may be live", stateOf(now))}
 	}
 	if err == nil && now.State == found && one.isStatedFollowUp() {

@@ -20,6 +20,7 @@ type saleNow struct {
 	unjoined  map[string]v1.ClaimState // By token: its follow-ups that are in doubt or FOUND.
 	pending   map[string]int64         // By token: the amounts of its follow-ups that count as paid, and may yet fail.
 	isFound   bool                     // Its first part is.
+	mayChange bool                     // Its first part is not final, so it may yet fail or have another amount.
 	fixesLeft int
 }
 
@@ -47,6 +48,7 @@ func (x fixer) sale(f *Finding) *saleNow {
 	if x.sales[first] == nil {
 		s := &saleNow{lastPart: cmp.Or(f.Call.LastPart, f.Call.Token), kind: f.Call.Intent.GetKind(), paid: f.Call.SalePaid, unjoined: map[string]v1.ClaimState{}}
 		s.isFound, s.pending = f.Call.State == found && f.Call.Sale == "", map[string]int64{}
+		s.mayChange = f.Call.Sale == "" && (f.Call.Pending || (&call{ProviderCall: f.Call}).isOpen())
 		for _, part := range x.followUps[first.token] {
 			if part.isOpen() || part.State == found {
 				s.unjoined[part.Token] = part.State
@@ -69,6 +71,13 @@ func (s *saleNow) follow(f *Finding, part *v1.Claim) {
 		delete(s.pending, part.Token)
 	} else if f.Fix == Record && f.Line.Amount != nil {
 		s.pending[part.Token] = *f.Line.Amount
+	} else if f.Fix == Confirm {
+		s.pending[part.Token] = f.Call.GetAmount()
+	}
+	if f.Fix == Import || f.Fix == Confirm && f.Call.Sale == "" {
+		s.mayChange = f.isPending()
+	} else if f.Fix == Record && f.Line.givesBack() { // A provider refunds only what it has taken.
+		s.mayChange = false
 	}
 	_, wasUnjoined := s.unjoined[part.Token]
 	delete(s.unjoined, part.Token)
@@ -92,6 +101,9 @@ func (s *saleNow) endsWith(part *v1.Claim) {
 
 // doubtsFee reports whether a cancellation may seem to have a fee, or to give back too much, only because it has left out a pending part.
 func (s *saleNow) doubtsFee(fee int64) bool {
+	if s.mayChange {
+		return fee != 0
+	}
 	most := fee
 	for _, amount := range s.pending {
 		if 0 < amount && amount <= fee {
@@ -142,7 +154,7 @@ func (x fixer) cancel(ctx context.Context, f *Finding) error {
 	if err := x.adoptFound(ctx, f); err != nil {
 		return err
 	}
-	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true), MadeAtMs: x.cancelledAtMs(f.Line)}
+	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true), MadeAtMs: x.cancelledAtMs(f.Line), FromStatement: true}
 	if l := f.Line; l.purpose == purposeCancel && l.Amount != nil && !x.awaitsFollowUp(f) {
 		switch fee := s.paid + *l.Amount; {
 		case s.doubtsFee(fee):

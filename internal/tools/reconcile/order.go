@@ -3,9 +3,11 @@ package reconcile
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"intentledger/internal/server/ledger"
 	"intentledger/internal/tools/backup"
 )
 
@@ -84,9 +86,68 @@ func (x fixer) sortFixes(fixes []*Finding) {
 	if !dated || len(moved) == 0 {
 		clear(at)
 	}
+	late := x.lateSales(fixes, moved)
 	slices.SortStableFunc(fixes, func(a, b *Finding) int {
-		return cmp.Or(at[a].Compare(at[b]), slices.Compare(x.rank(a, moved), x.rank(b, moved)))
+		return cmp.Or(at[a].Compare(at[b]), slices.Compare(x.rankOfSale(a, moved, late), x.rankOfSale(b, moved, late)), slices.Compare(x.rankInSale(a), x.rankInSale(b)))
 	})
+}
+
+// lateSales returns those that may have taken an undone sale's slot, and would otherwise come first: a stay that the ledger has
+// and that has only grown, and a sale with no needs whose forerunner had some.
+func (x fixer) lateSales(fixes []*Finding, moved map[saleName]bool) map[saleName]bool {
+	late, undoneKinds, needyKinds := map[saleName]bool{}, map[string]bool{}, map[string]bool{}
+	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Import && x.fateOf(f.Line) != stands }) {
+		kind := ledger.Normalize(x.statement.cell(f.Line, "kind"))
+		undoneKinds[kind], needyKinds[kind] = true, needyKinds[kind] || x.statement.cell(f.Line, "needs") != ""
+	}
+	for _, f := range fixes {
+		switch sale := x.saleNameOf(f); {
+		case f.Fix == Import:
+			late[sale] = needyKinds[ledger.Normalize(x.statement.cell(f.Line, "kind"))] && x.fateOf(f.Line) == stands
+		case f.Fix == Record && f.Call != nil && x.givesSpan(f.Line):
+			late[sale] = undoneKinds[f.Call.Intent.GetKind()] && !moved[sale]
+		}
+	}
+	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Cancel || f.thenCancel }) {
+		delete(late, x.saleNameOf(f))
+	}
+	return late
+}
+
+// rankOfSale puts the fixes of sales that the ledger has first. Each other sale then gets all of its own: bookings
+// before what needs them, and a sale that was undone or moved before the one that took its slot.
+func (x fixer) rankOfSale(f *Finding, moved, late map[saleName]bool) []int {
+	const known, wasUndone, wasMoved, standing, afterNeeds = 0, 1, 2, 3, 3
+	name := x.saleNameOf(f)
+	sale, place := name.line, standing
+	switch {
+	case f.Fix == Record && sale == nil && late[name]:
+		return []int{wasMoved, 0}
+	case f.Fix != Import && x.saleLine(f) == nil:
+		return []int{known, 0}
+	case x.fateOf(sale) != stands:
+		place = wasUndone
+	case moved[name]:
+		place = wasMoved
+	}
+	if x.statement.cell(sale, "needs") != "" || late[name] {
+		place += afterNeeds
+	}
+	return []int{place, sale.Number}
+}
+
+// rankInSale keeps follow-ups in the order of their times, since a step whose call seems to have been followed by another's is undone.
+func (x fixer) rankInSale(f *Finding) []int64 {
+	rank := []int64{int64(slices.Index(fixOrder, f.Fix)), 0}
+	switch {
+	case f.isPending(): // It might hold up the others.
+		rank[1] = math.MaxInt64
+	case f.Fix == Record: // With no times, a capture comes before its hold's release, and its refund.
+		rank = append(rank, x.madeAt(f.Line).UnixMicro(), int64(f.Line.purpose))
+	case f.Fix == Cancel && f.Line.purpose != purposeCancel: // Only the cancellation's own line shows a fee.
+		rank[1] = 1
+	}
+	return rank
 }
 
 // putRivalsLast returns the pending sales that could take a final one's slot. They may yet fail, so they wait while any other fix succeeds.

@@ -70,7 +70,7 @@ func (x fixer) importLine(ctx context.Context, l *Line, values map[string]string
 		return nil, unfit{err}
 	}
 	effect.Receipt, effect.Note, effect.Pending = x.receipt(l), x.note(l), l.status == pending
-	if !l.followsUp() && anyHas(x.finalFollowUps(l), purposeCancel) { // It has no result to wait for, and a pending sale would take no refund.
+	if !l.followsUp() && x.endedAfterUse(l) { // It has no result to wait for, and a pending sale would take no refund.
 		effect.Pending = false
 	}
 	answer, err := ask(ctx, x.options, x.options.Client.Review.Import, effect)

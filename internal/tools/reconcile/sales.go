@@ -23,13 +23,23 @@ func (l *Line) followsUp() bool {
 	return l.purpose == purposeCancel || backup.IsFollowUp(&v1.Terms{Purpose: l.purpose})
 }
 
-// finalFollowUps returns the lines that name a line as their sale, were made, and are no call's.
-func (c *Comparison) finalFollowUps(l *Line) []*Line {
+// followUpsOf returns the lines that name a line as their sale, and are no call's.
+func (c *Comparison) followUpsOf(l *Line) []*Line {
 	lines := c.by(l.Token).followUps
 	if l.ID != l.Token {
 		lines = slices.Concat(lines, c.by(l.ID).followUps)
 	}
-	return where(lines, func(other *Line) bool { return other.status == made })
+	return lines
+}
+
+func (c *Comparison) finalFollowUps(l *Line) []*Line {
+	return where(c.followUpsOf(l), func(other *Line) bool { return other.status == made })
+}
+
+// endedAfterUse reports whether a sale has been cancelled, and money has come back or another call has followed it up.
+func (c *Comparison) endedAfterUse(l *Line) bool {
+	usesIt := func(other *Line) bool { return other.purpose != purposeCancel || other.givesBack() }
+	return anyHas(c.finalFollowUps(l), purposeCancel) && slices.ContainsFunc(c.followUpsOf(l), usesIt)
 }
 
 func anyHas(lines []*Line, purpose v1.Purpose) bool {

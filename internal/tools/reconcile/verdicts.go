@@ -76,6 +76,8 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return one.withOtherAmount(l)
 	case l.status == pending && c.held && one.Pending && one.Sale == "" && sumReturned(givenBack) > 0:
 		return one.finding(Differs, Confirm, "the ledger has it as pending, and line %d gives its money back", givenBack[0].Number)
+	case l.status == pending && c.held && one.isOpen() && one.isStatedFollowUp() && one.GetAmount() < 0: // Later calls may have passed it.
+		return one.finding(Differs, Confirm, "the ledger has yet to hear that it is pending")
 	case l.status == pending, one.State == void, one.Ended, one.saleIsCancelled() && !leftOut && (l.status == cancelled || !l.givesBack()):
 		return match
 	case l.status == cancelled && one.Sale == "" && (one.isOpen() || one.Pending) && len(c.finalFollowUps(l)) > 0:
@@ -86,10 +88,16 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return one.finding(Differs, Cancel, "the statement has it as cancelled, and the ledger has not")
 	case one.Amount != nil && !one.hasAmount(l):
 		return one.finding(Ambiguous, NoFix, "a call of %d has %v, and the ledger's was for %d", *l.Amount, l.status, *one.Amount)
-	case one.Id != "" && one.Id == l.ID: // By its token alone, it may be a try that another has made good.
+	case one.Id != "" && one.Id == l.ID, c.failedInDoubt(one): // By its token alone, it may be a try that another has made good.
 		return one.finding(Differs, End, "the statement has it as %v, and the ledger has not", l.status)
 	}
 	return one.finding(Differs, NoFix, "the statement has a call with its token as %v, and the ledger has not", l.status)
+}
+
+// failedInDoubt reports whether a held ledger has a call in doubt, and the statement has every try of it as failed. No check will repeat it.
+func (c *Comparison) failedInDoubt(one *call) bool {
+	mayStand := func(l *Line) bool { return l.status != failed || l.Token != one.Token }
+	return c.held && one.isOpen() && c.options.covers(one.ClaimedAtMs) && len(one.lines) > 0 && !slices.ContainsFunc(one.lines, mayStand)
 }
 
 func judgeMade(l *Line, one *call) Finding {
@@ -196,8 +204,9 @@ func (c *Comparison) twinOf(l *Line, sale *call) *call {
 	key := *cmp.Or(backup.ParseKey(c.statement.cell(l, "key"), l.purpose), &l.ID)
 	for _, one := range c.followUps[sale.sale()] {
 		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen()) && !c.isEarlierCall(one, l)
-		hasFailed := one.Ended || one.Id != "" && slices.ContainsFunc(one.lines, func(own *Line) bool { return own.status == failed && own.ID == one.Id })
-		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key && (!hasFailed || one.Id == "" || l.ID == "") {
+		hasFailed := one.Ended || c.failedInDoubt(one) || one.Id != "" && slices.ContainsFunc(one.lines, func(own *Line) bool { return own.status == failed && own.ID == one.Id })
+		isAnother := one.Id != "" && l.ID != "" || isToken(l.Token) && len(c.by(l.Token).calls) == 0
+		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key && (!hasFailed || !isAnother) {
 			return one
 		}
 	}
@@ -291,10 +300,21 @@ func (c *Comparison) judgeFollowUp(l *Line, sale *call) Finding {
 	switch key, twin := c.statement.cell(l, "key"), c.twinOf(l, sale); {
 	case sale == nil && len(c.by(c.statement.cell(l, "of")).lines) == 0:
 		return sale.finding(ProviderOnly, NoFix, `the column "of" does not name one sale`)
+	case sale != nil && c.cameWithCapture(l, sale):
+		return match
 	case twin != nil:
 		return sale.finding(Ambiguous, NoFix, "it may be the call %s, which has its sale, and its key or amount", twin.Token)
 	case key == "" && (l.ID == "" || c.statement.cell(l, "step") != "" || l.Token != "" && len(c.by(l.Token).calls) == 0):
 		return sale.finding(ProviderOnly, NoFix, `a step has made it, and would make it again unless the column "key" has that step's key, or "none"`)
 	}
 	return sale.finding(ProviderOnly, Record, "it was made outside the ledger")
+}
+
+// cameWithCapture reports whether a line is the release that one of its sale's captures has made.
+func (c *Comparison) cameWithCapture(l *Line, sale *call) bool {
+	releasedRest := func(part *call) bool {
+		isMade := part.wasMade() || part.isOpen() && slices.ContainsFunc(part.lines, (*Line).tookEffect)
+		return part.Purpose == purposeCapture && part.ReleasesRest && isMade
+	}
+	return l.purpose == purposeRelease && slices.ContainsFunc(c.followUps[sale.sale()], releasedRest)
 }
