@@ -128,3 +128,5 @@ Each reader was a model that did not write the change.
 | --- | --- |
 | `TestAUnitThatIsStatedAfterTheCloseLetsATaskGo` (CI11) | The old wait could never end. The new test has the same periods and limit, and two more demands. |
 | `test/checks/sdks`, 5efdc3e0 | It allows one more case, as the manual does: a replacement that was granted and then declined, whose old room must be listed as LOST. Each UNDONE now needs its own cause, which is stricter. The reader judged the record again. |
+| `test/promises/model.go` (CI9) | Stricter. With doctored reads it refuses a missing, an early and an extra listing, where the old one took the stale read. |
+| Parking in `wayfarer` (CI12) | As strict, once a read that is answered FENCED also ends the excuse. That line is the reader's. |

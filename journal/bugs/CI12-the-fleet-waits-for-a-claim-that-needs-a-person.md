@@ -7,7 +7,7 @@ A developer (a model) met it while measuring what the fixes cost. Two of three r
 **Cause.** Since PY4, a tool that dies between its start and its read leaves a claim that no miss voids. Half of `wayfarer`'s attempts make those two writes.
 Its retry parked only at a provider with no bound, so here it asked until the run ended. Any run that kills whole workers could fail so, those of CI included.
 
-**Fix.** The ledger did as the manual says, so the rig changed. A step also parks if the ledger shows `token_unread`, its worker sent `started`, and no read was acknowledged. It is delivered again once any of those ends.
+**Fix.** The ledger did as the manual says, so the rig changed. A step also parks if the ledger shows `token_unread`, its worker sent `started`, and no read was answered. It is delivered again once any of those ends.
 The audit still counts each other step that is left.
 
 **Rejected.** `SendsToken` in every attempt would pass too, and leave the SDK's default untested.

@@ -20,7 +20,7 @@ import (
 type parkedSteps struct {
 	mu     sync.Mutex
 	byTask map[*task][]parkedStep // each has a hold on its task
-	unread sync.Map               // the tokens of tools that said that they start, and have had no read acknowledged
+	unread sync.Map               // the tokens of tools that said that they start, and have had no read answered
 }
 
 type parkedStep struct {
@@ -33,7 +33,7 @@ func (p *parkedSteps) marked(mark *v1.MarkRequest, outcome audit.Outcome) {
 	switch {
 	case mark.Started:
 		p.unread.Store(mark.Token, nil)
-	case mark.Read && outcome == audit.OK:
+	case mark.Read && (outcome == audit.OK || outcome == audit.Fenced): // A read counts after a fence too.
 		p.unread.Delete(mark.Token)
 	}
 }
