@@ -42,6 +42,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if same {
 		return x.onRecordAlready(twin, r)
 	}
+	r = x.withOwnSwap(r, &wanted)
 	base, refusal := x.baseOfImport(r)
 	if base == nil && r.Follows != nil {
 		return refusal
@@ -192,6 +193,9 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes st
 		f.status.origin = importedWithoutRequest
 	}
 	x.record(&f, nil, c)
+	if base != nil && r.Follows.How != v1.Succession_SUCCESSION_AMEND && len(r.Needs) == 0 && x.tellsOfLostCall(r) {
+		x.bookImportedChange(s, c, base)
+	}
 	x.followMoves() // The end lists the effect unless a charge wants it.
 	x.end(s, causeImported, nil)
 	return c
