@@ -6,6 +6,6 @@ A model tester found it. A node ran a subgraph as a step, and its second guard t
 
 **Cause.** A502's fix took an answer that the first guard had used for a stray one, and then waited for a new Command, which a node never sees.
 
-**Fix.** Only an answer that nobody has taken counts as stray, and never within a node. There a stray yes still answers the next resume.
+**Fix.** Only an answer that nobody has taken counts as stray, and never within a node. There, K703 keeps it from the next resume.
 
 **Test.** `test_a_second_guard_takes_its_own_yes`.

@@ -265,3 +265,26 @@ def test_a_second_guard_takes_its_own_yes(ledger, task, hotel, case):
     alone, outer = graph_of(arrange, InMemorySaver()), graph_of(step, InMemorySaver())
     assert [run(given) for given in ({"cents": 0}, yes, yes)] == [["room"], ["flight"], []]
     assert hotel.standing() == ["flight", "room"]
+
+
+@pytest.mark.parametrize("keeps_room", [True, False])
+@pytest.mark.parametrize("in_node", [False, True])
+def test_a_run_with_no_answer_gives_an_old_yes_to_no_guard(ledger, task, hotel, in_node, keeps_room):
+    def run(given):
+        if in_node:
+            return [question.value for question in outer.invoke(given, CONFIG).get("__interrupt__", ())]
+        return agency.asks(alone, given)
+
+    def arrange(_):
+        return {"note": str([agency.book(kind) for kind in wanted])}
+
+    def step(state, config):
+        run_graph(ledger, graph_of(arrange), state, config, task=task, step="book")
+
+    agency, wanted = Agency(ledger, task, hotel), ["room", "flight"]
+    alone, outer = graph_of(arrange, InMemorySaver()), graph_of(step, InMemorySaver())
+    assert run({"cents": 0}) == ["room"]
+    wanted = wanted if keeps_room else ["flight"]
+    assert [run(given) for given in (YES, None, None, Command(update={"note": "hm"}))] == [["flight"]] * 4
+    assert "flight" not in hotel.standing()
+    assert run(YES) == [] and hotel.standing() == sorted(wanted)

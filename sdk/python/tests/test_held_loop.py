@@ -188,3 +188,24 @@ def test_a_batch_that_is_priced_in_an_outage_keeps_to_its_budget(ledger, task, b
     with pytest.raises(il.OverBudget):
         run(task, work)
     assert bank.total() == 0
+
+
+@pytest.mark.parametrize("awaits", [False, True])
+def test_a_batch_at_a_lookup_provider_gets_no_token_if_a_later_price_passes_its_budget(ledger, task, awaits):
+    async def book(grants):
+        for grant in grants:
+            await grant.set_charged(grant.request)
+        sent.append(await grants[0].read_token() if awaits else grants[0].token)
+        return ["booked"] * 2
+
+    async def work(attempt):
+        seats = [il.Item(il.Intent("flight", str(n)), request=n, amount=200, budget="trip") for n in (200, 900)]
+        await attempt.perform_all(seats, book, provider=airline)
+
+    sent = []
+    ledger.set_provider(airline := il.Provider(task, check=il.checks.lookup(lambda _: None), late_call_bound=0.05))
+    ledger.serve(airline)
+    ledger.set_task(task, budgets={"trip": 500})
+    with pytest.raises(il.OverBudget):
+        run(task, work, patience=15)
+    assert sent == []

@@ -13,7 +13,9 @@ import subprocess
 import sys
 import threading
 import time
+from xml.etree import ElementTree
 
+import pydantic
 import pytest
 from conftest import eventually
 
@@ -302,12 +304,21 @@ class ApiError(Exception):
     status_code = 500
 
 
+def invalid(parse, given):
+    with pytest.raises(pydantic.ValidationError) as caught:
+        parse(given)
+    return caught.value
+
+
+SEATS = pydantic.TypeAdapter(list[int])
 LOST_REPLIES = [
     *(asyncio.CancelledError(), TimeoutError(), SystemExit(), ApiError(), OSError(errno.EHOSTUNREACH, "no route")),
     *(http.client.IncompleteRead(b""), json.JSONDecodeError("cut short", "", 0), RuntimeError("502 Bad Gateway")),
-    RuntimeError("the shop said 504"),
+    *(RuntimeError("the shop said 504"), RuntimeError("status_code=504"), RuntimeError("booking failed: 504")),
+    *(invalid(SEATS.validate_json, "[1,"), ElementTree.ParseError("unclosed token")),
 ]
 OWN_REFUSALS = [ValueError(), ValueError("Gateway Inn: 503 > 500"), PermissionError("that needs a manager")]
+OWN_REFUSALS.append(invalid(SEATS.validate_python, ["aisle"]))
 
 
 @pytest.mark.parametrize("error", [*LOST_REPLIES, *OWN_REFUSALS], ids=repr)

@@ -35,7 +35,8 @@ class Grant(HasPart):
         self._exposed: set[str] = set()
         """The tokens of this call that have been read, at any kind of provider. Copies share it."""
         self._charged: int | None = None
-        self._amount_write: Write | None = None
+        self._amount_writes: dict[str, Write | None] = {}
+        """By token, the last of each item of the call."""
         self._bad_amount: Exception | None = None
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
         self._is_outage: Callable[[float], bool] = lambda waited: False
@@ -66,7 +67,7 @@ class Grant(HasPart):
             grant._in_batch = len(answers) > 1
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
-                grant._given_up = grants[0]._given_up
+                grant._given_up, grant._amount_writes = grants[0]._given_up, grants[0]._amount_writes
             grants.append(grant)
         return grants
 
@@ -144,10 +145,10 @@ class Grant(HasPart):
             self._charged = None if amount is None else whole("grant.charged", amount)
             before_call = not self._exposed and (self._needs_token or unpriced)
             if amount is None or self._pid != os.getpid():
-                self._amount_write = None
+                self._amount_writes[self._token] = None
             else:
-                self._amount_write = self._record_amount(amount, before_call)
-            yield self._amount_write
+                self._amount_writes[self._token] = self._record_amount(amount, before_call)
+            yield self._amount_writes[self._token]
         except (Invalid, OverBudget) as error:
             self._bad_amount = error
             raise
@@ -164,9 +165,9 @@ class Grant(HasPart):
 
     async def read_token(self) -> str:
         """Gives `token`, and leaves the event loop free meanwhile. After this, `token` and `fence` never wait."""
-        if (write := self._unjudged_amount()) is not None:
-            with self._judging(write):
-                await write.done()
+        for amount in self._unjudged_amounts():
+            with self._judging(amount):
+                await amount.done()
         if (write := self._start_read()) is not None:
             await write.done(briefly=not write.needed)
         self._end_read()
@@ -191,9 +192,9 @@ class Grant(HasPart):
         self._stop.listen(lambda _: stop())
 
     def _read(self) -> None:
-        if (write := self._unjudged_amount()) is not None:
-            with self._judging(write):
-                self._wait_for(write)
+        for amount in self._unjudged_amounts():
+            with self._judging(amount):
+                self._wait_for(amount)
         if (write := self._start_read()) is not None and write.needed:
             self._wait_for(write)
         elif write is not None:
@@ -221,9 +222,10 @@ class Grant(HasPart):
         write.block()
         return True
 
-    def _unjudged_amount(self) -> Write | None:
+    def _unjudged_amounts(self) -> list[Write]:
         """The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider."""
-        return None if self._exposed or "was" in self._first or self._pid != os.getpid() else self._amount_write
+        is_late = self._exposed or "was" in self._first or self._pid != os.getpid()
+        return [] if is_late else list(filter(None, self._amount_writes.copy().values()))
 
     @contextmanager
     def _judging(self, amount: Write) -> Iterator[None]:

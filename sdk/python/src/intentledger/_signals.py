@@ -13,11 +13,12 @@ _NAMES = {
 _registered: set[type[BaseException]] = set()
 _LOST_REPLY = re.compile(
     "Timeout|TimeLimit|Cancelled|Disconnected|IncompleteRead|BadStatusLine"
-    "|(Connection|Transport|Protocol|Payload|Decode|Decoding|SSL|Rpc)Error"
+    "|(Connection|Transport|Protocol|Payload|Decode|Decoding|SSL|Rpc|Expat|XMLSyntax)Error|^ParseError$|SAXParse"
 )
 _SERVER_FAILURE = re.compile(
-    r"\b(status|http|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out"
-    r"|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b|\btimeout\b",
+    r"(\b|_)(status(code)?|http(/[\d.]+)?|code)\W{0,3}5\d\d\b"
+    r"|bad gateway|gateway time|service unavailable|server error|timed out"
+    r"|\b(said|returned|answered|responded|replied|error|failed|failure)( with)?\W{1,3}50[234]\b|\btimeout\b",
     re.I,
 )
 
@@ -61,5 +62,6 @@ def _shows_a_request(error: BaseException) -> bool:
     statuses = [getattr(reply, name, None) for reply in replies for name in ("status", "status_code", "http_status")]
     is_of_server = any(status in range(500, 600) for status in statuses)
     is_named = any(_LOST_REPLY.search(kind.__name__) for kind in type(error).__mro__)
+    is_garbled = type(error).__module__.startswith("pydantic") and "type=json_invalid" in str(error)
     is_worded = any(isinstance(part, str | int) and _SERVER_FAILURE.search(str(part)) for part in error.args)
-    return not isinstance(error, Exception) or is_of_socket or is_of_server or is_named or is_worded
+    return not isinstance(error, Exception) or is_of_socket or is_of_server or is_named or is_garbled or is_worded

@@ -5,6 +5,9 @@ Stale, and would be so at every resume. So that yes is marked as spent, and the 
 
 LangGraph also knows an answer only by its place in a list. A retry that keeps its room would give the room's yes to the
 flight, and so would a yes that is delivered twice. So a guard gets only the answers to questions about its own slot.
+
+An answer that names no interrupt stays in its checkpoint, even once it is used. So a guard that has asked since it came
+takes none until a new Command brings one. Only the outermost graph sees that, and this wraps the start of its loop.
 """
 
 import dataclasses
@@ -14,7 +17,10 @@ from typing import Any, NamedTuple
 
 import xxhash
 from langchain_core.runnables.config import var_child_runnable_config
+from langgraph._internal._config import patch_configurable
+from langgraph._internal._constants import NULL_TASK_ID
 from langgraph.errors import GraphInterrupt
+from langgraph.pregel._loop import PregelLoop
 from langgraph.types import Command
 
 from .._core.attempt import KEY_PREFIX
@@ -24,6 +30,31 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._values import encode
 
 _SCRATCHPAD, _REFUSED = "__pregel_scratchpad", f"{KEY_PREFIX}refused/"
+_UNNAMED = "__intentledger_unnamed"
+
+
+class _Unnamed(NamedTuple):
+    """The answer that names no interrupt, as the outermost graph starts."""
+
+    checkpoint: str = ""
+    """Empty if there is none."""
+    is_new: bool = False
+
+
+_start = PregelLoop._first
+
+
+def _start_and_note(loop: PregelLoop, **options: Any) -> Any:
+    started = _start(loop, **options)
+    given = (write[2] for write in loop.checkpoint_pending_writes if tuple(write[:2]) == (NULL_TASK_ID, "__resume__"))
+    if not loop.is_nested and any(answer is not None for answer in given):
+        brings_one = isinstance(loop.input, Command) and loop.input.resume is not None
+        is_new = brings_one and not loop.config["configurable"].get("__pregel_resume_map")
+        loop.config = patch_configurable(loop.config, {_UNNAMED: _Unnamed(loop.checkpoint["id"], is_new)})
+    return started
+
+
+PregelLoop._first = _start_and_note  # type: ignore[method-assign, assignment]
 
 
 class _Question(NamedTuple):
@@ -48,6 +79,10 @@ class Answers(Askers):
         self.sees_commands = True
         """False within a node of another graph, which is the one that is given them."""
         self.asking: list[_Question] = []
+        self.left_before: str = memo.get("left", "")
+        """The checkpoint that already had an unnamed answer when the pause's guards asked."""
+        self.left = self.left_before
+        """The same for the next pause."""
         self.spent: dict[str, list[int]] = dict(memo.get("spent", {}))
         """By the namespace of a task, the places in its list of answers."""
         self._command = input if isinstance(input, Command) and input.resume is not None else None
@@ -68,7 +103,7 @@ class Answers(Askers):
 
     def memo(self) -> dict[str, Any]:
         spent = {"spent": self.spent, "spent_by": self._digest or self._spent_by} if self.spent else {}
-        return {"slots": self.slots, "asking": self.asking, **spent}
+        return {"slots": self.slots, "asking": self.asking, "left": self.left, **spent}
 
     @property
     def brings_new(self) -> bool:
@@ -91,6 +126,7 @@ class _NodeAsker(Asker):
         # LangGraph keeps an answer that names no interrupt, and would give it to the next question as well.
         is_new = answers.brings_new and not self._named
         self._takes_unnamed = is_new or self._task not in answers.spent
+        self._given = _Unnamed(*task.get(_UNNAMED, ()))
 
     @contextmanager
     def running(self) -> Iterator[None]:
@@ -164,6 +200,8 @@ class _NodeAsker(Asker):
         return True
 
     def _unnamed(self, consume: bool = False) -> Any:
+        if self._given.checkpoint and self._given == _Unnamed(self._answers.left_before, is_new=False):
+            return None
         place = len(self._scratchpad.resume)
         is_next = not self._taken or (self._taken[-1] == place and self._is_own(place))
         if self._takes_unnamed and self._is_awaited() and is_next:
@@ -175,7 +213,7 @@ class _NodeAsker(Asker):
         return None
 
     def _note_question(self, ids: list[str]) -> None:
-        answers = self._scratchpad.resume
+        answers, self._answers.left = self._scratchpad.resume, self._given.checkpoint
         if self._taken and self._taken[-1] > len(answers):  # A parallel call's question is the one that is shown.
             return
         self._answers.asking.append(_Question(self._slot, self._task, len(answers), ids))
