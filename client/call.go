@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -120,11 +121,12 @@ func (a *Attempt) record(s *sending, finish func([]byte) []byte) {
 func mayHaveLeft(err error) bool {
 	_, ofNetwork := errors.AsType[net.Error](err) // So is context.DeadlineExceeded.
 	_, garbled := errors.AsType[*json.SyntaxError](err)
+	_, garbledXML := errors.AsType[*xml.SyntaxError](err)
 	cutShort := errors.Is(err, context.Canceled) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-	return ofNetwork || garbled || cutShort || lostReply.MatchString(err.Error())
+	return ofNetwork || garbled || garbledXML || cutShort || lostReply.MatchString(err.Error())
 }
 
-var lostReply = regexp.MustCompile(`(?i)\b(status|http|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b|\btimeout\b|deadline exceeded|connection reset|\bEOF\b`)
+var lostReply = regexp.MustCompile(`(?i)(\b|_)(status(code)?|http(/[\d.]+)?|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error|failed|failure)( with)?\W{1,3}50[234]\b|\btimeout\b|deadline exceeded|connection reset|\bEOF\b`)
 
 // conclude returns the effect, and waits for its provider's word if the ledger needs that first.
 func (a *Attempt) conclude(s *sending) (*Claim, error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"encoding/xml"
 	"errors"
 	"testing"
 )
@@ -10,6 +11,12 @@ func TestWhichErrorsShowThatACallMayHaveLeft(t *testing.T) {
 	for err, want := range map[error]bool{
 		errors.New("504 Gateway Timeout"):                        true,
 		errors.New("the shop said 504"):                          true,
+		errors.New("status_code=504"):                            true,
+		errors.New("statusCode: 500"):                            true,
+		errors.New("booking failed: 504"):                        true,
+		errors.New("HTTP/1.1 502"):                               true,
+		errors.New("no hotel has the postcode 501"):              false,
+		xml.Unmarshal([]byte("<seat></s>"), new(any)):            true,
 		errors.New("status 500"):                                 true,
 		errors.New("read: unexpected EOF"):                       true,
 		json.Unmarshal([]byte(`{"id":`), new(any)):               true,

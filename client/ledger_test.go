@@ -32,6 +32,8 @@ func TestOnACluster(t *testing.T) {
 		aLateGrantIsDeclined, aLateCancelIsDisarmed, anAbandonedStepDoesNotCloseTheGate, parallelCallsShareAnAttempt,
 		slowChecksAreNotRepeated, aHungCallWithItsTokenUnreadIsDeclined, aPanicIsDeclinedOnlyWithTheTokenUnread, aPanicWithNoTokenIsNotFreedByAMiss,
 		aRepeatedChargeMakesNoRefusedRefundGood,
+		aCaptureMakesNoRefusedRefundOrAdditionGood,
+		aNewSaleCorrectsARefusedRefundOnlyIfItGivesThatBack,
 		aNestedGuardsDeclineVoidsNothing, aRequiredEffectIsNotSkippedByAnEarlyFinish, aChargeWaitsForTheHotelBesideIt,
 		aReadThatRacesWithTheSealIsOneOrTheOther, onlyAReadOfANeededTokenIsMarked, aReadThatRacesWithAFenceIsOneOrTheOther,
 		aCheckThatGoesByTheStampIsNotMisled, onlyItsOwnRefusalReopensAStep,

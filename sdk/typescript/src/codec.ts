@@ -178,11 +178,15 @@ function hidesData(value: object): boolean {
 /** A #private field, what TypeScript, Babel, esbuild and SWC make of one, or a WeakMap's entry. */
 const READS_PRIVATE = /\bthis\.#\w+\s*[^\w\s(]|private_?(field_?)?get\w*\)?\((\w+,\s*)?this\b(?!,\s*\w+,\s*"[ma]")|\.get\(this\)/i;
 
+/** Compilers move a #private method out of its class, so the source shows only its call, and the write of a field that it may read. */
+const CALLS_PRIVATE = /"[ma]",\s*\w+\)|private_?(method|getter)|assertClassBrand/i;
+const WRITES_PRIVATE = /private_?(field_?)?(set|init)\w*\)?\((\w+,\s*)?this\b|privateAdd\(this,\s*\w+,|\.set\(this,/i;
+
 /** A method must not be called, since it may be a `charge()`. So this goes by the source of its class. */
 function readsUnstored(source: string, value: object): boolean {
   const unstored = Reflect.ownKeys(value).filter((key) => typeof key === "symbol" || !Object.prototype.propertyIsEnumerable.call(value, key));
   const isRead = (key: string | symbol) => source.includes(typeof key === "symbol" ? "this[" : `this.${key}`) && typeof Reflect.get(value, key) !== "function";
-  return READS_PRIVATE.test(source) || unstored.some(isRead);
+  return READS_PRIVATE.test(source) || (CALLS_PRIVATE.test(source) && WRITES_PRIVATE.test(source)) || unstored.some(isRead);
 }
 
 function answers(object: object, name: string): boolean {

@@ -53,8 +53,10 @@ const withReads = getters({
 
 /** The SDK's side of the grants for one call. It knows whether the call has read a token. */
 export class GrantState {
-  /** Settles once the amounts charged have reached the ledger, with the failure if the last one was not recorded. */
+  /** Settles once the amounts charged have reached the ledger. */
   charging: Promise<unknown> | undefined;
+  /** By token, why the last amount of an item was not recorded. */
+  readonly #unrecorded = new Map<string, unknown>();
   readonly #kind: ProviderKind | undefined;
   readonly #charged = new Map<string, bigint>();
   readonly #stop = new Stop();
@@ -180,11 +182,15 @@ export class GrantState {
     const seq = ++this.#amountsSent;
     const read = this.#state === "read";
     const mark = async () => must(await this.life.send("mark", { token, amount, read, seq }, this.flight));
-    this.charging = (this.charging ?? Promise.resolve()).then(mark).then(ignore, (failure: unknown) => failure);
+    this.charging = (this.charging ?? Promise.resolve()).then(mark).then(
+      () => this.#unrecorded.delete(token),
+      (failure: unknown) => this.#unrecorded.set(token, failure),
+    );
   }
 
   async #read(token: string): Promise<string> {
-    const failure = this.charging && (await this.charging);
+    if (this.charging) await this.charging;
+    const [failure] = this.#unrecorded.values();
     if (failure && this.#state !== "read") {
       this.#state = "sealed";
       throw failure as Error;

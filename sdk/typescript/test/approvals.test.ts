@@ -181,3 +181,45 @@ test("a smaller charge in its sale's place corrects a refused refund", async () 
   });
   assert.equal((await ledger.standing(step.task)).totals.payment, 50);
 });
+
+for (const [purpose, refund, amount, corrects] of [["hold", 80, 300, false], ["hold", 80, 221, false], ["hold", 80, 220, true], ["charge", 400, 450, false]] as const) {
+  test(`a charge of ${amount} in place of a ${purpose} of 300 corrects ${corrects ? "a" : "no"} refused refund of ${refund}`, async () => {
+    const { step, stay } = await trip();
+    const sale = { ...stay, intent: payment, purpose, amount: 300 };
+    const run = ledger.run(step, async (a) => {
+      await a.perform(sale);
+      await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "goodwill", amount: refund }), { code: "conflict" });
+      await a.perform({ ...sale, purpose: "charge", amount, ifDiffers: "replace" });
+    });
+    await (corrects ? run : assert.rejects(run, { code: "unmet" }));
+  });
+}
+
+for (const purpose of ["refund", "add"] as const) {
+  for (const corrected of [false, true]) {
+    test(`a refused ${purpose} on a hold is ${corrected ? "corrected under another key" : "not made good by the capture"}`, async () => {
+      const { step, stay } = await trip();
+      const sale = { ...stay, intent: payment, amount: 300 };
+      const run = ledger.run(step, async (a) => {
+        await a.perform({ ...sale, purpose: "hold" });
+        await assert.rejects(a.perform({ ...sale, purpose, key: "first", amount: 80 }), { code: "conflict" });
+        await a.perform({ ...sale, purpose: "capture" });
+        if (corrected) await a.perform({ ...sale, purpose, key: "second", amount: 80 });
+      });
+      await (corrected ? run : assert.rejects(run, { code: "unmet" }));
+    });
+  }
+}
+
+test("a repeated hold makes no refused refund good, though its sale has had another", async () => {
+  const { step, stay } = await trip();
+  const sale = { ...stay, intent: payment, amount: 300 };
+  const run = ledger.run(step, async (a) => {
+    await a.perform({ ...sale, purpose: "hold" });
+    await a.perform({ ...sale, purpose: "capture" });
+    await a.perform({ ...sale, purpose: "refund", key: "little", amount: 10 });
+    await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "too much", amount: 400 }), { code: "conflict" });
+    await a.perform({ ...sale, purpose: "hold" });
+  });
+  await assert.rejects(run, { code: "unmet" });
+});

@@ -94,7 +94,7 @@ test("a request that keeps data in a WeakMap or a closure is refused", async () 
   }
 });
 
-const lostReplies = [new Error("the shop said 504"), new Error("502 Bad Gateway"), Object.assign(new Error("it failed"), { response: { status: 500 } }), new SyntaxError("Unexpected end of JSON input")];
+const lostReplies = [new Error("the shop said 504"), new Error("502 Bad Gateway"), new Error("status_code=504"), new Error("booking failed: 504"), Object.assign(new Error("it failed"), { response: { status: 500 } }), new SyntaxError("Unexpected end of JSON input")];
 for (const error of [...lostReplies, new Error("Gateway Inn: 503 > 500")]) {
   const mayHaveLeft = lostReplies.includes(error);
   test(`a search frees ${mayHaveLeft ? "no" : "a"} call with no token after "${error.message}"`, async () => {
@@ -110,6 +110,8 @@ for (const error of [...lostReplies, new Error("Gateway Inn: 503 > 500")]) {
 const hiddenNumbers = {
   "a WeakMap": "const all = new WeakMap(); class Card { brand = 'visa'; constructor(n) { all.set(this, n); } number() { return all.get(this); } }",
   "a private field that is compiled away": "class Card { brand = 'visa'; #n; constructor(n) { this.#n = n; } number() { return this.#n; } }",
+  "a private field through a private method": "class Card { brand = 'visa'; #n; constructor(n) { this.#n = n; } #read() { return this.#n; } number() { return this.#read(); } }",
+  "a private field through a private getter": "class Card { brand = 'visa'; #n = '4242'; get #read() { return this.#n; } number() { return this.#read; } }",
   "a symbol's field": "const N = Symbol(); class Card { brand = 'visa'; constructor(n) { this[N] = n; } number() { return this[N]; } }",
   "a field that is not enumerable": "class Card { brand = 'visa'; constructor(n) { Object.defineProperty(this, 'n', { value: n }); } number() { return this.n; } }",
 };
@@ -184,4 +186,18 @@ test("a search that cannot find a call which omitted its token frees nothing", a
   assert.match(warnings.join(), /without its token/);
   await eventually(() => observer.observed.granted === 1);
   assert.deepEqual(observer.observed, { granted: 1 });
+});
+
+test("a batch gets no token if the price of any item passes its budget", async () => {
+  const { step, stay } = await trip();
+  await ledger.setTask(step.task, { budgets: { trip: 500 } });
+  const effects = ["ann", "bob"].map((subject) => ({ intent: { kind: "flight", subject }, request: subject, amount: 200, budget: "trip" }));
+  const sent: string[] = [];
+  const call = async (grants: Grant[]) => {
+    grants.forEach((grant, i) => grant.charged(i === 0 ? 900 : 200));
+    for (const grant of grants) sent.push(await grant.readToken());
+    return sent;
+  };
+  await assert.rejects(ledger.run(step, async (attempt) => (await attempt.performAll({ provider: stay.provider, effects, call })).length));
+  assert.deepEqual(sent, []);
 });
