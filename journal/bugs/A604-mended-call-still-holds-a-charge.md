@@ -6,6 +6,6 @@ A model tester found it. A booking left its guest out, and was corrected. Anothe
 
 **Cause.** K603's fix wanted an effect with the same empty subject.
 
-**Fix.** Any effect of its kind makes good a call that named no subject, as before.
+**Fix.** Any effect of its kind makes good a call that named no subject, if it has the same dates (K710).
 
-**Test.** `TestACallThatNamedNoGuestIsMadeGoodByItsCorrection`, which was not seen to fail.
+**Test.** `TestACallThatNamedNoGuestIsMadeGoodByItsCorrection`.

@@ -36,7 +36,7 @@ func TestAnotherGuestsRoomMakesNoFailureGood(t *testing.T) {
 }
 
 func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
-	addition := func(terms string) func(*world, *cards) {
+	addition := func(terms string, goodwill, night int64) func(*world, *cards) {
 		return func(w *world, c *cards) {
 			w.addRegrade(c)
 			addTool(w, c, "pay_more", func(r cardRequest) (any, error) {
@@ -44,19 +44,25 @@ func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 				return object{"status": "paid"}, nil
 			})
 			w.set("tools.pay_more", `{"provider": "cards", "kind": "payment", "decimals": 0, "token": "reference", `+terms+"}")
-			more := object{"id": "C1", "cents": 42050}
+			more := object{"id": "C1", "cents": night}
 			w.start().expect(harbour("Quayside"), "ok")
 			w.start().expect(pay(), "ok")
+			if goodwill > 0 {
+				w.start().expect(refund(int(goodwill)), "ok")
+			}
 			w.start().expect(regrade("B1", soldOut), "error: sold out")
 			confirmed := object{"despite": w.start().expect(tool("pay_more", more), anotherCallFailed)}
-			c.hold(w, 30100)
+			c.hold(w, 30100-goodwill)
 			w.start().expect(tool("pay_more", more, confirmed), "ok")
-			c.hold(w, 72150)
+			c.hold(w, 30100-goodwill+night)
 		}
 	}
+	byPurpose := `"purpose": "add", "of": {"id": "{result.id}"}, "key": "night", "amount": "{args.cents}"`
+	asAmendment := `"amends": {"id": "{result.id}"}, "adds": "{args.cents}"`
 	runWithCards(t, map[string]func(*world, *cards){
-		"by its purpose":  addition(`"purpose": "add", "of": {"id": "{result.id}"}, "key": "night", "amount": "{args.cents}"`),
-		"as an amendment": addition(`"amends": {"id": "{result.id}"}, "adds": "{args.cents}"`),
+		"by its purpose":  addition(byPurpose, 0, 42050),
+		"as an amendment": addition(asAmendment, 0, 42050),
+		"up to the room's price, after a refund":  addition(byPurpose, 5000, 16950),
 	})
 }
 
@@ -66,4 +72,12 @@ func TestACallThatNamedNoGuestIsMadeGoodByItsCorrection(t *testing.T) {
 	w.start().expect(harbour("Quayside", object{"guest": nil}), "error: Not done")
 	w.start().expect(harbour("Quayside"), "ok")
 	w.start().expect(pay(), "ok")
+}
+
+func TestACallThatNamedNoGuestIsNotMadeGoodByOtherNights(t *testing.T) {
+	w := newWorld(t, clustertest.Start(t, 1).Addrs())
+	w.addCards()
+	w.start().expect(harbour("Quayside", object{"guest": nil, "check_in": "2027-03-06", "check_out": "2027-03-09"}), "error: Not done")
+	w.start().expect(harbour("Quayside"), "ok")
+	w.start().expect(pay(), "error: Not done: this call is for the following")
 }

@@ -43,11 +43,22 @@ func (c *Config) wishOf(name string, args object) wish {
 		if _, e, err := t.effect(own); err == nil {
 			w.intent, w.needs = e.Intent, e.Needs
 		} else {
-			w.intent.Subject = new(reader{args: own}).text(t.Subject)
+			w.intent = t.readableIntent(own)
 		}
 	}
 	w.arguments = sha256.Sum256(encode(own))
 	return w
+}
+
+// readableIntent is for a call with bad arguments. It has the subject, or failing that the dates.
+func (t *tool) readableIntent(args object) *client.Intent {
+	named, dated, days := reader{args: args}, reader{args: args}, t.slot()
+	subject := named.text(t.Subject)
+	days.Subject = nil
+	if intent := dated.intent(days); named.err != nil && dated.err == nil {
+		return intent
+	}
+	return &client.Intent{Kind: t.Kind, Subject: subject}
 }
 
 func (w wish) repeats(earlier wish) bool {
