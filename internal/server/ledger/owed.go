@@ -85,7 +85,7 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 				bookings = append(bookings, t.claimOf(e))
 			}
 		}
-		bookings = slices.DeleteFunc(bookings, func(c *claim) bool { return !t.isBooking(c) })
+		bookings = slices.DeleteFunc(bookings, func(c *claim) bool { return !t.isBooking(c) || t.atStrictLevel() && v.dry.removes(c) })
 		for _, p := range v.dry.beside {
 			if p.books && t.atStrictLevel() {
 				bookings, planned = slices.DeleteFunc(bookings, v.dry.cancels), plus(planned, p.amount)
@@ -146,7 +146,8 @@ func (t rulebook) mayPayOldPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 			if t.atStrictLevel() && t.hasMadeRoom(s, c) { // Its replacement has cancelled it.
 				return false
 			}
-			return c.state == compensated && c.flags&(flagCancelOnLoss|flagEnded) == flagCancelOnLoss && !t.isBooking(c) && !t.onlyHeld(c)
+			goesEarlierInTurn := t.atStrictLevel() && isTurnsDryRun(r) && v.dry.removes(c) && (v.base == nil || v.base.at != c.at)
+			return (c.state == compensated || goesEarlierInTurn) && c.flags&(flagCancelOnLoss|flagEnded) == flagCancelOnLoss && !t.isBooking(c) && !t.onlyHeld(c)
 		}
 	}
 	return false

@@ -193,9 +193,7 @@ func (u *turn) judge(c *turnCall) {
 func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	r, v := c.request, &c.verdict
 	v.slot, v.unpriced = slotOf(r.Intent), c.Unpriced
-	if slices.ContainsFunc(u.planned, func(other *turnCall) bool {
-		return other.verdict.ruling == claimGranted && u.sameClaim(other.request, r)
-	}) {
+	if u.repeatsPlanned(r) {
 		v.plannedTwice = true // It will be handed what the first makes.
 		return
 	}

@@ -32,3 +32,21 @@ func (u *turn) handedOutdated() *objection {
 	}
 	return o.ifAny()
 }
+
+// repeatsPlanned reports whether a claim will be handed what an earlier call makes, or else take its place. One that would do
+// neither differs from it: its needs name a booking that the first was not for, or one of those has gone since.
+func (u *turn) repeatsPlanned(r *v1.ClaimRequest) bool {
+	i := slices.IndexFunc(u.planned, func(c *turnCall) bool { return c.verdict.ruling == claimGranted && u.sameClaim(c.request, r) })
+	if i < 0 || !u.atStrictLevel() || followsUp(r) || r.IfDiffers != v1.IfDiffers_IF_DIFFERS_REFUSE && !decidesItself(r) {
+		return i >= 0
+	}
+	first := u.planned[i]
+	isNeeded := func(c *turnCall) bool { return slices.ContainsFunc(r.Needs, c.meets) }
+	if slices.ContainsFunc(u.planned[i+1:], isNeeded) {
+		return false
+	}
+	had := u.standingFor(first.Claim.Needs)
+	isNew := func(base *claim) bool { return len(first.Claim.Needs) > 0 && !hasClaim(had, base) }
+	goesSince := func(base *claim) bool { return u.dry.removes(base) && !first.verdict.dry.removes(base) }
+	return !slices.ContainsFunc(u.standingFor(r.Needs), isNew) && !slices.ContainsFunc(had, goesSince)
+}

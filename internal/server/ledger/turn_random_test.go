@@ -182,3 +182,13 @@ func TestARandomTurnPassesJustIfItsCallsCanBeMade(t *testing.T) {
 		})
 	}
 }
+
+// A retry's addition after a cancel or a swap, and an equal charge that needs more than the first.
+func TestTurnsThatOnceStoppedHalfwayAreRefusedWhole(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{22828, 32966, 30512, 78666, 24545, 80240, 122315, 161475, 179715, 193895} {
+		if flaw, transcript := playRandomTurn(t, seed); flaw != "" {
+			t.Errorf("seed %d: %s\n%s", seed, flaw, transcript)
+		}
+	}
+}
