@@ -218,6 +218,11 @@ partition has logged its seal. If --from leads to any other cluster, nothing is 
 Example:
   intentledger standby promote --addr 10.0.1.1:7400 --accept-data-loss`
 
+const afterRelease = `Cluster %s has taken over already, and is NOT held, so it grants claims.
+What the first cluster has granted since %s can be granted again, unless it is on record here.
+If that cluster has run since you reconciled, record its calls now:  intentledger reconcile --apply
+`
+
 func runStandbyPromote(ctx context.Context, args []string) error {
 	f := newFlags("standby promote", standbyPromoteHelp)
 	pair := addPairFlags(f)
@@ -232,24 +237,28 @@ func runStandbyPromote(ctx context.Context, args []string) error {
 		if err := pair.lookForRival(ctx, s); err != nil {
 			return fmt.Errorf("%w. Nothing was changed. Leave --from out only if you know that no other cluster serves this ledger", err)
 		}
-		arrival, err := s.Promote(ctx)
+		arrival, held, err := s.Promote(ctx)
 		switch {
 		case err != nil:
 			return err
 		case arrival.Number != 0:
 			fmt.Println("The standby has taken over already, in a planned switch. Nothing was changed.")
 			return nil
-		}
-		fmt.Printf("Cluster %s has taken over. ", s.Routes.Cluster)
-		fmt.Print(nextSteps("standby", clock(arrival.WholeBeforeMs), arrival.MayLackOlder, pair.standby.addrs))
-		if s.Client.Key() != "" {
-			fmt.Println("The other API keys are suspended. Revoke those that you do not trust, and run intentledger key confirm --all.")
+		case !held:
+			fmt.Printf(afterRelease, s.Routes.Cluster, clock(arrival.WholeBeforeMs))
+		default:
+			fmt.Printf("Cluster %s has taken over. ", s.Routes.Cluster)
+			fmt.Print(nextSteps("standby", clock(arrival.WholeBeforeMs), arrival.MayLackOlder, pair.standby.addrs))
+			if s.Client.Key() != "" {
+				fmt.Println("The other API keys are suspended. Revoke those that you do not trust, and run intentledger key confirm --all.")
+			}
 		}
 		if *pair.from == "" {
 			return nil
 		}
 		if err := pair.withFirst(ctx, s.Options, func(from backup.Options) error { return s.Retire(ctx, from) }); err != nil {
-			return fmt.Errorf("the first cluster may still grant: %w. Before you release the hold, start its nodes and run this again, or make sure that all of them stay stopped", err)
+			return fmt.Errorf("the first cluster may still grant: %w. %s its nodes and run this again, or make sure that all of them stay stopped",
+				err, either(held, "Before you release the hold, start", "Start"))
 		}
 		fmt.Println("The first cluster is sealed for good, and sends its workers here.")
 		return nil

@@ -208,7 +208,7 @@ func TestAPromotionIsARestore(t *testing.T) {
 	until(t, "the first node listens again", func() bool { return answers(first.Nodes[0]) })
 	follow.want(0, "has taken over")
 	second.standby("switch", first).want(1, "promoted by force")
-	second.standby("promote", first, "--accept-data-loss").want(0, "sealed for good")
+	second.standby("promote", first, "--accept-data-loss").want(0, "sealed for good", "is NOT held")
 	for _, s := range []*site{worker, first} {
 		later, err := s.book(t.Context(), "later", "stay", nil)
 		must(t, err)

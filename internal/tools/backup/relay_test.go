@@ -76,7 +76,7 @@ func TestAPromotionDuringACatchUpLeavesWholeRequests(t *testing.T) {
 		t.Fatalf("the catch-up was not cut short: %v", err)
 	}
 
-	_, err = standby.Promote(t.Context())
+	_, _, err = standby.Promote(t.Context())
 	must(t, err)
 	if claims := ask(t, second.Client.Review.DescribeTask, &v1.DescribeTaskRequest{Task: "tour"}).Claims; claims != roomsAtOnce {
 		t.Errorf("the task has %d claims, and they were made %d at once", claims, roomsAtOnce)

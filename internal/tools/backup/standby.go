@@ -124,13 +124,12 @@ func (s *Standby) AwaitOpening(ctx context.Context) (held bool, err error) {
 	return status.GetHeld(), err
 }
 
-// Promote has the standby take over with what it has, and leaves it held. If it has taken over already, nothing changes.
-func (s *Standby) Promote(ctx context.Context) (*v1.Arrival, error) {
-	arrival, err := s.takeOver(ctx, 0)
-	if err == nil {
-		_, err = s.AwaitOpening(ctx)
+// Promote has the standby take over with what it has, and leaves it held. If it has taken over already, nothing changes, and its hold may be over.
+func (s *Standby) Promote(ctx context.Context) (arrival *v1.Arrival, held bool, err error) {
+	if arrival, err = s.takeOver(ctx, 0); err == nil {
+		held, err = s.AwaitOpening(ctx)
 	}
-	return arrival, err
+	return arrival, held, err
 }
 
 // Retire follows Promote. It seals the first cluster for good, which then sends its clients to the standby.
