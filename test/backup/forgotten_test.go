@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -101,4 +102,29 @@ func (s *site) refundUnderWay(task string) string {
 	return read(s.t, s.api.Ledger.Claim, &v1.ClaimRequest{
 		Attempt: attempt, ClaimId: "c", Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}, Amount: 20, Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: "case-1"},
 	}).Claim.Token
+}
+
+func TestASaleIsDisputedWhileItsForgottenCancellationIsPending(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	old.sell("known", "book", client.Effect{Amount: 300, Purpose: client.Book}, "H-known")
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	const header, lines = "id,purpose,of,amount,task,kind,needs,status\n", "H-%[1]s,book,,300,%[1]s,lodging,,paid\nC-%[1]s,cancel,H-%[1]s,250,,,,%[2]s\n"
+	statement := func(status string) string {
+		return header + fmt.Sprintf(lines, "known", status) + fmt.Sprintf(lines, "new", status)
+	}
+	s.reconcile(statement("pending"), "--apply").want(0, "Put right: 3.")
+	s.reconcile(statement("pending")+"P-1,charge,,300,known,payment,lodging,paid", "--apply").want(0)
+	s.releaseHold()
+	for task, charged := range map[string]int64{"known": 300, "new": 0} {
+		s.start("task show "+task).want(0, "disputed")
+		s.wantPaid(task, 300+charged)
+	}
+	s.reconcile(statement("paid")+"P-1,charge,,300,known,payment,lodging,paid", "--apply").want(0, "Put right: 2.")
+	s.wantPaid("known", 350)
+	s.wantPaid("new", 50)
+	if open := read(t, s.api.Ledger.GetTask, &v1.GetTaskRequest{Task: "new"}).Open; len(open) > 0 {
+		t.Errorf("the list has %v", open)
+	}
 }

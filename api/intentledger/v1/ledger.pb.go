@@ -6187,6 +6187,7 @@ type Finding struct {
 	Version  uint64 `protobuf:"varint,14,opt,name=version,proto3" json:"version,omitempty"`
 	MadeAtMs int64  `protobuf:"varint,15,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // With CANCELLED: its Unix time, which picks the statement that should show it. 0: now.
 	// With a manual CANCELLED: it is a statement's line, and says nothing of a forgotten call that may have taken the effect's place.
+	// With a manual UNKNOWN, in a hold: the line has the effect's cancellation as pending. The effect is then disputed.
 	FromStatement bool `protobuf:"varint,16,opt,name=from_statement,json=fromStatement,proto3" json:"from_statement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -43,6 +43,8 @@ func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
 	mayLeavePart := s.Finding.Manual && s.Finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.state != compensated && unsure && x.atStrictLevel()
 	if s.Finding.Outcome == v1.Outcome_OUTCOME_ENDED {
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, s.Finding) })
+	} else if s.Finding.Outcome == v1.Outcome_OUTCOME_UNKNOWN && s.Finding.Manual && s.Finding.FromStatement {
+		x.disputeLeaving(c)
 	} else if !x.settleLooseEnds(c, s.Finding) {
 		x.settleState(c, s)
 	}

@@ -145,7 +145,7 @@ func (x fixer) fix(ctx context.Context, f *Finding) (err error) {
 			return unfit{doubt}
 		}
 	}
-	if f.Fix == Record || f.Fix == Cancel {
+	if f.Fix == Record || f.Fix == Cancel && !f.isPending() {
 		if early := x.checkOrder(f); early != nil {
 			return early
 		}

@@ -146,8 +146,23 @@ func (c *Comparison) cancelledAtMs(l *Line) int64 {
 	return max(at.UnixMilli(), 0)
 }
 
+// dispute is for a cancellation that is pending. No step is handed its sale meanwhile.
+func (x fixer) dispute(ctx context.Context, f *Finding, token string) error {
+	if token == "" {
+		return unfit{errors.New("the ledger does not have its sale")}
+	}
+	now, err := x.settle(ctx, f, &v1.Finding{Token: token, Outcome: v1.Outcome_OUTCOME_UNKNOWN, FromStatement: true})
+	if err == nil && !now.Disputed && now.State != v1.ClaimState_CLAIM_STATE_COMPENSATED {
+		return unfit{fmt.Errorf("the claim is %s; apply this line again once it is final", stateOf(now))}
+	}
+	return err
+}
+
 func (x fixer) cancel(ctx context.Context, f *Finding) error {
 	s := x.sale(f)
+	if f.isPending() {
+		return x.dispute(ctx, f, s.lastPart)
+	}
 	if s.fixesLeft > 0 {
 		return unfit{errors.New("another line of its sale must be put right first")}
 	}

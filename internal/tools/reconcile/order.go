@@ -108,7 +108,7 @@ func (x fixer) lateSales(fixes []*Finding, moved map[saleName]bool) map[saleName
 			late[sale] = undoneKinds[f.Call.Intent.GetKind()] && !moved[sale]
 		}
 	}
-	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Cancel || f.thenCancel }) {
+	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Cancel && !f.isPending() || f.thenCancel }) {
 		delete(late, x.saleNameOf(f))
 	}
 	return late
@@ -151,6 +151,7 @@ func (x fixer) rankInSale(f *Finding) []int64 {
 }
 
 // putRivalsLast returns the pending sales that could take a final one's slot. They may yet fail, so they wait while any other fix succeeds.
+// So do pending cancellations, since a dispute would hold up the other lines.
 func (x fixer) putRivalsLast(fixes []*Finding) map[*Finding]bool {
 	finalKinds, rivals := map[string]bool{}, map[*Finding]bool{}
 	sales := where(fixes, func(f *Finding) bool { return f.Fix == Import && x.fateOf(f.Line) == stands })
@@ -161,6 +162,9 @@ func (x fixer) putRivalsLast(fixes []*Finding) map[*Finding]bool {
 	}
 	for _, f := range sales {
 		rivals[f] = f.isPending() && finalKinds[x.statement.cell(f.Line, "kind")]
+	}
+	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Cancel && f.isPending() }) {
+		rivals[f] = true
 	}
 	copy(fixes, slices.Concat(where(fixes, func(f *Finding) bool { return !rivals[f] }), where(fixes, func(f *Finding) bool { return rivals[f] })))
 	return rivals

@@ -256,7 +256,13 @@ func (c *Comparison) judgePending(l *Line, sale *call) Finding {
 	const notFinal = "it is not final yet"
 	endsIt := func(other *Line) bool { return other.status == failed && other.ID == l.ID }
 	endsSale := l.purpose == purposeCancel || l.purpose == purposeRelease || sale != nil && l.cancels(sale)
-	if !c.held || endsSale || slices.ContainsFunc(c.by(cmp.Or(l.ID, l.Token)).lines, endsIt) {
+	stands := sale != nil && !sale.saleIsCancelled() || sale == nil && slices.ContainsFunc(c.by(c.statement.cell(l, "of")).lines, c.canImport)
+	switch {
+	case !c.held || slices.ContainsFunc(c.by(cmp.Or(l.ID, l.Token)).lines, endsIt):
+		return sale.finding(ProviderOnly, NoFix, notFinal)
+	case l.purpose == purposeCancel && stands:
+		return sale.finding(ProviderOnly, Cancel, notFinal+", so its sale is only listed as DISPUTED")
+	case endsSale:
 		return sale.finding(ProviderOnly, NoFix, notFinal)
 	}
 	judge := c.judgeSale

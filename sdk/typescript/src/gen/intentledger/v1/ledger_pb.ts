@@ -3177,6 +3177,7 @@ export type Finding = Message<"intentledger.v1.Finding"> & {
 
   /**
    * With a manual CANCELLED: it is a statement's line, and says nothing of a forgotten call that may have taken the effect's place.
+   * With a manual UNKNOWN, in a hold: the line has the effect's cancellation as pending. The effect is then disputed.
    *
    * @generated from field: bool from_statement = 16;
    */

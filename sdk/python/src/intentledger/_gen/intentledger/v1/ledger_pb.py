@@ -4156,6 +4156,7 @@ class Finding(Message[_FindingFields]):
             ```
         from_statement:
             With a manual CANCELLED: it is a statement's line, and says nothing of a forgotten call that may have taken the effect's place.
+            With a manual UNKNOWN, in a hold: the line has the effect's cancellation as pending. The effect is then disputed.
 
             ```proto
             bool from_statement = 16;
