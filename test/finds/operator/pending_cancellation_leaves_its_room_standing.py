@@ -13,7 +13,9 @@ def scenario(binary):
     cancellation["status"] = "succeeded" if CONTROL else "pending"
     trip.recover()
     if not trip.retry("rebook", lambda a: trip.book(a, 300)) and trip.hotel.net("trip") != 300:
-        return f"a step is handed the room, the hotel has {trip.hotel.story('trip')}, and the task lists {trip.listed()}"
+        return (
+            f"a step is handed the room, the hotel has {trip.hotel.story('trip')}, and the task lists {trip.listed()}"
+        )
     cancellation["status"] = "succeeded"
     trip.reconcile(trip.hotel)
     if (refusal := trip.retry("rebook", lambda a: trip.book(a, 300))) or trip.hotel.net("trip") != 300:
