@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
@@ -80,7 +81,7 @@ func TestAFailedCallThatWasUnderWayHoldsUpNoSecondTry(t *testing.T) {
 		refund + ",R-1,refund,H-1,case-1,20,trip,chat-1,lodging,failed\n" + anotherToken(refund) + ",R-2,refund,H-1,case-1,20,trip,chat-2,lodging,paid\n" +
 		room + ",H-2,book,,,300,tour,book,lodging,failed\n" + anotherToken(room) + ",H-3,book,,,250,tour,book,lodging,paid\n"
 	s := restore(t, dir, localcluster.Options{Nodes: 3})
-	s.reconcile(lines, "--apply").want(0, "Put right: 4.")
+	s.reconcile(lines, "--apply", "--since", time.Now().Format(time.RFC3339Nano)).want(0, "Put right: 4.")
 	s.reconcile(lines).want(0)
 	s.wantPaid("trip", 280)
 	s.wantPaid("tour", 250)

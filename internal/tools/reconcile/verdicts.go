@@ -97,7 +97,7 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 // failedInDoubt reports whether a held ledger has a call in doubt, and the statement has every try of it as failed. No check will repeat it.
 func (c *Comparison) failedInDoubt(one *call) bool {
 	mayStand := func(l *Line) bool { return l.status != failed || l.Token != one.Token }
-	return c.held && one.isOpen() && c.options.covers(one.ClaimedAtMs) && len(one.lines) > 0 && !slices.ContainsFunc(one.lines, mayStand)
+	return c.held && one.isOpen() && len(one.lines) > 0 && !slices.ContainsFunc(one.lines, mayStand)
 }
 
 func judgeMade(l *Line, one *call) Finding {
