@@ -224,6 +224,23 @@ func TestAChargeIsImportedThoughItsRoomHasAPendingAddition(t *testing.T) {
 	}
 }
 
+func TestAChargeIsImportedThoughAPendingRoomHasReplacedItsOwn(t *testing.T) {
+	for _, how := range []v1.Succession{v1.Succession_SUCCESSION_UNSPECIFIED, v1.Succession_SUCCESSION_SWAP} {
+		r, suite := restoredTrip{newReplica(t, nil)}, lineOf("upgrade", saleOf("room", 450))
+		room := r.make("hotel", saleOf("room", 300))
+		r.hold()
+		if suite.Pending = true; how == v1.Succession_SUCCESSION_SWAP {
+			suite.Follows = &v1.Follows{Token: room, How: how}
+		} else {
+			r.state(room, v1.Outcome_OUTCOME_CANCELLED)
+		}
+		r.must(suite)
+		if c := r.must(lineOf("pay", saleOf("payment", 300))).GetResolve().Claim; !c.Unfounded {
+			t.Errorf("after %v, the charge is %v", how, c)
+		}
+	}
+}
+
 // followUpLine is a statement's line for a call that a step gave a key.
 func followUpLine(step string, purpose v1.Purpose, sale string, amount int64) *v1.ImportRequest {
 	line := lineOf(step, saleOf("payment", amount))
