@@ -21,6 +21,8 @@ type cardTrip struct {
 	nights  map[string]int64 // The exclusive spans that it holds.
 	rules   []*v1.AccountRule
 	asked   int
+
+	slotsTaken bool // By another task.
 }
 
 func newCardTrip(t *testing.T) *cardTrip {
@@ -48,6 +50,9 @@ func (trip *cardTrip) answer(asks []ledger.Ask) *ledger.AccountAnswer {
 	answer, used := &ledger.AccountAnswer{Asks: asks}, trip.used
 	for i, ask := range asks {
 		if ask.IsSlot() {
+			if trip.slotsTaken {
+				answer.No = &wire.AccountNo{Ask: uint32(i), Because: wire.NoBecause_NO_BECAUSE_TAKEN, Holder: &v1.SlotHolder{Task: "other"}}
+			}
 			continue
 		}
 		trip.asked++
@@ -145,6 +150,24 @@ func TestAStayKeepsItsExclusiveNights(t *testing.T) {
 		trip.do("begin s a; claim s/1 R room subject=ann span=1:4 for=book amount=300 exclusive; commit s/1 R; %s", change)
 		if trip.nights["1:4"] != 1 || trip.nights["2:5"] != 0 {
 			t.Errorf("it holds %v:\n%s", trip.nights, strings.Join(trip.log, "\n"))
+		}
+	}
+}
+
+func TestAnExclusiveRepeatTakesItsSlot(t *testing.T) {
+	t.Parallel()
+	const room = " room subject=ann span=1:4 for=book amount=300 if=refuse"
+	for _, taken := range []bool{false, true} {
+		trip := newCardTrip(t)
+		trip.slotsTaken = taken
+		trip.do("begin s a; claim s/1 R%s accounts=card; commit s/1 R finish; begin t a", room)
+		got := verdict(trip.do("claim t/1 S%s exclusive", room))
+		trip.do("claim t/1 F room for=refund key=k amount=20; commit t/1 F")
+		if (got == "CONFLICT") != taken || trip.nights["1:4"] != int64(count(!taken)) || trip.used[0] != 280 {
+			t.Errorf("it holds %v and %v:\n%s", trip.nights, trip.used, strings.Join(trip.log, "\n"))
+		}
+		if trip.do("cancel t/1 F; finding F CANCELLED covers-all"); trip.nights["1:4"] != 0 {
+			t.Errorf("it still holds %v", trip.nights)
 		}
 	}
 }

@@ -34,6 +34,9 @@ func (t rulebook) effectRepeated(part *claim, r *v1.ClaimRequest, s *step) *clai
 func (t rulebook) carriedAmendments(effect *claim, r *v1.ClaimRequest, v *claimVerdict) (carried []*claim) {
 	s, first := v.step, t.partsOf(effect)[0]
 	honoured, comesLater := t.graph.at(first.at).refunded, !decidesItself(r)
+	if t.tookNothingOff(first) {
+		honoured = 0
+	}
 	for s.entry(first.at) != nil {
 		comesLater = comesLater && s.mayRepeat(first) && !v.dry.keeps(first)
 		old := t.replacedBy(first, s)

@@ -15,10 +15,16 @@ func (t rulebook) wasDeclined(b *bookedCall) bool {
 	return c.commitSeq == 0 && c.state == void
 }
 
-// isSecondChoice reports whether a booked call can stand in for a declined one before it.
-func (t rulebook) isSecondChoice(s *step, b *bookedCall) bool {
+// changedNothing is true of a declined call, but for a replacement, which has cancelled its base first.
+func (t rulebook) changedNothing(b *bookedCall) bool {
+	return t.wasDeclined(b) && t.graph.at(b.part).how != relReplaces
+}
+
+// isSecondChoice reports whether a booked call can stand in for a declined one before it. A follow-up can only for another of its sale.
+func (t rulebook) isSecondChoice(s *step, b, declined *bookedCall) bool {
 	asksForSlot := t.graph.amendedBy(b.part) == 0 || b.base == 0 && wasKept(t.noteOf(b))
-	return !b.isCancel() && asksForSlot && t.onlyChangedByOwnStep(s, t.claimAt(b.part))
+	followsUpAlike := isFollowUp(t.claimAt(declined.part).purpose()) && t.graph.original(b.part) == t.graph.original(declined.part)
+	return !b.isCancel() && (asksForSlot || followsUpAlike) && t.onlyChangedByOwnStep(s, t.claimAt(b.part))
 }
 
 // bookDeclinesBefore books the plain calls for a claim's slot that the live attempt was declined, unless it is only trying one again.
@@ -58,16 +64,34 @@ func (t rulebook) declinedOnTheWay(r *v1.ClaimRequest, s *step) (declined *claim
 	return nil
 }
 
-// neededOnTheWay returns what such a claim needed, for a retry that is about to price it. On those the same call comes out the same.
-func (t rulebook) neededOnTheWay(r *v1.ClaimRequest, s *step) []*claim {
+// pricedOnTheWay is declinedOnTheWay for a sale that is priced from its needs. The retry is given those that the declined claim had,
+// on which the same call comes out the same.
+func (t rulebook) pricedOnTheWay(r *v1.ClaimRequest, s *step) *claim {
 	if followsUp(r) || r.Follows != nil {
 		return nil
 	}
-	var needs []*claim
-	if declined := t.declinedOnTheWay(r, s); declined != nil {
-		for _, at := range t.partsNeededAtGrant(declined) {
-			needs = append(needs, t.claimAt(at))
-		}
+	if declined := t.declinedOnTheWay(r, s); declined != nil && len(t.partsNeededAtGrant(declined)) > 0 {
+		return declined
+	}
+	return nil
+}
+
+// declinedBeforeRetraced returns such a claim unless the booked call that would answer is still to come before it. That one is
+// a repeat at any price, so it would pass for the declined one too.
+func (t rulebook) declinedBeforeRetraced(r *v1.ClaimRequest, v *claimVerdict) *claim {
+	declined, b := t.pricedOnTheWay(r, v.step), v.retraces
+	if declined == nil || v.grouped || t.wasDeclined(b) || t.noteOf(b).Content == hashCall(r).Content {
+		return nil
+	}
+	if b.place < declined.at && b.reachedBy != v.step.began {
+		return nil
+	}
+	return declined
+}
+
+func (t rulebook) claimsNeededAtGrant(c *claim) (needs []*claim) {
+	for _, at := range t.partsNeededAtGrant(c) {
+		needs = append(needs, t.claimAt(at))
 	}
 	return needs
 }
@@ -81,6 +105,11 @@ func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
 		return c.hasKey(r.Terms) && (len(r.PricedOn) > 0 || c.wasAskedFor(r))
 	}
 	return r.Dry.GetNeedsOnly() || t.sameCall(c, r)
+}
+
+// awaitsSecondChoice reports whether a declined follow-up's second choice may be a parallel call. Once that has been repeated, this one is made anew.
+func (v *claimVerdict) awaitsSecondChoice(r *v1.ClaimRequest) bool {
+	return v.ruling == claimDeclinedBefore && v.retraces != nil && followsUp(r)
 }
 
 // declineAgain sets nothing right, since the call took nothing away that its second choice will not.

@@ -120,6 +120,9 @@ func (x *call) followMove(c *claim, was *status) {
 	if c.state == void && was.state == claimed && x.stepOf(x.attemptOf(c.at)).live() {
 		x.dropRises(c)
 	}
+	if c.state == void && was.state != void {
+		x.misleadAgain(c)
+	}
 	x.noteCorrection(c, was)
 	x.tellSilentCharges(c, was)
 	x.loseIfGone(c)

@@ -67,8 +67,7 @@ func (c *claim) hasKey(followUp *v1.Terms) bool {
 func (t rulebook) madeWithKey(sale *claim, terms *v1.Terms, asker *step) (part *claim, counted bool) {
 	if part = t.partWithKey(sale, terms); part != nil && !part.failed() {
 		first := t.firstPart(sale)
-		tookNothingOff := first.purpose() == purposeCharge && !first.stated.net && first.stated.refundSources() == nil
-		return part, part.at > first.at || !tookNothingOff || !t.atStrictLevel()
+		return part, part.at > first.at || !t.tookNothingOff(first)
 	}
 	if terms.Purpose != purposeRefund || !t.atStrictLevel() {
 		return nil, false

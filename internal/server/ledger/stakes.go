@@ -62,7 +62,7 @@ type stake struct {
 	above int64
 }
 
-// stakes are set at a claim's grant, and only restake changes them. Those of one account are together, lowest first.
+// stakes are set at a claim's grant, and only restake and makeExclusive change them. Those of one account are together, lowest first.
 type stakes []stake
 
 func (list *stakes) code(c *codec) {
