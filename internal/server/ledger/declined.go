@@ -83,7 +83,12 @@ func (t rulebook) declinedBeforeRetraced(r *v1.ClaimRequest, v *claimVerdict) *c
 	if declined == nil || v.grouped || t.wasDeclined(b) || t.noteOf(b).Content == hashCall(r).Content {
 		return nil
 	}
-	if b.place < declined.at && b.reachedBy != v.step.began {
+	isReached := b.reachedBy == v.step.began
+	if b.place < declined.at && !isReached {
+		return nil
+	}
+	isCopy, pricedOnIt := isReached && b.claimID == hashClaimID(r), len(r.PricedOn) > 0 && repriced(r, t.claimsNeededAtGrant(declined)) == nil
+	if !r.Dry.GetNeedsOnly() && (isCopy || !pricedOnIt) {
 		return nil
 	}
 	return declined
