@@ -31,11 +31,11 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 	if len(refunds) == 0 {
 		return 0
 	}
-	everyFall, first := t.fallsNotAdded(sale), t.graph.original(sale.at)
+	everyFall, first, keptAt := t.fallsNotAdded(sale), t.graph.original(sale.at), t.lastKept(sale)
 	for _, refund := range refunds {
 		// Goodwill of 20 may happen to equal what a later room costs less. The charge has not been kept since, so only the new one passes that on.
 		falls := slices.DeleteFunc(fallsBefore(refund, everyFall), func(fall priceFall) bool {
-			return fall.isDifference && t.graph.basisOf(sale.at).since < fall.at && refund.at < fall.at && !t.madeBoth(refund, fall)
+			return fall.isDifference && keptAt < fall.at && refund.at < fall.at && !t.madeBoth(refund, fall)
 		})
 		var all priceFall
 		for _, fall := range falls {
@@ -48,7 +48,7 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 		// A step that keeps the charge, and passes nothing on, may hold that an earlier refund has settled the fall.
 		leftToIt := func(fall priceFall) bool {
 			passesItOn := func(other *claim) bool { return fall.is(t.refundOf(other)) }
-			return max(refund.at, fall.at) < t.graph.basisOf(sale.at).since && !slices.ContainsFunc(refunds, passesItOn)
+			return max(refund.at, fall.at) < keptAt && !slices.ContainsFunc(refunds, passesItOn)
 		}
 		mayBeFor := func(fall priceFall) bool { return isIt(fall) || followsIt(fall) || leftToIt(fall) }
 		if refund.at > first && refund.mayPassOnFall() || isIt(all) || slices.ContainsFunc(falls, mayBeFor) {
@@ -56,6 +56,22 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 		}
 	}
 	return min(sum, t.refundedOf(sale))
+}
+
+// lastKept is where a sale last fitted its bookings. One that has gone has no basis, so its last part stands in for that. But a release
+// or a refund that was only recorded, while the sale was unfounded, shows nothing.
+func (t rulebook) lastKept(sale *claim) offset {
+	for ; ; sale = t.baseOf(sale) {
+		since := t.graph.basisOf(sale.at).since
+		givesBack := sale.purpose() == purposeRelease || sale.purpose() == purposeRefund
+		if since != sale.at || !givesBack || !sale.madeOutside() || sale.commitSeq == 0 || !t.asCommitted(sale).unfounded() {
+			return since
+		}
+	}
+}
+
+func (t rulebook) asCommitted(c *claim) *claim {
+	return t.claimAsOf(t.effectsAfter(c.commitSeq-1, 1)[0])
 }
 
 // fallsBefore returns what was left of some falls at a refund's grant, by which time a room that had gone may have been booked anew.
@@ -77,7 +93,7 @@ func (t rulebook) settlesUp(refund *claim, fall priceFall, payer *step) bool {
 	if t.madeBoth(refund, fall) && refund.stepName != payer.name {
 		return true
 	}
-	return refund.at > fall.at && refund.commitSeq != 0 && !t.claimAsOf(t.effectsAfter(refund.commitSeq-1, 1)[0]).unfounded()
+	return refund.at > fall.at && refund.commitSeq != 0 && !t.asCommitted(refund).unfounded()
 }
 
 // madeBoth reports whether one step has made a refund and caused a fall.
