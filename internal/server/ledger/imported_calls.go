@@ -21,8 +21,8 @@ func (t rulebook) tellsOfLostCall(r *v1.ImportRequest) bool {
 }
 
 // withOwnSwap gives a booking the base that no statement can name: the effect in its slot that its step had made, and that a statement
-// has shown as cancelled. Had anybody else done that, the step would have been UNDONE. Of several, only the first is taken, since
-// their order is not known. The step then stays UNDONE by the others.
+// has shown as cancelled. If its provider did that, a retry that is handed it is STALE before it can act. Of several, only the first
+// is taken, since their order is not known. The step then stays UNDONE by the others.
 func (t rulebook) withOwnSwap(r *v1.ImportRequest, wanted *slot) *v1.ImportRequest {
 	s := t.findStep(r.Step)
 	if !t.tellsOfLostCall(r) || r.Follows != nil || len(r.Request) == 0 || len(r.Needs) > 0 || s == nil || len(s.claims) > callsSearched {
