@@ -241,6 +241,14 @@ func TestAChargeIsImportedThoughAPendingRoomHasReplacedItsOwn(t *testing.T) {
 	}
 }
 
+func TestAChargeIsImportedThoughARoomIsStillBeingCancelled(t *testing.T) {
+	r, suite := restoredTrip{newReplica(t, nil)}, lineOf("upgrade", saleOf("room", 450))
+	suite.Follows = &v1.Follows{Token: r.make("hotel", saleOf("room", 300)), How: v1.Succession_SUCCESSION_SWAP}
+	r.hold()
+	r.must(suite)
+	r.must(lineOf("pay", saleOf("payment", 450)))
+}
+
 // followUpLine is a statement's line for a call that a step gave a key.
 func followUpLine(step string, purpose v1.Purpose, sale string, amount int64) *v1.ImportRequest {
 	line := lineOf(step, saleOf("payment", amount))

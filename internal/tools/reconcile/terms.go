@@ -34,6 +34,24 @@ func (c *Comparison) otherTerm(l *Line, one *call) string {
 	return ""
 }
 
+// makesAnew reports whether a line has a call's sale and key, or else its slot. The ledger grants that only once the call is over.
+func (c *Comparison) makesAnew(l *Line, one *call) bool {
+	cell := func(field string) string { return c.statement.cell(l, field) }
+	if one.Sale != "" {
+		if l.purpose != one.Purpose || !l.followsUp() {
+			return false
+		}
+		sale, key := c.saleOf(l), backup.ParseKey(cell("key"), l.purpose)
+		return sale != nil && sale.sale() == one.Sale && key != nil && ledger.Normalize(*key) == ledger.Normalize(one.Key)
+	}
+	if l.followsUp() || cell("task") != one.Task || ledger.Normalize(cell("kind")) != one.Intent.GetKind() || ledger.Normalize(cell("subject")) != one.Intent.GetSubject() {
+		return false
+	}
+	span, err := backup.ParseSpan(cell("from"), cell("to"))
+	own := one.Intent.GetSpan()
+	return err == nil && (own == nil || span != nil && span.From < own.To && own.From < span.To)
+}
+
 // units is what the lines that have calls show of a statement's unit.
 type units struct {
 	agreeing int

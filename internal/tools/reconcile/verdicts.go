@@ -94,10 +94,22 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 	return one.finding(Differs, NoFix, "the statement has a call with its token as %v, and the ledger has not", l.status)
 }
 
-// failedInDoubt reports whether a held ledger has a call in doubt, and the statement has every try of it as failed. No check will repeat it.
+// failedInDoubt reports whether a held ledger has a call in doubt that has failed, and was made anew. Only that shows that no later try had its token.
 func (c *Comparison) failedInDoubt(one *call) bool {
 	mayStand := func(l *Line) bool { return l.status != failed || l.Token != one.Token }
-	return c.held && one.isOpen() && len(one.lines) > 0 && !slices.ContainsFunc(one.lines, mayStand)
+	if !c.held || !one.isOpen() || len(one.lines) == 0 || slices.ContainsFunc(one.lines, mayStand) {
+		return false
+	}
+	for i := range c.statement.Lines {
+		if l := &c.statement.Lines[i]; c.makesAnew(l, one) && c.hasNewToken(l) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Comparison) hasNewToken(l *Line) bool {
+	return isToken(l.Token) && len(c.by(l.Token).calls) == 0
 }
 
 func judgeMade(l *Line, one *call) Finding {
@@ -205,7 +217,7 @@ func (c *Comparison) twinOf(l *Line, sale *call) *call {
 	for _, one := range c.followUps[sale.sale()] {
 		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen()) && !c.isEarlierCall(one, l)
 		hasFailed := one.Ended || c.failedInDoubt(one) || one.Id != "" && slices.ContainsFunc(one.lines, func(own *Line) bool { return own.status == failed && own.ID == one.Id })
-		isAnother := one.Id != "" && l.ID != "" || isToken(l.Token) && len(c.by(l.Token).calls) == 0
+		isAnother := one.Id != "" && l.ID != "" || c.hasNewToken(l)
 		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key && (!hasFailed || !isAnother) {
 			return one
 		}
