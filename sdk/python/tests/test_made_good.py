@@ -34,3 +34,32 @@ def test_only_the_same_purpose_and_key_make_an_unquoted_call_good(ledger, task, 
 
     with nullcontext() if finishes else pytest.raises(il.Unmet):
         ledger.run(task, "pay", work)
+
+
+@pytest.mark.parametrize("captures", [False, True])
+def test_a_kept_hold_is_no_charge_until_it_is_captured(ledger, task, hotel, captures):
+    def work(attempt):
+        attempt.perform(CARD, hotel.book, provider=hotel.provider, purpose="hold", amount=500)
+        attempt.perform(CARD, hotel.book, provider=hotel.provider, purpose="charge", amount=300, if_differs="keep")
+        if captures:
+            attempt.perform(CARD, hotel.book, provider=hotel.provider, purpose="capture", amount=300)
+
+    with nullcontext() if captures else pytest.raises(il.Unmet):
+        ledger.run(task, "pay", work)
+
+
+def test_a_price_above_the_approved_one_is_stale(ledger, task):
+    ledger.set_provider(shop := il.Provider(task, check=il.checks.lookup(lambda _: None), late_call_bound=0.05))
+    ledger.serve(shop)
+
+    def pay(grant):
+        grant.charged = 900
+        pytest.fail(grant.token)
+
+    def work(attempt, approved):
+        il.protect(provider=shop, intent=CARD, amount=300, before=lambda: approved or attempt.pause("pay"))(pay)()
+
+    with pytest.raises(il.Paused) as asked:
+        ledger.run(task, "pay", lambda attempt: work(attempt, False))
+    with pytest.raises(il.Stale):
+        ledger.run(task, "pay", lambda attempt: work(attempt, True), approval=asked.value.approval)

@@ -514,3 +514,28 @@ def test_the_workflow_reads_a_result_as_it_would_without_the_adapter(ledger, tas
     for _ in ("made", "stored"):
         (read,) = converter.from_payloads(converter.to_payloads([activities.run(plan)]), [list[Booking]])
         assert read == [Booking(totalCents=36000)]
+
+
+@pytest.mark.parametrize("beside_a_failure", [False, True])
+def test_a_pause_in_a_task_group_is_a_pause_unless_another_task_has_failed(task, beside_a_failure):
+    async def fail():
+        raise ConnectionError
+
+    async def ask():
+        raise Pause("Pay?")
+
+    async def main():
+        async with il.AsyncLedger() as client:
+
+            @as_step(client, task=task, step="pay", approval=lambda approval: approval)
+            async def pay(approval):
+                async with asyncio.TaskGroup() as group:
+                    for job in [] if approval else [ask, ask, *[fail] * beside_a_failure]:
+                        group.create_task(job())
+                return "done"
+
+            with pytest.raises(ExceptionGroup if beside_a_failure else Pause) as asked:
+                await environment().run(pay, None)
+            assert beside_a_failure or await environment().run(pay, approval_for(asked.value)) == "done"
+
+    asyncio.run(main())

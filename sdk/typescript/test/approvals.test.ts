@@ -223,3 +223,16 @@ test("a repeated hold makes no refused refund good, though its sale has had anot
   });
   await assert.rejects(run, { code: "unmet" });
 });
+
+for (const captures of [false, true]) {
+  test(`a kept hold is ${captures ? "a charge once it is captured" : "no charge"}`, async () => {
+    const { step, stay } = await trip();
+    const sale = { ...stay, intent: payment, amount: 300 };
+    const run = ledger.run(step, async (a) => {
+      await a.perform({ ...sale, purpose: "hold", amount: 500 });
+      await a.perform({ ...sale, purpose: "charge", ifDiffers: "keep" });
+      if (captures) await a.perform({ ...sale, purpose: "capture" });
+    });
+    await (captures ? run : assert.rejects(run, { code: "unmet" }));
+  });
+}

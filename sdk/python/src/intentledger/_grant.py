@@ -14,7 +14,7 @@ from ._input import whole
 from ._lazy import lazy
 from ._model import Amended, Claim
 from ._money import FollowUp, HasPart, Part, part_from
-from .errors import Ended, Invalid, OverBudget, Unavailable
+from .errors import Ended, Invalid, OverBudget, Stale, Unavailable
 
 _NO_PART = part_from(None, "", 0)
 
@@ -149,7 +149,7 @@ class Grant(HasPart):
             else:
                 self._amount_writes[self._token] = self._record_amount(amount, before_call)
             yield self._amount_writes[self._token]
-        except (Invalid, OverBudget) as error:
+        except (Invalid, OverBudget, Stale) as error:
             self._bad_amount = error
             raise
 
@@ -233,7 +233,7 @@ class Grant(HasPart):
             yield
             if amount.failure is not None:
                 raise amount.failure
-        except (Invalid, OverBudget) as error:
+        except (Invalid, OverBudget, Stale) as error:
             self._bad_amount = error
             raise
 

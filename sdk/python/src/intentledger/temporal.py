@@ -150,7 +150,7 @@ def as_step(
                 if not this.has_signed(attempt._state):
                     attempt._engine.run(attempt._job(this.sign))
                 try:
-                    with _checking(given, attempt):
+                    with _ungrouping_pauses(), _checking(given, attempt):
                         if given.id:
                             attempt._engine.run(attempt._job(given.take_up))
                         return attempt.finish(_storable(call.make(attempt) if call else function(*args, **kwargs)))
@@ -167,7 +167,7 @@ def as_step(
                 if not this.has_signed(attempt._state):
                     await attempt._engine.arun(attempt._job(this.sign))
                 try:
-                    with _checking(given, attempt):
+                    with _ungrouping_pauses(), _checking(given, attempt):
                         if given.id:
                             await attempt._engine.arun(attempt._job(given.take_up))
                         result: Any = call.amake(attempt) if call else function(*args, **kwargs)
@@ -196,6 +196,21 @@ def _question(turn: str, pause: Pause) -> ApplicationError:
     question = ApplicationError(f"the ledger has stored this question as turn {turn}", turn, type=_QUESTION)
     question.__cause__ = pause.__cause__
     return question
+
+
+@contextmanager
+def _ungrouping_pauses() -> Iterator[None]:
+    """A TaskGroup wraps what its tasks raise. If all have paused, the first one stands for them, as with `gather`."""
+    try:
+        yield
+    except ExceptionGroup as group:
+        first: BaseException | None
+        first, others = group.split(Pause)
+        if first is None or others is not None:
+            raise
+        while isinstance(first, ExceptionGroup):
+            first = first.exceptions[0]
+        raise first from first.__cause__
 
 
 @contextmanager

@@ -13,7 +13,7 @@ from functools import partial
 
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._grant import Grant
-from ..errors import Ended, OverBudget
+from ..errors import Ended, OverBudget, Stale
 from .attempt import AttemptState
 from .call import Call
 from .scope import GRACE, Scope, spawn
@@ -91,7 +91,7 @@ class Marks:
             request.seq = next(self._a.seq)
             try:
                 await self._send([request])
-            except OverBudget:
+            except (OverBudget, Stale):
                 if not before_call:  # The call may have gone without its token, so its amount must be on record.
                     request.read, request.seq = True, next(self._a.seq)
                     await self._send([request])
