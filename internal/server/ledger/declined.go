@@ -64,11 +64,13 @@ func (t rulebook) declinedOnTheWay(r *v1.ClaimRequest, s *step) (declined *claim
 	return nil
 }
 
-// pricedOnTheWay is declinedOnTheWay for a sale that is priced from its needs. The retry is given those that the declined claim had,
+// pricedOnTheWay is declinedOnTheWay for a call that is priced from its needs. The retry is given those that the declined claim had,
 // on which the same call comes out the same.
 func (t rulebook) pricedOnTheWay(r *v1.ClaimRequest, s *step) *claim {
-	if followsUp(r) || r.Follows != nil {
-		return nil
+	if base := t.findClaimByText(r.Follows.GetToken()); base != nil && !amends(r) {
+		if slices.ContainsFunc(s.misleadingCalls(), func(b *bookedCall) bool { return t.wentWith(b, base.at) }) {
+			return nil // Its claim will deal with that call, and be judged by what stands.
+		}
 	}
 	if declined := t.declinedOnTheWay(r, s); declined != nil && len(t.partsNeededAtGrant(declined)) > 0 {
 		return declined
@@ -101,13 +103,13 @@ func (t rulebook) claimsNeededAtGrant(c *claim) (needs []*claim) {
 	return needs
 }
 
-// mayRepeat leaves out the request of a call that has yet to be priced, and the amount of a priced follow-up, whose key names it.
+// mayRepeat leaves out the request of a call that has yet to be priced.
 func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
 	if !c.overlaps(new(slotOf(r.Intent))) || c.provider != r.Provider || c.purpose() != r.Terms.GetPurpose() {
 		return false
 	}
 	if followsUp(r) {
-		return c.hasKey(r.Terms) && (len(r.PricedOn) > 0 || c.wasAskedFor(r))
+		return c.hasKey(r.Terms) && (r.Dry.GetNeedsOnly() || c.wasAskedFor(r))
 	}
 	return r.Dry.GetNeedsOnly() || t.sameCall(c, r)
 }

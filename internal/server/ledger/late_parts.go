@@ -64,6 +64,13 @@ func (t rulebook) withLateParts(b balance, sale *claim) *balance {
 	return &b
 }
 
+// listIfOverdrawn follows a move of a late part, on whose money its sale may have made refunds.
+func (x *call) listIfOverdrawn(late *claim) {
+	if sale := x.heir(x.baseOf(late)); sale.sums().afterLateParts(x.partsBeside(sale)).paid < 0 && sale.details().overdrawn > 0 {
+		x.setFlags(sale, sale.flags|flagContradicted)
+	}
+}
+
 // heldByMove is what a claim's move does to the money that its provider holds. before and after are the claim's own totals, which leave out
 // what a late capture or release has taken from the hold.
 func (t rulebook) heldByMove(c *claim, next *status, before, after saleTotals) int64 {

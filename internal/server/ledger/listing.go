@@ -120,6 +120,9 @@ func (x *call) followMove(c *claim, was *status) {
 	if c.state == void && was.state == claimed && x.stepOf(x.attemptOf(c.at)).live() {
 		x.dropRises(c)
 	}
+	if was.state == duplicate && c.commitSeq == 0 && isFollowUp(c.purpose()) && (c.state != duplicate || c.amount != was.amount) && x.atStrictLevel() {
+		x.listIfOverdrawn(c)
+	}
 	if c.state == void && was.state != void {
 		x.misleadAgain(c)
 	}
