@@ -31,7 +31,7 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 	if len(refunds) == 0 {
 		return 0
 	}
-	everyFall, first, keptAt := t.fallsNotAdded(sale), t.graph.original(sale.at), t.lastKept(sale)
+	everyFall, first, keptAt := t.fallsNotAdded(sale), t.graph.original(sale.at), t.lastKeptAt(sale)
 	for _, refund := range refunds {
 		// Goodwill of 20 may happen to equal what a later room costs less. The charge has not been kept since, so only the new one passes that on.
 		falls := slices.DeleteFunc(fallsBefore(refund, everyFall), func(fall priceFall) bool {
@@ -58,20 +58,21 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 	return min(sum, t.refundedOf(sale))
 }
 
-// lastKept is where a sale last fitted its bookings. One that has gone has no basis, so its last part stands in for that. But a release
-// or a refund that was only recorded, while the sale was unfounded, shows nothing.
-func (t rulebook) lastKept(sale *claim) offset {
-	for ; ; sale = t.baseOf(sale) {
-		since := t.graph.basisOf(sale.at).since
-		givesBack := sale.purpose() == purposeRelease || sale.purpose() == purposeRefund
-		if since != sale.at || !givesBack || !sale.madeOutside() || sale.commitSeq == 0 || !t.asCommitted(sale).unfounded() {
-			return since
+// lastKeptAt returns where a sale last fitted its bookings. One that has gone has forgotten its basis, so it goes by its parts.
+func (t rulebook) lastKeptAt(sale *claim) offset {
+	if since := t.graph.basisOf(sale.at).since; since != sale.at {
+		return since
+	}
+	for _, part := range slices.Backward(t.partsOf(sale)) {
+		if t.fittedAtCommit(part) {
+			return part.at
 		}
 	}
+	return t.graph.original(sale.at)
 }
 
-func (t rulebook) asCommitted(c *claim) *claim {
-	return t.claimAsOf(t.effectsAfter(c.commitSeq-1, 1)[0])
+func (t rulebook) fittedAtCommit(part *claim) bool {
+	return part.commitSeq != 0 && !t.claimAsOf(t.effectsAfter(part.commitSeq-1, 1)[0]).unfounded()
 }
 
 // fallsBefore returns what was left of some falls at a refund's grant, by which time a room that had gone may have been booked anew.
@@ -93,7 +94,7 @@ func (t rulebook) settlesUp(refund *claim, fall priceFall, payer *step) bool {
 	if t.madeBoth(refund, fall) && refund.stepName != payer.name {
 		return true
 	}
-	return refund.at > fall.at && refund.commitSeq != 0 && !t.asCommitted(refund).unfounded()
+	return refund.at > fall.at && t.fittedAtCommit(refund)
 }
 
 // madeBoth reports whether one step has made a refund and caused a fall.
