@@ -6,6 +6,6 @@ A model tester found it on real nodes. Two steps had each added to a room. The s
 
 **Cause.** `reconcile` heeded `made-at` only in a task with a moved stay.
 
-**Fix.** A sale's follow-ups are recorded in the order of their times. With no times it is still that of their purposes and lines. Ordering whole sales by time was rejected: after a swap that was undone, the standing room would shut the cancelled one out.
+**Fix.** A sale's follow-ups of one purpose are recorded in the order of their times (see U704). Ordering whole sales by time was rejected: after a swap that was undone, the standing room would shut the cancelled one out.
 
 **Test.** `TestASalesFollowUpsAreRecordedInTheOrderOfTheirTimes` and `test/finds/operator/additions_newest_first_undo_the_later_step.py`.

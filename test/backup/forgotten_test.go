@@ -50,7 +50,7 @@ H-1,book,,,300,`, "--apply").want(0, "Put right: 3.")
 	for _, e := range read(t, s.api.Ledger.ListEntries, &v1.ListEntriesRequest{Task: "trip"}).Entries {
 		paid = append(paid, e.Paid)
 	}
-	if len(paid) != 4 || [4]int64(paid) != [4]int64{300, 40, -10, 50} {
+	if len(paid) != 4 || [4]int64(paid) != [4]int64{300, 40, 50, -10} {
 		t.Errorf("the entries are %v", paid)
 	}
 }

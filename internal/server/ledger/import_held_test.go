@@ -249,6 +249,40 @@ func TestAChargeIsImportedThoughARoomIsStillBeingCancelled(t *testing.T) {
 	r.must(lineOf("pay", saleOf("payment", 450)))
 }
 
+func TestAChargeIsImportedBesideARoomInDoubt(t *testing.T) {
+	for amount, fits := range map[int64]bool{300: true, 500: false} {
+		r, declined, booked := restoredTrip{newReplica(t, nil)}, saleOf("room", 200), saleOf("room", 300)
+		declined.Intent.Span, booked.Intent.Span = &v1.Span{From: 1, To: 3}, &v1.Span{From: 5, To: 7}
+		r.ask("first", declined)
+		r.hold()
+		if r.run(lineOf("pay", saleOf("payment", amount))).GetError() == nil {
+			t.Fatal("the charge does not wait for the hotel's statement")
+		}
+		r.must(lineOf("later", booked))
+		if c := r.must(lineOf("pay", saleOf("payment", amount))).GetResolve().Claim; c.Unfounded == fits {
+			t.Errorf("the charge of %d is %v", amount, c)
+		}
+	}
+}
+
+func TestADisputedChargeKeepsItsRefundsWhenALateStatementCancelsIt(t *testing.T) {
+	r, goodwill := restoredTrip{newReplica(t, nil)}, saleOf("payment", 20)
+	r.make("hotel", saleOf("room", 300))
+	r.make("pay", saleOf("payment", 300))
+	goodwill.Terms, goodwill.Needs = &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND, Key: "case-7"}, nil
+	charge := r.make("goodwill", goodwill)
+	r.hold()
+	for _, outcome := range []v1.Outcome{v1.Outcome_OUTCOME_UNKNOWN, v1.Outcome_OUTCOME_CANCELLED} {
+		r.must(&wire.Settlement{Finding: &v1.Finding{Task: key.Name, Token: charge, Outcome: outcome, Manual: true, Note: "line 2", FromStatement: true}})
+		r.env.Held = false
+	}
+	hold := lineOf("pay-anew", saleOf("payment", 900))
+	hold.Terms.Purpose, hold.Needs = v1.Purpose_PURPOSE_HOLD, nil
+	if c := r.must(hold).GetResolve().Claim; c.Refunded != 20 {
+		t.Errorf("the hold that takes its place is %v", c)
+	}
+}
+
 // followUpLine is a statement's line for a call that a step gave a key.
 func followUpLine(step string, purpose v1.Purpose, sale string, amount int64) *v1.ImportRequest {
 	line := lineOf(step, saleOf("payment", amount))

@@ -136,14 +136,14 @@ func (x fixer) rankOfSale(f *Finding, moved, late map[saleName]bool) []int {
 	return []int{place, sale.Number}
 }
 
-// rankInSale keeps follow-ups in the order of their times, since a step whose call seems to have been followed by another's is undone.
+// rankInSale keeps follow-ups of one purpose in the order of their times, since a step whose call seems to have been followed by another's is undone.
 func (x fixer) rankInSale(f *Finding) []int64 {
 	rank := []int64{int64(slices.Index(fixOrder, f.Fix)), 0}
 	switch {
 	case f.isPending(): // It might hold up the others.
 		rank[1] = math.MaxInt64
-	case f.Fix == Record: // With no times, a capture comes before its hold's release, and its refund.
-		rank = append(rank, x.madeAt(f.Line).UnixMicro(), int64(f.Line.purpose))
+	case f.Fix == Record: // A capture comes before its hold's release. A refund comes last, or it could pass for a fall in price.
+		rank = append(rank, int64(f.Line.purpose), x.madeAt(f.Line).UnixMicro())
 	case f.Fix == Cancel && f.Line.purpose != purposeCancel: // Only the cancellation's own line shows a fee.
 		rank[1] = 1
 	}

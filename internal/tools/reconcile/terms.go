@@ -34,15 +34,12 @@ func (c *Comparison) otherTerm(l *Line, one *call) string {
 	return ""
 }
 
-// makesAnew reports whether a line has a call's sale and key, or else its slot. The ledger grants that only once the call is over.
-func (c *Comparison) makesAnew(l *Line, one *call) bool {
+// comesAfter reports whether a line has a call's sale, or else its slot. The ledger grants that only once the call has its answer.
+func (c *Comparison) comesAfter(l *Line, one *call) bool {
 	cell := func(field string) string { return c.statement.cell(l, field) }
 	if one.Sale != "" {
-		if l.purpose != one.Purpose || !l.followsUp() {
-			return false
-		}
-		sale, key := c.saleOf(l), backup.ParseKey(cell("key"), l.purpose)
-		return sale != nil && sale.sale() == one.Sale && key != nil && ledger.Normalize(*key) == ledger.Normalize(one.Key)
+		sale := c.saleOf(l)
+		return l.followsUp() && l.purpose != purposeCancel && sale != nil && sale.sale() == one.Sale
 	}
 	if l.followsUp() || cell("task") != one.Task || ledger.Normalize(cell("kind")) != one.Intent.GetKind() || ledger.Normalize(cell("subject")) != one.Intent.GetSubject() {
 		return false

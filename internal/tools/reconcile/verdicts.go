@@ -94,14 +94,14 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 	return one.finding(Differs, NoFix, "the statement has a call with its token as %v, and the ledger has not", l.status)
 }
 
-// failedInDoubt reports whether a held ledger has a call in doubt that has failed, and was made anew. Only that shows that no later try had its token.
+// failedInDoubt reports whether a held ledger has a call in doubt that has failed, and was followed by another. Only that shows that no later try had its token.
 func (c *Comparison) failedInDoubt(one *call) bool {
 	mayStand := func(l *Line) bool { return l.status != failed || l.Token != one.Token }
 	if !c.held || !one.isOpen() || len(one.lines) == 0 || slices.ContainsFunc(one.lines, mayStand) {
 		return false
 	}
 	for i := range c.statement.Lines {
-		if l := &c.statement.Lines[i]; c.makesAnew(l, one) && c.hasNewToken(l) {
+		if l := &c.statement.Lines[i]; c.hasNewToken(l) && c.comesAfter(l, one) {
 			return true
 		}
 	}
