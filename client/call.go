@@ -126,7 +126,7 @@ func mayHaveLeft(err error) bool {
 	return ofNetwork || garbled || garbledXML || cutShort || lostReply.MatchString(err.Error())
 }
 
-var lostReply = regexp.MustCompile(`(?i)(\b|_)(status(code)?|http(/[\d.]+)?|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error|failed|failure)( with)?\W{1,3}50[234]\b|\btimeout\b|deadline exceeded|connection reset|\bEOF\b`)
+var lostReply = regexp.MustCompile(`(?i)\b((\w+_)?status(_?code)?|http_?code|http(/[\d.]+)?|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b|\bfail(ed|ure)( with)?\W{1,3}50[234]\W*$|\btimeout\b|deadline exceeded|connection reset|\bEOF\b`)
 
 // conclude returns the effect, and waits for its provider's word if the ledger needs that first.
 func (a *Attempt) conclude(s *sending) (*Claim, error) {

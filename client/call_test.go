@@ -17,6 +17,8 @@ func TestWhichErrorsShowThatACallMayHaveLeft(t *testing.T) {
 		errors.New("HTTP/1.1 502"):                               true,
 		errors.New("no hotel has the postcode 501"):              false,
 		xml.Unmarshal([]byte("<seat></s>"), new(any)):            true,
+		errors.New("area_code=512"):                              false,
+		errors.New("the check failed: 503 euros"):                false,
 		errors.New("status 500"):                                 true,
 		errors.New("read: unexpected EOF"):                       true,
 		json.Unmarshal([]byte(`{"id":`), new(any)):               true,

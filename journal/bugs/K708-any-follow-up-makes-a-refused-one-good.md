@@ -6,6 +6,6 @@ A model tester found it on real nodes. In TypeScript and Go, a step caught the C
 
 **Cause.** An addition's CONFLICT went without its terms, and any follow-up corrected a refund's. TypeScript went by the sale's last part, and not by the call.
 
-**Fix.** Both go with their terms. Only a follow-up that moves money the same way corrects one, under any key, and a capture never does. TypeScript now also sends a release's CONFLICT with its terms.
+**Fix.** Both go with their terms. Only a follow-up that moves money the same way corrects one, under any key, and a capture never does. An addition of nights is left out (A703).
 
 **Test.** `aCaptureMakesNoRefusedRefundOrAdditionGood` in client, and "is not made good by the capture" and "a repeated hold makes no refused refund good" in `approvals.test.ts`.

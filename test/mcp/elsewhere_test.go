@@ -81,3 +81,27 @@ func TestACallThatNamedNoGuestIsNotMadeGoodByOtherNights(t *testing.T) {
 	w.start().expect(harbour("Quayside"), "ok")
 	w.start().expect(pay(), "error: Not done: this call is for the following")
 }
+
+func TestACallThatNamedNoGuestIsNotMadeGoodByACompanionsRoom(t *testing.T) {
+	w := newWorld(t, clustertest.Start(t, 1).Addrs())
+	w.addCards()
+	w.set("tools.harbour_book.step", `"lodging/{args.guest}"`)
+	w.set("tools.summit_reserve.step", `"lodging/{args.traveller}"`)
+	w.set("tools.pay.needs", `[{"kind": "lodging", "subject": "{args.guest}"}]`)
+	w.start().expect(harbour("Quayside", object{"check_in": "2027-03-01", "check_out": "2027-03-03"}), "ok")
+	w.start().expect(harbour("Quayside", object{"guest": nil}), "error: Not done")
+	w.start().expect(harbour("Quayside", object{"guest": "bob"}), "ok")
+	w.start().expect(pay(), "error: Not done: this call is for the following")
+}
+
+func TestASecondCaptureKnowsOfAnotherProxysFailedBooking(t *testing.T) {
+	w := newWorld(t, clustertest.Start(t, 1).Addrs())
+	w.addBank()
+	w.set("tools.capture.key", `"{args.return_id}"`)
+	w.set("tools.capture.releases_rest", "")
+	w.start().expect(harbour("Quayside"), "ok")
+	w.start().expect(tool("authorize", object{"guest": "ann", "cents": 100000}), "ok")
+	w.start().expect(tool("capture", object{"id": "P1", "cents": 42050, "return_id": "night 1"}), "ok")
+	w.start().expect(harbour("Quayside", object{"check_in": "2027-03-06", "check_out": "soon"}), "error: Not done")
+	w.start().expect(tool("capture", object{"id": "P1", "cents": 42050, "return_id": "night 2"}), "error: Not done: .*despite")
+}

@@ -156,7 +156,10 @@ func (c *call) failedElsewhere(e *v1.Event) (_ *client.Intent, slot string) {
 // makesGood takes any dates, and any subject, for a call whose arguments named none.
 func (c *call) makesGood(slot string) func(got *client.Intent) bool {
 	return func(got *client.Intent) bool {
-		vaguer := []*client.Intent{got, {Kind: got.Kind, Subject: got.Subject}, {Kind: got.Kind, Span: got.Span}, {Kind: got.Kind}}
+		vaguer := []*client.Intent{got, {Kind: got.Kind, Subject: got.Subject}}
+		if c.isFor(got) { // Otherwise it may be a companion's.
+			vaguer = append(vaguer, &client.Intent{Kind: got.Kind, Span: got.Span}, &client.Intent{Kind: got.Kind})
+		}
 		return slices.ContainsFunc(vaguer, func(asked *client.Intent) bool { return slot == slotDigest(c.step.Task, asked) })
 	}
 }

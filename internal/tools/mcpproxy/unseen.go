@@ -157,6 +157,9 @@ func (c *call) paysExactlyFor(needs []*client.Claim) bool {
 		return false
 	}
 	left := c.totalAsked()
+	if c.effect.Purpose == client.Capture {
+		left += c.target.GetPart().GetPaid()
+	}
 	for _, need := range needs {
 		left -= need.Amount
 	}

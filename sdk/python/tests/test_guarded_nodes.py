@@ -288,3 +288,23 @@ def test_a_run_with_no_answer_gives_an_old_yes_to_no_guard(ledger, task, hotel, 
     assert [run(given) for given in (YES, None, None, Command(update={"note": "hm"}))] == [["flight"]] * 4
     assert "flight" not in hotel.standing()
     assert run(YES) == [] and hotel.standing() == sorted(wanted)
+
+
+def test_an_update_between_two_runs_revives_no_old_yes(ledger, task, hotel):
+    agency = Agency(ledger, task, hotel)
+    graph = graph_of(lambda _: {"note": agency.book("room") + agency.book("flight")}, InMemorySaver())
+    assert agency.asks(graph, {"cents": 0}) == ["room"]
+    assert [agency.asks(graph, given) for given in (YES, Command(update={"note": "hm"}), None)] == [["flight"]] * 3
+
+
+def test_each_step_of_a_node_resumes_its_own_graph(ledger, task, hotel):
+    def steps(state):
+        for kind in "room", "flight", "car":
+            run_graph(ledger, graph_of(lambda _, k=kind: {"note": agency.book(k)}), state, task=task, step=kind)
+
+    agency, outer = Agency(ledger, task, hotel), graph_of(steps, InMemorySaver())
+    (question,) = outer.invoke({"cents": 0}, CONFIG)["__interrupt__"]
+    for following in "flight", "car":
+        (question,) = outer.invoke(Command(resume={question.id: True}), CONFIG)["__interrupt__"]
+        assert question.value == following
+    assert hotel.standing() == ["flight", "room"]

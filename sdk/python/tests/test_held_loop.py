@@ -209,3 +209,18 @@ def test_a_batch_at_a_lookup_provider_gets_no_token_if_a_later_price_passes_its_
     with pytest.raises(il.OverBudget):
         run(task, work, patience=15)
     assert sent == []
+
+
+def test_a_batch_may_decline_the_item_that_passes_its_budget(ledger, task, bank):
+    async def pay(grants):
+        with pytest.raises(il.OverBudget):
+            await grants[1].set_charged(900)
+        return [bank.charge(await grants[0].read_token(), 200), il.Declined("too dear")]
+
+    async def work(attempt):
+        items = [il.Item(il.Intent("payment", who), request=who, amount=200, budget="trip") for who in ("ann", "bob")]
+        await attempt.perform_all(items, pay, provider=bank.provider)
+
+    ledger.set_task(task, budgets={"trip": 500})
+    run(task, work, allow_undone=True)
+    assert bank.total() == 200

@@ -539,3 +539,29 @@ def test_a_pause_in_a_task_group_is_a_pause_unless_another_task_has_failed(task,
             assert beside_a_failure or await environment().run(pay, approval_for(asked.value)) == "done"
 
     asyncio.run(main())
+
+
+def test_a_stale_call_in_a_task_group_is_not_retried(task, bank):
+    async def main():
+        async with il.AsyncLedger() as client:
+
+            @as_step(client, task=task, step="pay", approval=lambda approval: approval)
+            async def pay(cents, approval):
+                def ask():
+                    if not approval:
+                        raise Pause("Pay?")
+
+                @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=cents, before=ask)
+                async def charge(grant):
+                    return bank.charge(await grant.read_token(), cents)
+
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(charge())
+
+            with pytest.raises(Pause) as asked:
+                await environment().run(pay, 300, None)
+            with pytest.raises(ApplicationError) as failure:
+                await environment().run(pay, 900, approval_for(asked.value))
+            assert (failure.value.type, failure.value.non_retryable, bank.total()) == ("Stale", True, 0)
+
+    asyncio.run(main())

@@ -318,7 +318,7 @@ LOST_REPLIES = [
     *(invalid(SEATS.validate_json, "[1,"), ElementTree.ParseError("unclosed token")),
 ]
 OWN_REFUSALS = [ValueError(), ValueError("Gateway Inn: 503 > 500"), PermissionError("that needs a manager")]
-OWN_REFUSALS.append(invalid(SEATS.validate_python, ["aisle"]))
+OWN_REFUSALS += invalid(SEATS.validate_python, ["aisle"]), ValueError("area_code=512"), ValueError("failed: 503 euros")
 
 
 @pytest.mark.parametrize("error", [*LOST_REPLIES, *OWN_REFUSALS], ids=repr)

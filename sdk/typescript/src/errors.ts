@@ -167,7 +167,7 @@ export function isOfTheNetwork(error: unknown, depth = 0): boolean {
 }
 
 const LOST_REPLY = /Timeout|Connection|AbortError|SyntaxError|ECONNRESET|ECONNABORTED|ETIMEDOUT|EPIPE|UNREACH|UND_ERR_SOCKET|LENGTH_MISMATCH|PREMATURE_CLOSE|HPE_/;
-const SERVER_FAILURE = /(\b|_)(status(code)?|http(\/[\d.]+)?|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error|failed|failure)( with)?\W{1,3}50[234]\b|\btimeout\b/i;
+const SERVER_FAILURE = /\b((\w+_)?status(_?code)?|http_?code|http(\/[\d.]+)?|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b|\bfail(ed|ure)( with)?\W{1,3}50[234]\W*$|\btimeout\b/i;
 
 export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerError {
   return value instanceof LedgerError && codes.includes(value.code);

@@ -190,6 +190,11 @@ export class GrantState {
 
   async #read(token: string): Promise<string> {
     if (this.charging) await this.charging;
+    if (this.group.length > 1 && this.#state === "unread" && this.#unrecorded.size > 0) {
+      // Each price was judged beside the old ones of the later items, which may have fallen since.
+      for (const [item, amount] of this.#charged) if (isCode(this.#unrecorded.get(item), "over_budget")) this.#charge(item, amount);
+      await this.charging;
+    }
     const [failure] = this.#unrecorded.values();
     if (failure && this.#state !== "read") {
       this.#state = "sealed";

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { tool } from "ai";
-import { type Attempt, Declined, type Grant, Ledger, type LedgerError } from "intentledger";
+import { type Attempt, Declined, type Effect, type Grant, Ledger, type LedgerError } from "intentledger";
 import { z } from "zod";
 import { answering, cluster, harbour, ledger, pay, request, suites, trip, yes } from "./agency.js";
 import type { Call } from "./model.js";
@@ -182,7 +182,7 @@ test("a smaller charge in its sale's place corrects a refused refund", async () 
   assert.equal((await ledger.standing(step.task)).totals.payment, 50);
 });
 
-for (const [purpose, refund, amount, corrects] of [["hold", 80, 300, false], ["hold", 80, 221, false], ["hold", 80, 220, true], ["charge", 400, 450, false]] as const) {
+for (const [purpose, refund, amount, corrects] of [["hold", 80, 300, false], ["hold", 80, 220, false], ["charge", 400, 450, false]] as const) {
   test(`a charge of ${amount} in place of a ${purpose} of 300 corrects ${corrects ? "a" : "no"} refused refund of ${refund}`, async () => {
     const { step, stay } = await trip();
     const sale = { ...stay, intent: payment, purpose, amount: 300 };
@@ -234,5 +234,36 @@ for (const captures of [false, true]) {
       if (captures) await a.perform({ ...sale, purpose: "capture" });
     });
     await (captures ? run : assert.rejects(run, { code: "unmet" }));
+  });
+}
+
+type Later = (a: Attempt, sale: Effect<unknown>, token: string) => Promise<unknown>;
+const lodging = (from: number, to: number) => ({ kind: "lodging", span: { from, to } });
+const afterConflicts: Record<string, [first: Partial<Effect<unknown>>, refused: Partial<Effect<unknown>>, then: Later, finishes: boolean]> = {
+  "a cancel excuses a refused refund": [{ purpose: "charge" }, { purpose: "refund", key: "k", amount: 400 }, (a, _, token) => a.cancel(token), true],
+  "a refund mends a refused release": [{ purpose: "charge" }, { purpose: "release", amount: undefined }, (a, sale) => a.perform({ ...sale, purpose: "refund", key: "k" }), true],
+  "the free night mends a refused addition": [
+    { purpose: "book", intent: lodging(1, 4) },
+    { purpose: "add", key: "k", intent: lodging(1, 5) },
+    (a, sale) => a.perform({ ...sale, purpose: "book", intent: lodging(4, 5) }),
+    true,
+  ],
+  "the release of a spare hold mends no refused refund": [
+    { purpose: "hold", amount: 500 },
+    { purpose: "refund", key: "k", amount: 80 },
+    async (a, sale) => [await a.perform({ ...sale, purpose: "capture" }), await a.perform({ ...sale, purpose: "release", amount: undefined })],
+    false,
+  ],
+};
+for (const [name, [first, refused, then, finishes]] of Object.entries(afterConflicts)) {
+  test(name, async () => {
+    const { step, stay } = await trip();
+    const sale = { ...stay, intent: payment, amount: 300 };
+    const run = ledger.run(step, async (a) => {
+      const { claim } = await a.perform({ ...sale, ...first });
+      await assert.rejects(a.perform({ ...sale, ...refused }), { code: "conflict" });
+      await then(a, sale, claim.token);
+    });
+    await (finishes ? run : assert.rejects(run, { code: "unmet" }));
   });
 }

@@ -95,7 +95,7 @@ test("a request that keeps data in a WeakMap or a closure is refused", async () 
 });
 
 const lostReplies = [new Error("the shop said 504"), new Error("502 Bad Gateway"), new Error("status_code=504"), new Error("booking failed: 504"), Object.assign(new Error("it failed"), { response: { status: 500 } }), new SyntaxError("Unexpected end of JSON input")];
-for (const error of [...lostReplies, new Error("Gateway Inn: 503 > 500")]) {
+for (const error of [...lostReplies, new Error("Gateway Inn: 503 > 500"), new Error("area_code=512"), new Error("failed: 503 euros")]) {
   const mayHaveLeft = lostReplies.includes(error);
   test(`a search frees ${mayHaveLeft ? "no" : "a"} call with no token after "${error.message}"`, async () => {
     const { step, stay } = await trip();
@@ -200,4 +200,16 @@ test("a batch gets no token if the price of any item passes its budget", async (
   };
   await assert.rejects(ledger.run(step, async (attempt) => (await attempt.performAll({ provider: stay.provider, effects, call })).length));
   assert.deepEqual(sent, []);
+});
+
+test("a batch goes if its prices fit its budget only together", async () => {
+  const { step, stay } = await trip();
+  await ledger.setTask(step.task, { budgets: { trip: 500 } });
+  const effects = ["ann", "bob"].map((subject) => ({ intent: { kind: "flight", subject }, request: subject, amount: 200, budget: "trip" }));
+  const call = (grants: Grant[]) => {
+    grants.forEach((grant, i) => grant.charged(i === 0 ? 400 : 50));
+    return Promise.all(grants.map((grant) => grant.readToken()));
+  };
+  await ledger.run(step, async (attempt) => (await attempt.performAll({ provider: stay.provider, effects, call })).length);
+  assert.equal((await ledger.standing(step.task)).totals.flight, 450);
 });

@@ -37,6 +37,8 @@ class Grant(HasPart):
         self._charged: int | None = None
         self._amount_writes: dict[str, Write | None] = {}
         """By token, the last of each item of the call."""
+        self._told: set[Write | None] = set()
+        """Those whose refusal their own grant has raised. The tool may decline that item, and send the others."""
         self._bad_amount: Exception | None = None
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
         self._is_outage: Callable[[float], bool] = lambda waited: False
@@ -68,6 +70,7 @@ class Grant(HasPart):
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
                 grant._given_up, grant._amount_writes = grants[0]._given_up, grants[0]._amount_writes
+                grant._told = grants[0]._told
             grants.append(grant)
         return grants
 
@@ -151,6 +154,7 @@ class Grant(HasPart):
             yield self._amount_writes[self._token]
         except (Invalid, OverBudget, Stale) as error:
             self._bad_amount = error
+            self._told.add(self._amount_writes.get(self._token))
             raise
 
     @property
@@ -224,8 +228,11 @@ class Grant(HasPart):
 
     def _unjudged_amounts(self) -> list[Write]:
         """The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider."""
-        is_late = self._exposed or "was" in self._first or self._pid != os.getpid()
-        return [] if is_late else list(filter(None, self._amount_writes.copy().values()))
+        if self._exposed or "was" in self._first or self._pid != os.getpid():
+            return []
+        own = self._amount_writes.get(self._token)
+        others = [write for write in list(self._amount_writes.values()) if write is not own and write not in self._told]
+        return list(filter(None, [own, *others]))
 
     @contextmanager
     def _judging(self, amount: Write) -> Iterator[None]:
@@ -235,6 +242,8 @@ class Grant(HasPart):
                 raise amount.failure
         except (Invalid, OverBudget, Stale) as error:
             self._bad_amount = error
+            if amount is self._amount_writes.get(self._token):
+                self._told.add(amount)
             raise
 
     def _start_read(self) -> Write | None:

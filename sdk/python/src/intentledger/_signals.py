@@ -16,9 +16,10 @@ _LOST_REPLY = re.compile(
     "|(Connection|Transport|Protocol|Payload|Decode|Decoding|SSL|Rpc|Expat|XMLSyntax)Error|^ParseError$|SAXParse"
 )
 _SERVER_FAILURE = re.compile(
-    r"(\b|_)(status(code)?|http(/[\d.]+)?|code)\W{0,3}5\d\d\b"
+    r"\b((\w+_)?status(_?code)?|http_?code|http(/[\d.]+)?|code)\W{0,3}5\d\d\b"
     r"|bad gateway|gateway time|service unavailable|server error|timed out"
-    r"|\b(said|returned|answered|responded|replied|error|failed|failure)( with)?\W{1,3}50[234]\b|\btimeout\b",
+    r"|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b"
+    r"|\bfail(ed|ure)( with)?\W{1,3}50[234]\W*$|\btimeout\b",
     re.I,
 )
 

@@ -25,7 +25,7 @@ from ._model import Intent
 from ._one_call import OneCall, one_call_of
 from ._protect import arguments_of, from_arguments
 from ._values import Pending, encode
-from .errors import NotPerformed, Stale, TaskClosed, Undone, Unmet
+from .errors import LedgerError, NotPerformed, Stale, TaskClosed, Undone, Unmet
 
 __all__ = ["Pause", "approval_for", "as_step", "is_pause"]
 
@@ -150,7 +150,7 @@ def as_step(
                 if not this.has_signed(attempt._state):
                     attempt._engine.run(attempt._job(this.sign))
                 try:
-                    with _ungrouping_pauses(), _checking(given, attempt):
+                    with _checking(given, attempt), _ungrouping():
                         if given.id:
                             attempt._engine.run(attempt._job(given.take_up))
                         return attempt.finish(_storable(call.make(attempt) if call else function(*args, **kwargs)))
@@ -167,7 +167,7 @@ def as_step(
                 if not this.has_signed(attempt._state):
                     await attempt._engine.arun(attempt._job(this.sign))
                 try:
-                    with _ungrouping_pauses(), _checking(given, attempt):
+                    with _checking(given, attempt), _ungrouping():
                         if given.id:
                             await attempt._engine.arun(attempt._job(given.take_up))
                         result: Any = call.amake(attempt) if call else function(*args, **kwargs)
@@ -199,13 +199,13 @@ def _question(turn: str, pause: Pause) -> ApplicationError:
 
 
 @contextmanager
-def _ungrouping_pauses() -> Iterator[None]:
-    """A TaskGroup wraps what its tasks raise. If all have paused, the first one stands for them, as with `gather`."""
+def _ungrouping() -> Iterator[None]:
+    """A TaskGroup wraps its tasks' errors. Of only pauses and refusals, the first stands for all, as with `gather`."""
     try:
         yield
     except ExceptionGroup as group:
         first: BaseException | None
-        first, others = group.split(Pause)
+        first, others = group.split((Pause, LedgerError))
         if first is None or others is not None:
             raise
         while isinstance(first, ExceptionGroup):

@@ -213,7 +213,7 @@ class _NodeAsker(Asker):
         return None
 
     def _note_question(self, ids: list[str]) -> None:
-        answers, self._answers.left = self._scratchpad.resume, self._given.checkpoint
+        answers, self._answers.left = self._scratchpad.resume, self._given.checkpoint or self._answers.left
         if self._taken and self._taken[-1] > len(answers):  # A parallel call's question is the one that is shown.
             return
         self._answers.asking.append(_Question(self._slot, self._task, len(answers), ids))
