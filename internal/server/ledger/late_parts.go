@@ -64,9 +64,14 @@ func (t rulebook) withLateParts(b balance, sale *claim) *balance {
 	return &b
 }
 
+// isOverdrawn reports whether a sale has given back more than it has taken, even with its late parts.
+func (t rulebook) isOverdrawn(sale *claim) bool {
+	return sale.details().overdrawn > 0 && sale.sums().afterLateParts(t.partsBeside(sale)).paid < 0
+}
+
 // listIfOverdrawn follows a move of a late part, on whose money its sale may have made refunds.
 func (x *call) listIfOverdrawn(late *claim) {
-	if sale := x.heir(x.baseOf(late)); sale.sums().afterLateParts(x.partsBeside(sale)).paid < 0 && sale.details().overdrawn > 0 {
+	if sale := x.heir(x.baseOf(late)); x.isOverdrawn(sale) {
 		x.setFlags(sale, sale.flags|flagContradicted)
 	}
 }
