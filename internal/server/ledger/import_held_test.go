@@ -246,7 +246,9 @@ func TestAChargeIsImportedThoughARoomIsStillBeingCancelled(t *testing.T) {
 	suite.Follows = &v1.Follows{Token: r.make("hotel", saleOf("room", 300)), How: v1.Succession_SUCCESSION_SWAP}
 	r.hold()
 	r.must(suite)
-	r.must(lineOf("pay", saleOf("payment", 450)))
+	if c := r.must(lineOf("pay", saleOf("payment", 450))).GetResolve().Claim; c.Unfounded {
+		t.Errorf("the charge does not rest on the new room: %v", c)
+	}
 }
 
 func TestAChargeIsImportedBesideARoomInDoubt(t *testing.T) {
@@ -280,6 +282,18 @@ func TestADisputedChargeKeepsItsRefundsWhenALateStatementCancelsIt(t *testing.T)
 	hold.Terms.Purpose, hold.Needs = v1.Purpose_PURPOSE_HOLD, nil
 	if c := r.must(hold).GetResolve().Claim; c.Refunded != 20 {
 		t.Errorf("the hold that takes its place is %v", c)
+	}
+}
+
+func TestADisputeEndsThoughItsSaleHasHadAnotherPart(t *testing.T) {
+	r, room, line := overtakenRoom(t)
+	spa := followUpLine("spa", v1.Purpose_PURPOSE_ADD, room, 40)
+	spa.Intent, spa.Needs = &v1.Intent{Kind: "room"}, nil
+	last := r.must(spa).GetResolve().Claim.Token
+	r.run(line)
+	r.must(&wire.Settlement{Finding: &v1.Finding{Task: key.Name, Token: last, Outcome: v1.Outcome_OUTCOME_CANCELLED, Manual: true, Note: "line 2", FromStatement: true}})
+	if r.must(line); r.Claim(last).Disputed {
+		t.Errorf("once the new room is imported, the list has %q", r.openInWords())
 	}
 }
 
