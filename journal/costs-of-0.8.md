@@ -1,15 +1,10 @@
 # What the fixes of 0.8.0 cost
 
-The headline workloads ran three times each, in turn, on 32 cores. The host was quiet only for the first pair, so the others say little. None shows a cost beyond the noise.
+[The headline workloads](../docs/performance.md#results) ran three times each, in turn with 0.7.0, on a quiet host. None shows a cost beyond the noise.
+Two earlier sets of runs were on a busy host, and say little. The second of them found [CI12](bugs/CI12-the-fleet-waits-for-a-claim-that-needs-a-person.md).
 
-| Runs 1, 2 and 3 | 0.7.0 | c8778065 |
-| --- | --- | --- |
-| A fleet's p99 wait before a rack loss, in ms | 25, 71, 124 | 27, 27, 197 |
-| The same after it | 61, 104, 173 | 56, 217, 148 |
-| The nodes' CPU for an effect, in µs | 596, 600, 581 | 595, 604, 604 |
-| Thousands of batched effects a second at the peak | 88, 87, 72 | 86, 64, 80 |
-
-That fleet sets `SendsToken`, so it does not pay for PY4. Of the costs below, only the first was measured.
+Half of that fleet's attempts pay for PY4, at the tenth of its calls that go to a lookup provider. In two runs, one and three of its 5,000 orphaned claims were left for a person.
+Of the costs below, only the first was measured.
 
 | Fix | Cost |
 | --- | --- |
@@ -35,6 +30,11 @@ That fleet sets `SendsToken`, so it does not pay for PY4. Of the costs below, on
 | A copy holds up only its own erasure (VE9) | A slow copy stores its partition's keys twice at the sender. |
 | `grant.token` stops waiting (SP2) | An async tool fails its step in an outage that it used to wait out. |
 | `salvage` prints a safe time (SG2) | Up to a minute more to reconcile, or much more from quiet folders of 0.7.0 |
+| A yes goes to one guard (K703) | If a run fails before its guard takes a second unnamed yes, the retry asks again. The adapter wraps one more private method of LangGraph. |
+| Only its own call mends a refused follow-up (K708) | A step that only corrects its capture stays UNMET (A702). |
+| More replies count as lost (K706) | A tool's own error about broken JSON needs a person at a lookup provider (A709). |
+| `reconcile` waits for pending lines (O790, C702) | A pending cancellation leaves its task listed until a later statement or a person settles it. |
+| Imported calls are booked (O708, O711) | One retry after a restore may be STALE (U703). |
 
 ## Rulings that do not wait for level 6
 
