@@ -23,8 +23,12 @@ func (t rulebook) changedNothing(b *bookedCall) bool {
 // isSecondChoice reports whether a booked call can stand in for a declined one before it. A follow-up can only for another of its sale.
 func (t rulebook) isSecondChoice(s *step, b, declined *bookedCall) bool {
 	asksForSlot := t.graph.amendedBy(b.part) == 0 || b.base == 0 && wasKept(t.noteOf(b))
-	followsUpAlike := isFollowUp(t.claimAt(declined.part).purpose()) && t.graph.original(b.part) == t.graph.original(declined.part)
-	return !b.isCancel() && (asksForSlot || followsUpAlike) && t.onlyChangedByOwnStep(s, t.claimAt(b.part))
+	return !b.isCancel() && (asksForSlot || t.followsUpAlike(b, declined)) && t.onlyChangedByOwnStep(s, t.claimAt(b.part))
+}
+
+// followsUpAlike reports whether a call is another follow-up of a declined one's sale.
+func (t rulebook) followsUpAlike(b, declined *bookedCall) bool {
+	return isFollowUp(t.claimAt(declined.part).purpose()) && !b.isCancel() && t.graph.original(b.part) == t.graph.original(declined.part)
 }
 
 // bookDeclinesBefore books the plain calls for a claim's slot that the live attempt was declined, unless it is only trying one again.
@@ -72,10 +76,7 @@ func (t rulebook) pricedOnTheWay(r *v1.ClaimRequest, s *step) *claim {
 			return nil // Its claim will deal with that call, and be judged by what stands.
 		}
 	}
-	if declined := t.declinedOnTheWay(r, s); declined != nil && len(t.partsNeededAtGrant(declined)) > 0 {
-		return declined
-	}
-	return nil
+	return t.declinedOnTheWay(r, s)
 }
 
 // declinedBeforeRetraced returns such a claim unless the booked call that would answer is still to come before it. That one is
@@ -83,6 +84,9 @@ func (t rulebook) pricedOnTheWay(r *v1.ClaimRequest, s *step) *claim {
 func (t rulebook) declinedBeforeRetraced(r *v1.ClaimRequest, v *claimVerdict) *claim {
 	declined, b := t.pricedOnTheWay(r, v.step), v.retraces
 	if declined == nil || v.grouped || t.wasDeclined(b) || t.noteOf(b).Content == hashCall(r).Content {
+		return nil
+	}
+	if t.misled(v.step, r.Seen, v) == nil { // Another call than the declined one would be judged by what stands, and its price with it.
 		return nil
 	}
 	isReached := b.reachedBy == v.step.began
@@ -103,15 +107,18 @@ func (t rulebook) claimsNeededAtGrant(c *claim) (needs []*claim) {
 	return needs
 }
 
-// mayRepeat leaves out the request of a call that has yet to be priced.
+// mayRepeat leaves out the request of a call that has yet to be priced, or was priced on other needs than the claim had.
 func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
-	if !c.overlaps(new(slotOf(r.Intent))) || c.provider != r.Provider || c.purpose() != r.Terms.GetPurpose() {
+	if !c.overlaps(new(slotOf(r.Intent))) || c.provider != r.Provider || c.purpose() != r.Terms.GetPurpose() || followsUp(r) && !c.hasKey(r.Terms) {
 		return false
 	}
-	if followsUp(r) {
-		return c.hasKey(r.Terms) && (r.Dry.GetNeedsOnly() || c.wasAskedFor(r))
+	if needs := t.claimsNeededAtGrant(c); r.Dry.GetNeedsOnly() || repriced(r, needs) != nil {
+		return len(needs) > 0
 	}
-	return r.Dry.GetNeedsOnly() || t.sameCall(c, r)
+	if followsUp(r) {
+		return c.wasAskedFor(r)
+	}
+	return t.sameCall(c, r)
 }
 
 // awaitsSecondChoice reports whether a declined follow-up's second choice may be a parallel call. Once that has been repeated, this one is made anew.
@@ -145,7 +152,9 @@ func (x *call) refuseAsDeclined(v *claimVerdict) *v1.Result {
 // only have failed on its way to the second choice.
 func (t rulebook) stoppedAtDecline(s *step) bool {
 	return slices.ContainsFunc(s.book.all(), func(b *bookedCall) bool {
-		wentOn := func(later *bookedCall) bool { return later.reachedBy == s.began && later.overlaps(b.region) }
+		wentOn := func(later *bookedCall) bool { // Another follow-up may be for something else, and no second choice.
+			return later.reachedBy == s.began && later.overlaps(b.region) && !t.followsUpAlike(later, b)
+		}
 		return b.reachedBy == s.began && b.note < s.began && t.wasDeclined(b) && !slices.ContainsFunc(s.book.from(b.place+1), wentOn)
 	})
 }

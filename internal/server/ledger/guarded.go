@@ -50,7 +50,7 @@ func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTer
 	anyUsed := mayHaveAsked && slices.ContainsFunc(approved, isUsed)
 	return slices.ContainsFunc(approved, func(then *wire.CallTerms) bool {
 		likePriced := then.Amount != nil && then.Money.GetCurrency() == now.Money.GetCurrency()
-		isCheaper := likePriced && sizeOf(now) < sizeOf(then)
+		isCheaper := likePriced && sizeOf(now) < sizeOf(then) && (now.GetAmount() < 0 || then.GetAmount() > 0)
 		switch {
 		case !competes(then, now): // A cheaper call of another kind is taken for a parallel one, whose guard asks nobody.
 			return mayHaveAsked && (then.Unmade.Intent.Kind == now.Unmade.Intent.Kind || !anyUsed && (!isCheaper && r.Amount != 0 || mayCostAnything)) && !isUsed(then)

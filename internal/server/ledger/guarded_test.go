@@ -71,3 +71,12 @@ func TestAYesGivesNoMoreMoneyBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAYesToADiscountPaysNoFlight(t *testing.T) {
+	r := newReplica(t, nil)
+	discount := &v1.ClaimRequest{Intent: &v1.Intent{Kind: "payment"}, Provider: "p", Amount: -600, Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_ADD, Key: "k"}}
+	flight := &v1.ClaimRequest{Attempt: resumeWithAYes(r, discount), ClaimId: "c", Intent: &v1.Intent{Kind: "flight"}, Provider: "p", Amount: 500, Guard: v1.Guard_GUARD_PASSED}
+	if got := verdict(r.run(flight)); got != "STALE" {
+		t.Errorf("the flight is %s", got)
+	}
+}

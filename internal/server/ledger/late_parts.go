@@ -76,6 +76,13 @@ func (x *call) listIfOverdrawn(late *claim) {
 	}
 }
 
+// tookFromHold is the event that a late part's entry has counted what it took from its hold. Up to 0.7.0 none did.
+var tookFromHold = eventOf("took from hold", 0, nil)
+
+func (t rulebook) enteredAgainstHold(sale *claim) []*claim {
+	return slices.DeleteFunc(t.partsBeside(sale), func(late *claim) bool { return !late.remembers(tookFromHold) })
+}
+
 // heldByMove is what a claim's move does to the money that its provider holds. before and after are the claim's own totals, which leave out
 // what a late capture or release has taken from the hold.
 func (t rulebook) heldByMove(c *claim, next *status, before, after saleTotals) int64 {
@@ -86,17 +93,20 @@ func (t rulebook) heldByMove(c *claim, next *status, before, after saleTotals) i
 		if before.held == after.held {
 			return 0
 		}
-		late := t.partsBeside(c)
+		late := t.enteredAgainstHold(c)
 		return after.afterLateParts(late).held - before.afterLateParts(late).held
 	}
 	if c.state != duplicate && next.state != duplicate || !t.atStrictLevel() {
 		return 0
 	}
+	if c.state != duplicate && !next.remembers(tookFromHold) {
+		next.remember(tookFromHold, false)
+	}
 	sale := t.heir(t.baseOf(c))
-	others := slices.DeleteFunc(t.partsBeside(sale), func(late *claim) bool { return late.at == c.at })
+	others := slices.DeleteFunc(t.enteredAgainstHold(sale), func(late *claim) bool { return late.at == c.at })
 	heldWith := func(s *status) int64 {
 		totals := t.movedBy(sale, &sale.status).afterLateParts(others)
-		if s.state == duplicate {
+		if s.state == duplicate && s.remembers(tookFromHold) {
 			totals = totals.after(c.stated, s.details().own)
 		}
 		return totals.held

@@ -50,7 +50,9 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 			passesItOn := func(other *claim) bool { return fall.is(t.refundOf(other)) }
 			return max(refund.at, fall.at) < keptAt && !slices.ContainsFunc(refunds, passesItOn)
 		}
-		mayBeFor := func(fall priceFall) bool { return isIt(fall) || followsIt(fall) || leftToIt(fall) }
+		mayBeFor := func(fall priceFall) bool {
+			return isIt(fall) || followsIt(fall) || leftToIt(fall) || refund.at > first && t.standsInForChanger(refund, fall, sale, payer)
+		}
 		if refund.at > first && refund.mayPassOnFall() || isIt(all) || slices.ContainsFunc(falls, mayBeFor) {
 			sum = plus(sum, t.refundOf(refund))
 		}
@@ -95,6 +97,17 @@ func (t rulebook) settlesUp(refund *claim, fall priceFall, payer *step) bool {
 		return true
 	}
 	return refund.at > fall.at && t.fittedAtCommit(refund)
+}
+
+// standsInForChanger reports whether a refund during a change may have covered its fall after all, since the changing step has not
+// paid anew. That step has finished, or it has dropped a booking and another pays.
+func (t rulebook) standsInForChanger(refund *claim, fall priceFall, sale *claim, payer *step) bool {
+	if fall.attempt == 0 || refund.at < fall.at || t.refundOf(refund) < fall.amount-fall.fee {
+		return false
+	}
+	changer := t.stepOf(fall.attempt)
+	paysAnew := changer.name == payer.name || t.cancellerOf(sale) == changer.name
+	return !paysAnew && (changer.done() || !fall.isDifference)
 }
 
 // madeBoth reports whether one step has made a refund and caused a fall.

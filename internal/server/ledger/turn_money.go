@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -48,6 +49,13 @@ func (u *turn) judgeAfterPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 	} else if part := u.partOnRecord(p, r.Terms); part != nil && !part.failed() {
 		first = part.stated
 	}
+	var takesOver *stated
+	if first == nil && !capturesNothing {
+		var ruling claimRuling
+		if takesOver, ruling = u.planWaivedRefunds(p, r, v); ruling != claimGranted {
+			return ruling
+		}
+	}
 	switch why := p.whyNot(r.Terms, r.Amount); {
 	case first != nil && first.asked != r.Amount && !v.unpriced:
 		return v.keyIsTaken(nil, first, r)
@@ -57,9 +65,35 @@ func (u *turn) judgeAfterPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 	case why != "":
 		return v.misstated(v1.Reason_REASON_CONFLICT, nil, "after the turn's earlier calls, %s", why)
 	default:
-		p.add(p.followUp(r.Terms, r.Amount))
+		call, atGrant := p.followUp(r.Terms, r.Amount)
+		if takesOver != nil {
+			call.refundsFrom, call.alsoFrom = takesOver.refundsFrom, takesOver.alsoFrom
+		}
+		p.add(call, atGrant)
 	}
 	return claimGranted
+}
+
+// planWaivedRefunds is refundsForCapture for a planned sale, whose balance it adds them to.
+func (u *turn) planWaivedRefunds(p *plannedSale, r *v1.ClaimRequest, v *claimVerdict) (*stated, claimRuling) {
+	if r.Terms.Purpose != purposeCapture || len(r.Needs) == 0 {
+		return nil, claimGranted
+	}
+	bookings := slices.DeleteFunc(u.standingFor(r.Needs), u.dry.removes)
+	waived := slices.DeleteFunc(u.waivedFor(bookings, &p.slot, p.standing), func(gone *claim) bool {
+		return slices.ContainsFunc(p.calls, func(call *stated) bool { return slices.Contains(call.refundSources(), gone.at) })
+	})
+	if len(waived) == 0 {
+		return nil, claimGranted
+	}
+	takesOver := &stated{currency: cmp.Or(p.currency, r.Terms.Currency), refundsFrom: waived[0].at, alsoFrom: u.mergedWith(waived[0], nil, waived)}
+	own := claimVerdict{step: v.step, stated: takesOver}
+	if ruling := u.ruleOnCarriedRefunds(r, &own); ruling != claimGranted {
+		v.others, v.misstatement = own.others, own.misstatement
+		return nil, ruling
+	}
+	p.refundsLeft = plus(p.refundsLeft, u.refundsCarriedBy(takesOver))
+	return takesOver, claimGranted
 }
 
 func (u *turn) partOnRecord(p *plannedSale, terms *v1.Terms) *claim {
