@@ -1,6 +1,7 @@
 // A request keeps its hotel in a #private field, which only a #private method or getter reads. TypeScript compiles it.
 import { realpathSync } from "node:fs";
 import { createRequire } from "node:module";
+import { URL } from "node:url";
 import { connect, outcome, post, say } from "./kit.mjs";
 
 const ts = createRequire(`${realpathSync(new URL("node_modules/intentledger", import.meta.url))}/`)("typescript");
