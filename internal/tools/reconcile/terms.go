@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/tools/backup"
 )
@@ -37,16 +38,19 @@ func (c *Comparison) otherTerm(l *Line, one *call) string {
 // comesAfter reports whether a line has a call's sale, or else its slot. The ledger grants that only once the call has its answer.
 func (c *Comparison) comesAfter(l *Line, one *call) bool {
 	cell := func(field string) string { return c.statement.cell(l, field) }
-	if one.Sale != "" {
+	if l.followsUp() {
 		sale := c.saleOf(l)
-		return l.followsUp() && l.purpose != purposeCancel && sale != nil && sale.sale() == one.Sale
-	}
-	if l.followsUp() || cell("task") != one.Task || ledger.Normalize(cell("kind")) != one.Intent.GetKind() || ledger.Normalize(cell("subject")) != one.Intent.GetSubject() {
-		return false
+		return l.purpose != purposeCancel && sale != nil && (sale.sale() == one.Sale || sale.wasMade() && one.opensSlotOf(sale.Task, sale.Intent))
 	}
 	span, err := backup.ParseSpan(cell("from"), cell("to"))
-	own := one.Intent.GetSpan()
-	return err == nil && (own == nil || span != nil && span.From < own.To && own.From < span.To)
+	return err == nil && one.opensSlotOf(cell("task"), &v1.Intent{Kind: ledger.Normalize(cell("kind")), Subject: ledger.Normalize(cell("subject")), Span: span})
+}
+
+// opensSlotOf reports whether a call is a sale's first, and its slot overlaps an intent's.
+func (c *call) opensSlotOf(task string, other *v1.Intent) bool {
+	own, span := c.Intent.GetSpan(), other.GetSpan()
+	sameTopic := task == c.Task && other.GetKind() == c.Intent.GetKind() && other.GetSubject() == c.Intent.GetSubject()
+	return c.Sale == "" && sameTopic && (own == nil || span != nil && span.From < own.To && own.From < span.To)
 }
 
 // units is what the lines that have calls show of a statement's unit.
