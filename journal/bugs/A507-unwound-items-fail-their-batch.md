@@ -10,4 +10,4 @@ A model tester found it. An async batch uses `gather(..., return_exceptions=True
 
 **Fix.** No tool is run again. [SP2](SP2-token-holds-up-the-event-loop.md) has another cure.
 
-**Test.** The script, and `test_a_batch_sends_each_item_once_across_a_hiccup` in sdk/python/tests/test_held_loop.py. That test was written after the faulty code had gone, and was not seen to fail.
+**Test.** The script, and `test_a_batch_sends_each_item_once_across_a_hiccup` in sdk/python/tests/test_held_loop.py. Against the SDK from before the fix, its idempotent case leaves a seat in doubt.

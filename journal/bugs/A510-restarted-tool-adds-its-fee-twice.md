@@ -10,4 +10,4 @@ A model tester found it. An async tool appends a fee of 20 to its argument, and 
 
 **Fix.** As for A501.
 
-**Test.** The script, and `test_a_tool_adds_its_fee_once_across_a_hiccup` in sdk/python/tests/test_held_loop.py. That test was written after the faulty code had gone, and was not seen to fail.
+**Test.** The script, and `test_a_tool_adds_its_fee_once_across_a_hiccup` in sdk/python/tests/test_held_loop.py. Against the SDK from before the fix, it pays 340.

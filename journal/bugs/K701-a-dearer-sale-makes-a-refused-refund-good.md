@@ -6,6 +6,6 @@ A model tester found it on real nodes. In TypeScript and Go, a step caught the C
 
 **Cause.** The fix of A607 took any new sale for the correction.
 
-**Fix.** The new sale must be lower than what was paid, by the whole refund. If the refund was more than that, any lower one will do. Python still wants the refund itself.
+**Fix.** The new sale must be lower than what was paid, or else held, by the whole refund. If the refund was more than that, any lower one will do. Python still wants the refund itself.
 
 **Test.** `aNewSaleCorrectsARefusedRefundOnlyIfItGivesThatBack` in client, and "corrects no refused refund" in `approvals.test.ts`.

@@ -60,9 +60,9 @@ func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 	byPurpose := `"purpose": "add", "of": {"id": "{result.id}"}, "key": "night", "amount": "{args.cents}"`
 	asAmendment := `"amends": {"id": "{result.id}"}, "adds": "{args.cents}"`
 	runWithCards(t, map[string]func(*world, *cards){
-		"by its purpose":  addition(byPurpose, 0, 42050),
-		"as an amendment": addition(asAmendment, 0, 42050),
-		"up to the room's price, after a refund":  addition(byPurpose, 5000, 16950),
+		"by its purpose":                         addition(byPurpose, 0, 42050),
+		"as an amendment":                        addition(asAmendment, 0, 42050),
+		"up to the room's price, after a refund": addition(byPurpose, 5000, 16950),
 	})
 }
 
@@ -96,12 +96,24 @@ func TestACallThatNamedNoGuestIsNotMadeGoodByACompanionsRoom(t *testing.T) {
 
 func TestASecondCaptureKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 	w := newWorld(t, clustertest.Start(t, 1).Addrs())
+	w.holdAndCaptureOneNight()
+	w.start().expect(harbour("Quayside", object{"check_in": "2027-03-06", "check_out": "soon"}), "error: Not done")
+	w.start().expect(tool("capture", object{"id": "P1", "cents": 42050, "return_id": "night 2"}), "error: Not done: .*despite")
+}
+
+func TestACaptureAfterARefundKnowsOfAnotherProxysFailedBooking(t *testing.T) {
+	w := newWorld(t, clustertest.Start(t, 1).Addrs())
+	w.holdAndCaptureOneNight()
+	w.start().expect(tool("refund", object{"id": "P1", "return_id": "goodwill", "cents": 10000}), "ok")
+	w.start().expect(harbour("Quayside", object{"check_in": "2027-03-06", "check_out": "soon"}), "error: Not done")
+	w.start().expect(tool("capture", object{"id": "P1", "cents": 10000, "return_id": "night 2"}), "error: Not done: .*despite")
+}
+
+func (w *world) holdAndCaptureOneNight() {
 	w.addBank()
 	w.set("tools.capture.key", `"{args.return_id}"`)
 	w.set("tools.capture.releases_rest", "")
 	w.start().expect(harbour("Quayside"), "ok")
 	w.start().expect(tool("authorize", object{"guest": "ann", "cents": 100000}), "ok")
 	w.start().expect(tool("capture", object{"id": "P1", "cents": 42050, "return_id": "night 1"}), "ok")
-	w.start().expect(harbour("Quayside", object{"check_in": "2027-03-06", "check_out": "soon"}), "error: Not done")
-	w.start().expect(tool("capture", object{"id": "P1", "cents": 42050, "return_id": "night 2"}), "error: Not done: .*despite")
 }

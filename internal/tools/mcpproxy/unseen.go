@@ -153,7 +153,7 @@ func (c *call) doubtsNeeds(needs []*client.Claim, failed []failedCall) bool {
 // paysExactlyFor reports that a call's amount is the total of what stands, as when the model has read a refusal and keeps its room.
 // The total of a sale that has had a refund shows nothing, since that refund may or may not be in the bookings' prices.
 func (c *call) paysExactlyFor(needs []*client.Claim) bool {
-	if c.raisesPayment() && c.target.Refunded > 0 {
+	if (c.raisesPayment() || c.effect.Purpose == client.Capture) && c.target.GetRefunded() > 0 {
 		return false
 	}
 	left := c.totalAsked()

@@ -182,7 +182,7 @@ test("a smaller charge in its sale's place corrects a refused refund", async () 
   assert.equal((await ledger.standing(step.task)).totals.payment, 50);
 });
 
-for (const [purpose, refund, amount, corrects] of [["hold", 80, 300, false], ["hold", 80, 220, false], ["charge", 400, 450, false]] as const) {
+for (const [purpose, refund, amount, corrects] of [["hold", 80, 300, false], ["hold", 80, 221, false], ["hold", 80, 220, true], ["charge", 400, 450, false]] as const) {
   test(`a charge of ${amount} in place of a ${purpose} of 300 corrects ${corrects ? "a" : "no"} refused refund of ${refund}`, async () => {
     const { step, stay } = await trip();
     const sale = { ...stay, intent: payment, purpose, amount: 300 };
