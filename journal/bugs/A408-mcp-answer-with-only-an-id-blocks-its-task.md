@@ -13,3 +13,6 @@ Refusing the file at the start would also stop tools that answer with a status, 
 Tests: `TestAnIdempotentToolMayAnswerWithAnID` in test/mcp.
 
 `test/finds/admitted/mcp_answer_with_no_status_stays_in_doubt.py` shows what is left. A bank may store a declined charge under its key, with an id and the card's digits, so the same bytes can mean either.
+
+**Attempt.** Believing any stable answer with an id and no word of failure was tried. Four cases of `TestAnIdempotentToolMayAnswerWithAnID` then take a failure for a success, so it was not kept.
+A list of harmless names such as `last4` would pass the script, but not tell a stored decline from a charge.

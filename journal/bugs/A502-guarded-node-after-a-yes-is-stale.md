@@ -16,3 +16,6 @@ The tests with an `Agency` in that file show it.
 
 **Why it stays in plain code.** Take a second guard `bool(approval) or pause()`, and another that is `cents < 1000`. Neither runs before the first pause, and both return true under its approval.
 The SDK and the ledger see the same in both, and the second must go: refusing it was this bug. `test/finds/admitted/two_guards_share_one_approval.py A502` shows what is left.
+
+**Also considered.** Refuse the second guard's call once, and skip the first guard in the next run, since its call has been made. The second guard would then run with no approval, and show what it is.
+But the SDK cannot start that run, because the approval is in the caller's own variables. So every step with a mere limit after a yes would be STALE with no fault. It was not built.

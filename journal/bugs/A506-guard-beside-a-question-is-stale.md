@@ -13,3 +13,5 @@ Tests: "a cheaper call of another kind may overtake the approved one" in `approv
 **No cure is left.** Up to that claim, a run that will make the approved call next sends what a run that never will sends. Waiting for the approved call helps only parallel code,
 and there it would also let through each guard that [passes on the other's yes](A502-guarded-node-after-a-yes-is-stale.md). That was not built.
 `test/finds/admitted/two_guards_share_one_approval.py A506` shows what is left.
+
+**Attempt.** Granting any guarded call of another kind that states its amount was tried. A yes then pays for a call that nobody was asked about: `TestAYesToADiscountPaysNoFlight` and `TestAYesGivesNoMoreMoneyBack` fail. It was not kept.
