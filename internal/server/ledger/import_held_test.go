@@ -261,7 +261,7 @@ func TestAChargeIsImportedBesideARoomInDoubt(t *testing.T) {
 			t.Fatal("the charge does not wait for the hotel's statement")
 		}
 		r.must(lineOf("later", booked))
-		if c := r.run(lineOf("pay", saleOf("payment", amount))).GetResolve().GetClaim(); c.GetUnfounded() || (c != nil) != fits {
+		if c := r.must(lineOf("pay", saleOf("payment", amount))).GetResolve().Claim; c.Unfounded == fits {
 			t.Errorf("the charge of %d is %v", amount, c)
 		}
 	}
