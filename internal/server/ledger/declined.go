@@ -113,12 +113,29 @@ func (t rulebook) mayRepeat(r *v1.ClaimRequest, c *claim) bool {
 		return false
 	}
 	if needs := t.claimsNeededAtGrant(c); r.Dry.GetNeedsOnly() || repriced(r, needs) != nil {
-		return len(needs) > 0
+		return len(needs) > 0 && t.nameJust(r.Needs, needs)
 	}
 	if followsUp(r) {
 		return c.wasAskedFor(r)
 	}
 	return t.sameCall(c, r)
+}
+
+// nameJust reports whether each of some needs may mean one of some effects, and together they mean them all.
+func (t rulebook) nameJust(needs []*v1.Need, effects []*claim) bool {
+	meant := map[offset]bool{}
+	for _, need := range needs {
+		named, meansAny := t.findClaimByText(need.Token), false
+		for _, c := range effects {
+			if need.Intent != nil && c.overlaps(new(slotOf(need.Intent))) || named != nil && t.graph.lineageOf(named.at) == t.graph.lineageOf(c.at) {
+				meant[c.at], meansAny = true, true
+			}
+		}
+		if !meansAny {
+			return false
+		}
+	}
+	return len(meant) == len(effects)
 }
 
 // awaitsSecondChoice reports whether a declined follow-up's second choice may be a parallel call. Once that has been repeated, this one is made anew.
