@@ -130,3 +130,5 @@ Each reader was a model that did not write the change.
 | `test/checks/sdks`, 5efdc3e0 | It allows one more case, as the manual does: a replacement that was granted and then declined, whose old room must be listed as LOST. Each UNDONE now needs its own cause, which is stricter. The reader judged the record again. |
 | `test/promises/model.go` (CI9) | Stricter. With doctored reads it refuses a missing, an early and an extra listing, where the old one took the stale read. |
 | Parking in `wayfarer` (CI12) | As strict, once a read that is answered FENCED also ends the excuse. That line is the reader's. |
+| `second_choices.txt` (C701) | Sound. The old scenario demanded the bug, and the two new ones demand exact receipts. R611 for a total is now tested on the rules only. |
+| The other expectations that changed up to 7facc81d | As strict or stricter. `misjudged_turns.txt` excuses seven seeds fewer. |
