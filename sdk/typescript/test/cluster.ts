@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { existsSync } from "node:fs";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -12,9 +13,17 @@ export type { Cluster };
 export const checkout = fileURLToPath(new URL("../../../..", import.meta.url));
 export const binary = join(checkout, "bin", "intentledger");
 
-/** A port below the range that the system hands out, so that it and its neighbours are probably free. */
-export function quietPort(): number {
-  return randomInt(10_000, 30_000);
+/** An address for a node, which needs the next port too. Both are below the range that the system hands out, so they probably stay free. */
+export async function freeAddr(): Promise<string> {
+  const port = randomInt(10_000, 30_000);
+  return (await isFree(port)) && (await isFree(port + 1)) ? `127.0.0.1:${port}` : freeAddr();
+}
+
+function isFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().once("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
 }
 
 /** Starts real nodes of this checkout's build. */

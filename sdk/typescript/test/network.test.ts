@@ -10,7 +10,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { Ledger, type LedgerOptions } from "intentledger";
-import { binary, eventually, quietPort, startCluster } from "./cluster.js";
+import { binary, eventually, freeAddr, startCluster } from "./cluster.js";
 import { fixture } from "./hotel.js";
 
 const { cluster, ledger, trip } = await fixture(3);
@@ -18,15 +18,6 @@ const { cluster, ledger, trip } = await fixture(3);
 async function listen(server: net.Server, port = 0): Promise<string> {
   await once(server.listen(port, "127.0.0.1"), "listening");
   return `127.0.0.1:${(server.address() as net.AddressInfo).port}`;
-}
-
-/** An address for a node, which needs the next port too. */
-async function freeAddr(): Promise<string> {
-  const port = quietPort();
-  const servers = [net.createServer(), net.createServer()];
-  const tries = await Promise.allSettled(servers.map((server, i) => listen(server, port + i)));
-  for (const server of servers) server.close();
-  return tries.every(({ status }) => status === "fulfilled") ? `127.0.0.1:${port}` : freeAddr();
 }
 
 /** Stands before the first node. It can swallow answers, as a lost rack does. */

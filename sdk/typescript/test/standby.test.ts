@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Ledger } from "intentledger";
-import { binary, eventually, quietPort, startCluster } from "./cluster.js";
+import { binary, eventually, freeAddr, startCluster } from "./cluster.js";
 
 const succeeds = (line: string) => spawnSync(binary, line.split(" ")).status === 0;
 
@@ -20,7 +20,7 @@ function keepRunning(t: TestContext, line: string): () => Promise<unknown> {
 }
 
 async function startPair(t: TestContext) {
-  const [old, second, folder] = [await startCluster(1), `127.0.0.1:${quietPort()}`, mkdtempSync(join(tmpdir(), "standby-"))];
+  const [old, second, folder] = [await startCluster(1), await freeAddr(), mkdtempSync(join(tmpdir(), "standby-"))];
   const first = old.addrs.join();
   const stopSecond = keepRunning(t, `node --data ${folder}/second --listen ${second}`);
   t.after(() => (rmSync(folder, { recursive: true }), old.stop()));
