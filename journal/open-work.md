@@ -4,28 +4,39 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 
 ## First
 
-`.ci/run race-storage` had not ended after 28 minutes at 2712309c, where 33df3763 took nine. It is not traced, and without the detector the package passes in 38 s.
-Seven of its tests take over 40 s each. Suspect `TestReadsBesideRewritesFindEveryChunk` and `TestReadChunksMissesNothingThatIsNewAndReadsLittleElse` first, since the fixes of VE9 and RQ1 changed their code. Then:
+1. Wrong money or bookings that nothing lists, with a fix left to try: A714, A718 and A719 (name a LangGraph checkpoint by its step), R716 and R718 (a retry's priced calls after a decline), R708, R710, R714, A705, A717 and the rest of VE6.
+2. What 0.7.0 gets right and this release does not: R718, U711, A702, A709, and in Python A703 and A717. Where the fix that caused one is known, it stays because its own bug was worse.
+3. The saturated fleet (QC7), whose first rig is lost, and 100,000 mixed simulator seeds. Those need about 13 hours of one core.
+4. A general guard for `reconcile`. A line that it cannot place leaves no trace in its task, so only the exit code keeps an operator from releasing a retry that repeats the call.
 
-1. A tester for the fixes that have had none. They are in the next section.
-2. The wrong answers that have a fix left to try: R603 (decide at the capture), K903 (another step's refund is goodwill while the change is unfinished), K609, N615 and the rest of VE6. VA1 and VD6 have untried narrowings.
-3. On one commit: all the finds' scripts and their variants, 5,000 generated trips, the cases, the roll from 0.7.0, and 100,000 fresh seeds each of sales, shares and retries. Each held earlier in the release, before many of its rules changed.
-4. `test/checks/sdks/run --seconds 720`, by someone who wrote no fix. Its two runs found K901 and K903, so it has yet to pass. With fewer seconds it has fewer faults than the old rig.
-5. The saturated fleet (QC7), whose first rig is lost, and 100,000 mixed simulator seeds. About 4,100 ran before SM21 stopped a sweep.
-6. The README's figures on a quiet host. [The last runs](costs-of-0.8.md) were noisy, and `wayfarer` now makes PY4's writes in half of its attempts.
+The rules for a retry after a decline are the least settled. Each of their last three rounds of fixes bred new bugs, one of which crashed nodes. Run `test/finds/core/lib/reruns.py` on any change to them.
+
+## Checks of the release
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| The scripts of the known bugs in restores, standbys, books, money, connectors and stalls, with their variants | 0cfdaef1 to 5efdc3e0 | All right |
+| The roll from 0.7.0 | 5efdc3e0 | Three of three scenarios held. |
+| 5,000 generated trips | 5efdc3e0 | As written, one passed its 150 s, behind a claim that PY4 leaves to a person. With refunds that state their key, and another seed, all held. |
+| The outside cases | 5efdc3e0 | 143 of 146. The other three are [below](#outside-checks-that-do-not-hold-as-written). |
+| 100,000 fresh seeds each of sales, shares and retries | 0cfdaef1 | Clean |
+| Fresh mixed simulator seeds | c261285d | 4,500 of 4,500 clean |
+
+Many rules changed after those commits. [The record of the three SDKs](sdk-record.md#runs) is later.
 
 ## Least tested in 0.8.0
 
-- **No tester has tried these fixes:** O603 to O609, O612 to O616, U601 to U609, R610, R611, the last form of R605, and the deleted pool of the Go SDK. O614 changes what Raft acknowledges.
-  Those of A601 to A609 and R601 to R609 had only their own scripts run again.
-- **Testers only read these:** SG2, QA8, J16, S205, VC2, VC4, VC6, VC8, VC10, VF1, CI1, CI2, CI5, OR8, VB14 and K604.
-- Of the 85 or so finds from 601 on, about 35 came from other fixes among them. So expect more in the lists above.
-- [The second readings](second-readings.md) say which changed tests have had one. CI9's change is its reader's own, and nobody else has read it.
+- **Testers only read these fixes, or only ran their own scripts again:** R601, R602, R608, R609, U604, U609, VC2, VC6, CI1, CI2, CI5, C702, C709, O702, O704, O712, O716, O718 and K705.
+  The last mends of the finds from 701 on had about ten minutes of a tester each, without node faults.
+- Of the 96 finds from 701 on, about a third came from other fixes among them. So expect more.
+- [The second readings](second-readings.md) say which changed tests have had one.
+- The tests of O710, O712, O714, O716, O790, U704 and U712 were not seen to fail without their fixes. Their scripts were.
+- The testers' generators for the R and A finds from 701 on were not kept. Each find has its own script.
 - Two failures on overloaded cores are not traced: a refused connection in TypeScript's conformance run, and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered.
-  The lost lease in Python's `test_reads_that_race_the_mark` was probably a long garbage collection.
+  The lost lease in Python's `test_reads_that_race_the_mark` was probably a long garbage collection. It recurred once, with three test workers on two cores.
 - With the race detector, the search of `test/promises` once passed its 20 s in 36 runs on four cores. That record is clean without the detector.
 - Many tests of the first fixes of stalls, requests, keys and time were not seen to fail without them. Nor were most tests of C501 to C521, the newer cases of `second_choices.txt`,
-  or the tests of VB14, VB18, C313, N106, H10, A501, A507, A510, A604, C619, K606, O603 and O604. Their scripts were. The ledger's newer scenarios were seen to fail file by file.
+  or the tests of VB14, VB18, C313, N106, H10, C619, O603 and O604. Their scripts were. The ledger's newer scenarios were seen to fail file by file.
 - [The model](model.md) knows neither stated purposes nor the call book. Seven of 10,000 fresh seeds disagreed at level 6, and are not traced.
 - The record check of `test/finds/core` leaves out C9, C13, C73, C148, C151, C152 and most of C74. It judges many others only in their main case.
 - Steps that began on 0.7.0 have no call book, and 15 of 250 such trips booked again on a retry.
@@ -37,17 +48,22 @@ Each README in `test/finds` ends with its tester's. These may lose money or a bo
 
 - The model's seed 14896: a replacement of a disputed room begins its cancellation, and is CONFLICT when it is judged again.
 - When an attempt's end voids an unread replacement, the budget seems to drop the dearer share, as after a decline. The model passes only if it does the same.
-- After a partly refunded charge is cancelled, a tip or a released hold in its slot makes the next charge forget the refund.
+- After a partly refunded charge is cancelled, a tip in its slot makes the next charge forget the refund.
 - A late refund counts twice if its charge was replaced before its token was found. One that then fails is not listed.
 - Whether a call with no token may have left is judged by its error's type, status and wording (K602).
-- `reconcile` records no pending cancellation or release.
+- `reconcile` records no pending release. A pending sale that has had a refund still gives its cancellation a fee.
+- A Python batch that prices and sends one item at a time spent 1,100 of a budget of 500.
+- A charge that states no purpose is handed a hold by `keep`, and finishes unpaid.
+- A companion's room still mends a nameless MCP failure, for a charge of all rooms.
+- A step that raises because one of several follow-ups was declined is told so in every retry, and is listed (R712).
+- `reruns.py` showed refused retries in about 5 of 900 steps: seeds 1381, 1396 and 1631 with `--once`, and 12104 and 12403 without.
 - `feeOf`, `correctionSince` and `leaveUnreturned` walk a history with no limit, and a group of claims has no limit on its total cost.
 
 ## Outside checks that do not hold as written
 
 | Check | Why | With the changelog's upgrade step |
 | --- | --- | --- |
-| Generated trips | A model with nothing to pay makes no call, and is UNMET (TU1). | 5,000 of 5,000 held, with `requires=[]` and refunds that state their key. |
+| Generated trips | A tool that dies before its read waits for a person (PY4), which can pass a trip's time limit. | 5,000 of 5,000 held, with refunds that state their key. |
 | A roll from 0.6.0, with a restore | An old backup needs `--unsigned`, restored keys are suspended, and a page of a long list has no `totals`. | All three scenarios held. |
 | Python and TypeScript workers under node faults | Its steps catch failures, and then cannot finish (KU9). | See below. |
 | A hold captured by plain amendments; two shops with one task name; a credit shared by orders | The ledger cannot know. | Copies that state the purpose, the `input` or the account hold. |
