@@ -19,16 +19,17 @@ The rules for a retry after a decline are the least settled. Each of their last 
 | The roll from 0.7.0 | 5efdc3e0 | Three of three scenarios held. |
 | 5,000 generated trips | 5efdc3e0 | As written, one passed its 150 s, behind a claim that PY4 leaves to a person. With refunds that state their key, and another seed, all held. |
 | The outside cases | 5efdc3e0 | 143 of 146. The other three are [below](#outside-checks-that-do-not-hold-as-written). |
-| 100,000 fresh seeds each of sales, shares and retries | 0cfdaef1 | Clean |
+| 100,000 fresh seeds each of sales and shares | 93ed1b76 | Clean |
+| 100,000 fresh seeds of retries | 6386b89a | One failed (R730). The run before it found R719. |
 | Fresh mixed simulator seeds | c261285d | 4,500 of 4,500 clean |
 
-Many rules changed after those commits. [The record of the three SDKs](sdk-record.md#runs) is later.
+Many rules changed after 5efdc3e0. [The record of the three SDKs](sdk-record.md#runs) is later.
 
 ## Least tested in 0.8.0
 
 - **Testers only read these fixes, or only ran their own scripts again:** R601, R602, R608, R609, U604, U609, VC2, VC6, CI1, CI2, CI5, C702, C709, O702, O704, O712, O716, O718 and K705.
   The last mends of the finds from 701 on had about ten minutes of a tester each, without node faults.
-- Of the 96 finds from 701 on, about a third came from other fixes among them. So expect more.
+- Of about 100 finds from 701 on, about a third came from other fixes among them. So expect more.
 - [The second readings](second-readings.md) say which changed tests have had one.
 - The tests of O710, O712, O714, O716, O790, U704 and U712 were not seen to fail without their fixes. Their scripts were.
 - The testers' generators for the R and A finds from 701 on were not kept. Each find has its own script.

@@ -43,6 +43,7 @@ The contested tasks, their rate, the providers' and workers' faults, the 240 s a
 | ecfad999 | 1 | 2,433 | 14,411 | 25 | 188 | One, K901 |
 | b9caeab5 | 1 | 2,449 | 14,507 | 26 | 219 | Three for [K903](bugs/K903-goodwill-during-a-change-stops-it.md), and one that is not settled |
 | 3b3f918d | 1 | 7,278 | 42,976 | 76 | 562 | One, and two missed forgeries. All were the checker's. |
+| f2ce3521 | 1 | 7,281 | 43,119 | 80 | 530 | None. One room was LOST to a replacement that its provider failed. |
 
 In the one that is not settled, a worker began a cancellation 15 ms after a close that keeps had been answered, and the room is LOST. It was probably handed the chore just before the close.
 The history does not show hand-outs, so the record cannot tell. The rule is unchanged.

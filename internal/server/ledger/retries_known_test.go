@@ -1,0 +1,10 @@
+//go:build known
+
+package ledger_test
+
+import "testing"
+
+func TestKnownR730ARetryRebooksTheRoomThatItFellBackOn(t *testing.T) {
+	*firstRetries, *retriesSeeds = 11092372, 1
+	TestAGeneratedRetryGetsItsFirstAnswersAndMovesNothing(t)
+}
