@@ -5,7 +5,7 @@ The README lists the open bugs. This is the work that is known to be unfinished 
 ## First
 
 1. Wrong money or bookings that nothing lists, with a fix left to try: A714, A718 and A719 (name a LangGraph checkpoint by its step), R716 and R718 (a retry's priced calls after a decline), R708, R710, R714, A705, A717 and the rest of VE6.
-2. What 0.7.0 gets right and this release does not: R718, U711, A702, A709, and in Python A703 and A717. Where the fix that caused one is known, it stays because its own bug was worse.
+2. What 0.7.0 gets right and this release does not, or that its own fixes brought: R718, R719, U711, A702, A709, and in Python A703 and A717. Where the fix that caused one is known, it stays because its own bug was worse.
 3. The saturated fleet (QC7), whose first rig is lost, and 100,000 mixed simulator seeds. Those need about 13 hours of one core.
 4. A general guard for `reconcile`. A line that it cannot place leaves no trace in its task, so only the exit code keeps an operator from releasing a retry that repeats the call.
 
@@ -20,14 +20,14 @@ The rules for a retry after a decline are the least settled. Each of their last 
 | 5,000 generated trips | 5efdc3e0 | As written, one passed its 150 s, behind a claim that PY4 leaves to a person. With refunds that state their key, and another seed, all held. |
 | The outside cases | 5efdc3e0 | 143 of 146. The other three are [below](#outside-checks-that-do-not-hold-as-written). |
 | 100,000 fresh seeds each of sales and shares | 93ed1b76 | Clean |
-| 100,000 fresh seeds of retries | 6386b89a | One failed (R730). The run before it found R719. |
+| 100,000 fresh seeds of retries | 93ed1b76 | Seven failed (R719). Another 100,000 found R730. |
 | Fresh mixed simulator seeds | c261285d | 4,500 of 4,500 clean |
 
 Many rules changed after 5efdc3e0. [The record of the three SDKs](sdk-record.md#runs) is later.
 
 ## Least tested in 0.8.0
 
-- **Testers only read these fixes, or only ran their own scripts again:** R601, R602, R608, R609, U604, U609, VC2, VC6, CI1, CI2, CI5, C702, C709, O702, O704, O712, O716, O718 and K705.
+- **Testers only read these fixes, or only ran their own scripts again:** R601, R602, R608, R609, U604, U609, VC2, VC6, CI1, CI2, CI5, C702, O702, O704, O712, O716, O718 and K705.
   The last mends of the finds from 701 on had about ten minutes of a tester each, without node faults.
 - Of about 100 finds from 701 on, about a third came from other fixes among them. So expect more.
 - [The second readings](second-readings.md) say which changed tests have had one.

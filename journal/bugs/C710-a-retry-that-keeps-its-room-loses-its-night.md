@@ -6,6 +6,6 @@ A model tester found it on real nodes. A retry was handed the Savoy and its adde
 
 **Cause.** Only the latest call of a slot could be asked for again.
 
-**Fix.** If a later call has replaced the sale, its follow-ups no longer take the place of a call that misleads. So it is handed out again, and the `Finish` is STALE.
+**Fix.** A sale's follow-ups no longer take the place of a call that misleads. So it is handed out again, and the `Finish` is STALE.
 
 **Test.** `declined_changes.txt` among the ledger's scenarios.

@@ -1,12 +1,13 @@
 # R719: a retry cannot finish its replacement
 
-Status: fixed.
+Status: open.
 
 A developer (a model) found it with 100,000 fresh seeds of the generated retries, seven of which failed. It came with the fix of C710.
 A step charged, added to the charge, began to replace it by a like charge, and crashed. The retry's third call was handed the first charge, which had gone, and its `Finish` was STALE.
 
-**Cause.** C710's fix took any call like a sale's first for a repeat of it, even where it was the step's own replacement, which had not been made.
+**Cause.** C710's fix takes any call like a sale's first for a repeat of it, even where it is the step's own replacement, which has not been made.
 
-**Fix.** That holds only if a later call of the step did take the sale's place.
+**What was tried.** Applying C710's rule only if a later call took the sale's place passed those seeds, but brought [R720](R720-a-retry-after-a-lost-replacement-loses-its-night.md), and is undone.
+Still to try: leave the rule out only if the claim repeats a call of the step that never committed.
 
-**Test.** Three of those seeds are among the fixed ones of `TestAGeneratedRetryGetsItsFirstAnswersAndMovesNothing`.
+Test: `TestKnownR719ARetryCannotFinishItsReplacement` in `internal/server/ledger`, an expected failure. The seeds are 9000182, 9004478, 9014985, 9055037, 9066919, 9069444 and 9083456.
