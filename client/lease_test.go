@@ -61,6 +61,7 @@ func TestRenewalsAreBatchedAndNeedNoGoroutines(t *testing.T) {
 	}
 	all.Wait()
 	eventually(t, "every attempt is renewed", func() bool { return renewals.Load() == attempts })
+	runtime.GC() // While a collection frees the stacks of ended goroutines, they are counted again.
 	if m, g := messages.Load(), runtime.NumGoroutine(); m > attempts/5 || g > attempts/5 {
 		t.Errorf("%d attempts took %d messages and %d goroutines", attempts, m, g)
 	}
