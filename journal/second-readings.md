@@ -134,3 +134,4 @@ Each reader was a model that did not write the change.
 | The other expectations that changed up to 7facc81d | As strict or stricter. `misjudged_turns.txt` excuses seven seeds fewer. |
 | `approval_test.go` and `approvals.test.ts`, up to f2ce3521 | They accept a charge of 220 for a refused refund of 80 again, since part of A705's fix was undone. That is listed as open. Go's lost its case of a refund of 400. |
 | The TypeScript standby tests (CI13) | Only the choice of ports changed. |
+| `TestRenewalsAreBatchedAndNeedNoGoroutines` (CI14) | As strict. A collection ends no live goroutine, and the limits are the same. |
