@@ -33,6 +33,7 @@ Many rules changed after 5efdc3e0. [The record of the three SDKs](sdk-record.md#
 - [The second readings](second-readings.md) say which changed tests have had one.
 - The tests of O710, O712, O714, O716, O790, U704 and U712 were not seen to fail without their fixes. Their scripts were.
 - The testers' generators for the R and A finds from 701 on were not kept. Each find has its own script.
+- On a fresh checkout, the expected failures of A702, A703, A705 and A717 could not judge: `npm ci` failed, probably because they ran it at once. Run one first.
 - Two failures on overloaded cores are not traced: a refused connection in TypeScript's conformance run, and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered.
   The lost lease in Python's `test_reads_that_race_the_mark` was probably a long garbage collection. It recurred once, with three test workers on two cores.
 - With the race detector, the search of `test/promises` once passed its 20 s in 36 runs on four cores. That record is clean without the detector.
