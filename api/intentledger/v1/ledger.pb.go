@@ -1129,11 +1129,15 @@ type Claim struct {
 	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
 	// The token of the first claim of the room or payment that this claim continues, across amendments,
 	// replacements and cancellations. Empty if it is itself the first.
-	Lineage       string   `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	StoppedStep   string   `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
-	Part          *Part    `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
-	Accounts      []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`                         // The limits that it counts against.
-	Exclusive     bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Lineage     string   `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	StoppedStep string   `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
+	Part        *Part    `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
+	Accounts    []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`                         // The limits that it counts against.
+	Exclusive   bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// The call is one of a loop over subjects. Each subject is wanted for itself, and none is a fallback for another.
+	// So a retry may make it before it has repeated the loop's other effects. From cluster level 7 on.
+	InLoop        bool `protobuf:"varint,120,opt,name=in_loop,json=inLoop,proto3" json:"in_loop,omitempty"`
+	Rollback      bool `protobuf:"varint,121,opt,name=rollback,proto3" json:"rollback,omitempty"` // With RELEASE or REFUND: as in a Resolve.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1462,20 @@ func (x *Claim) GetAccounts() []string {
 func (x *Claim) GetExclusive() bool {
 	if x != nil {
 		return x.Exclusive
+	}
+	return false
+}
+
+func (x *Claim) GetInLoop() bool {
+	if x != nil {
+		return x.InLoop
+	}
+	return false
+}
+
+func (x *Claim) GetRollback() bool {
+	if x != nil {
+		return x.Rollback
 	}
 	return false
 }
@@ -4507,11 +4525,14 @@ type ResolveRequest struct {
 	Provisional bool                   `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`     // Adopt without yet accounting for it (the drift guard).
 	// Rises within an attempt. Below one seen for this token, even if refused: CONFLICT.
 	// So a late copy of an abandoned cancel cannot undo an adoption.
-	Seq           uint64   `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
-	Rebase        *Rebase  `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"`                               // With ADOPT: keep the effect on these bases, in place of those that it had.
-	Seen          string   `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`                                   // As in a Claim.
-	StandsAlone   bool     `protobuf:"varint,9,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so a charge that it cancels is done without at once.
-	Turn          *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`                                  // As in a Claim.
+	Seq         uint64   `protobuf:"varint,6,opt,name=seq,proto3" json:"seq,omitempty"`
+	Rebase      *Rebase  `protobuf:"bytes,7,opt,name=rebase,proto3" json:"rebase,omitempty"`                               // With ADOPT: keep the effect on these bases, in place of those that it had.
+	Seen        string   `protobuf:"bytes,8,opt,name=seen,proto3" json:"seen,omitempty"`                                   // As in a Claim.
+	StandsAlone bool     `protobuf:"varint,9,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so a charge that it cancels is done without at once.
+	Turn        *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`                                  // As in a Claim.
+	// With CANCEL: the step is undoing its own effect because it gives up, so a retry that asks for the effect again gets a
+	// new one. Otherwise the retry is answered as the first attempt was. From cluster level 7 on.
+	Rollback      bool `protobuf:"varint,120,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4614,6 +4635,13 @@ func (x *ResolveRequest) GetTurn() *TurnRef {
 		return x.Turn
 	}
 	return nil
+}
+
+func (x *ResolveRequest) GetRollback() bool {
+	if x != nil {
+		return x.Rollback
+	}
+	return false
 }
 
 type Rebase struct {
@@ -6632,8 +6660,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd3\n" +
-	"\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x88\v\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -6682,7 +6709,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fstopped_step\x183 \x01(\tR\vstoppedStep\x12)\n" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\x12\x1a\n" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
-	"\texclusive\x18o \x01(\bR\texclusiveB\x0e\n" +
+	"\texclusive\x18o \x01(\bR\texclusive\x12\x17\n" +
+	"\ain_loop\x18x \x01(\bR\x06inLoop\x12\x1a\n" +
+	"\brollback\x18y \x01(\bR\brollbackB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
@@ -6926,7 +6955,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\ftoken_unread\x18U \x01(\bR\vtokenUnread\"T\n" +
 	"\fFailResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
-	"\x06advice\x18\x02 \x01(\tR\x06advice\"\xfa\x02\n" +
+	"\x06advice\x18\x02 \x01(\tR\x06advice\"\x96\x03\n" +
 	"\x0eResolveRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12;\n" +
@@ -6939,7 +6968,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06rebase\x18\a \x01(\v2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n" +
 	"\x04seen\x18\b \x01(\tR\x04seen\x12!\n" +
 	"\fstands_alone\x18\t \x01(\bR\vstandsAlone\x12,\n" +
-	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\"5\n" +
+	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\x12\x1a\n" +
+	"\brollback\x18x \x01(\bR\brollback\"5\n" +
 	"\x06Rebase\x12+\n" +
 	"\x05needs\x18\x01 \x03(\v2\x15.intentledger.v1.NeedR\x05needs\"?\n" +
 	"\x0fResolveResponse\x12,\n" +

@@ -6,7 +6,7 @@ import "runtime/debug"
 // Level numbers what this build can read of other nodes: kinds of fact, operations and fields of
 // the directory. A release that adds one raises it, and names the new level in wire.Command.Level
 // or tests ledger.Env.Level. A cluster uses a level only once every member knows it.
-const Level = 6
+const Level = 7
 
 // LowestServed is the lowest level at which a cluster serves tasks. Below it, nodes only raise the level,
 // and answer for status and membership.
@@ -15,7 +15,7 @@ const LowestServed = 4
 // FirstLevel is that of a cluster which was made before there were levels.
 const FirstLevel = 1
 
-const number = "0.8.0"
+const number = "0.9.0"
 
 // Version is the release's number, with the commit that it was built from if that is known.
 func Version() string {

@@ -16,6 +16,9 @@ const MoneyLevel = 5
 // StrictLevel is the first with the facts, fields and rulings of 0.8.0.
 const StrictLevel = 6
 
+// StatedLevel is the first with the facts, fields and rulings of 0.9.0.
+const StatedLevel = 7
+
 // Level is the part of ledger.LevelFor that the table of operations cannot say. A release adds a
 // case here for a new field that an earlier leader must not ignore, or for a command of the nodes' own.
 func (x *Command) Level() uint32 {
