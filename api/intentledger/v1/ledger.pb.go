@@ -1129,15 +1129,11 @@ type Claim struct {
 	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
 	// The token of the first claim of the room or payment that this claim continues, across amendments,
 	// replacements and cancellations. Empty if it is itself the first.
-	Lineage     string   `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	StoppedStep string   `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
-	Part        *Part    `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
-	Accounts    []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`                         // The limits that it counts against.
-	Exclusive   bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
-	// The call is one of a loop over subjects. Each subject is wanted for itself, and none is a fallback for another.
-	// So a retry may make it before it has repeated the loop's other effects. From cluster level 7 on.
-	InLoop        bool `protobuf:"varint,120,opt,name=in_loop,json=inLoop,proto3" json:"in_loop,omitempty"`
-	Rollback      bool `protobuf:"varint,121,opt,name=rollback,proto3" json:"rollback,omitempty"` // With RELEASE or REFUND: as in a Resolve.
+	Lineage       string   `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	StoppedStep   string   `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
+	Part          *Part    `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
+	Accounts      []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`                         // The limits that it counts against.
+	Exclusive     bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,20 +1458,6 @@ func (x *Claim) GetAccounts() []string {
 func (x *Claim) GetExclusive() bool {
 	if x != nil {
 		return x.Exclusive
-	}
-	return false
-}
-
-func (x *Claim) GetInLoop() bool {
-	if x != nil {
-		return x.InLoop
-	}
-	return false
-}
-
-func (x *Claim) GetRollback() bool {
-	if x != nil {
-		return x.Rollback
 	}
 	return false
 }
@@ -2604,7 +2586,11 @@ type ClaimRequest struct {
 	Accounts []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// No other task of the namespace may have an exclusive claim whose intent overlaps this one's: CONFLICT. The
 	// intent needs a subject. wait_ms waits for a holder that is under way or in doubt.
-	Exclusive     bool `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Exclusive bool `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// The call is one of a loop over subjects. Each subject is wanted for itself, and none is a fallback for another.
+	// So a retry may make it before it has repeated the loop's other effects. From cluster level 7 on.
+	InLoop        bool `protobuf:"varint,120,opt,name=in_loop,json=inLoop,proto3" json:"in_loop,omitempty"`
+	Rollback      bool `protobuf:"varint,121,opt,name=rollback,proto3" json:"rollback,omitempty"` // With RELEASE or REFUND: as in a Resolve.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2866,6 +2852,20 @@ func (x *ClaimRequest) GetAccounts() []string {
 func (x *ClaimRequest) GetExclusive() bool {
 	if x != nil {
 		return x.Exclusive
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetInLoop() bool {
+	if x != nil {
+		return x.InLoop
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetRollback() bool {
+	if x != nil {
+		return x.Rollback
 	}
 	return false
 }
@@ -6660,7 +6660,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x88\v\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd3\n" +
+	"\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -6709,9 +6710,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fstopped_step\x183 \x01(\tR\vstoppedStep\x12)\n" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\x12\x1a\n" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
-	"\texclusive\x18o \x01(\bR\texclusive\x12\x17\n" +
-	"\ain_loop\x18x \x01(\bR\x06inLoop\x12\x1a\n" +
-	"\brollback\x18y \x01(\bR\brollbackB\x0e\n" +
+	"\texclusive\x18o \x01(\bR\texclusiveB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
@@ -6792,7 +6791,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xcc\t\n" +
+	"\x0fReleaseResponse\"\x81\n" +
+	"\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -6828,7 +6828,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04turn\x18F \x01(\v2\x18.intentledger.v1.TurnRefR\x04turn\x12,\n" +
 	"\x05guard\x18G \x01(\x0e2\x16.intentledger.v1.GuardR\x05guard\x12\x1a\n" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
-	"\texclusive\x18o \x01(\bR\texclusive\"6\n" +
+	"\texclusive\x18o \x01(\bR\texclusive\x12\x17\n" +
+	"\ain_loop\x18x \x01(\bR\x06inLoop\x12\x1a\n" +
+	"\brollback\x18y \x01(\bR\brollback\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +
