@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -119,6 +120,14 @@ func (s *scenario) complete(args fields) fields {
 	for key, value := range map[string]string{"attempt": "a", "task": s.task, "step": "hotel", "kind": "lodging", "provider": "harbour", "request": "room"} {
 		if args[key] == nil {
 			args[key] = value
+		}
+	}
+	if opensSale := slices.Contains([]string{"book", "charge", "hold"}, args.text("purpose")); opensSale && args["currency"] == nil {
+		args["currency"] = "usd"
+	}
+	for _, key := range []string{"request", "currency"} {
+		if args[key] == "none" {
+			delete(args, key)
 		}
 	}
 	args["provider"] = s.task + "." + args.text("provider")
