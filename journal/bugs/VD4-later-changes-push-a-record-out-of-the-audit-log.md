@@ -1,16 +1,16 @@
 # VD4: later changes push a record out of the audit log
 
-Status: fixed for keys and providers. Open for limits.
+Status: fixed. A record can still be pushed out, but the log then says so.
 
-A model reviewer found it by reading the manual and the journal of 0.7.0. The record of a change can be pushed out of the audit log.
+A model reviewer found it by reading the manual and the journal of 0.7.0. After 2,000 changes of a namespace's limits, the record of an earlier one was gone without a trace.
 
-**Trigger.** 100 later changes of the same subject, or 2,000 of its kind.
+**Cause.** Every node holds the log, so it is bounded. A flood of changes of keys or providers is refused, so their records stay for a day.
+Accounts have no bound in number, so refusing would stop a firm that opens one for each customer.
 
-**Fix.** From level 6, no record of a key or a provider is pushed out within a day. The log is bounded all the same, since a flood of changes is refused. Creations and revocations never are. A limit's record is no longer pushed out within a day by 100 changes of that limit.
+**Fix.** From level 7, a record that goes within a day leaves a gap record for its namespace, with the id and the time of the last one to go.
+`audit --after ID` therefore shows the gap just if its reader has missed a record. The account itself keeps all its changes.
 
-**Open.** 2,000 records of a namespace's limits still push out an earlier one. Accounts have no bound in number, so refusing would stop a firm that opens one for each customer. The account itself keeps its changes.
-
-**Attempt.** Keeping every limit's record for a day passes the test, and leaves the directory with no bound. Every node holds it, and each checkpoint writes it whole.
+**Other options.** Keeping every limit's record for a day leaves the directory with no bound, and each checkpoint writes it whole.
 
 | Records in a day | The leader's loop, for one more | The directory |
 | --: | --: | --: |
@@ -18,8 +18,7 @@ A model reviewer found it by reading the manual and the journal of 0.7.0. The re
 | 100,000 | 28 ms | 7.4 MiB |
 | 1,000,000 | 919 ms | 75 MiB |
 
-A change of a limit makes two such writes, and revocations wait behind them. It was not landed.
+Working the gaps out from which parts of the log are full would store nothing. But it cannot tell a full log from one that has overflowed.
+An index of changes by time in each account's partition would lose nothing. Its ids would have to rise across partitions, and it was not built.
 
-**Left to try.** An index of changes by time in each account's partition, which `audit` reads in pages. Its ids must still rise across partitions.
-
-**Tests.** `TestNoFloodPushesOutARecordOfTheLastDay`, and `TestKnownVD4TheRecordOfALimitStaysForADay`.
+**Tests.** `TestNoFloodPushesOutARecordOfTheLastDay` and `TestTheLogSaysWhereAFloodOfLimitsHasPushedOutTheDaysRecords`.

@@ -22,6 +22,12 @@ func AskedFor(change string) string {
 	return asked + strings.TrimPrefix(change, asked)
 }
 
+// answers reports whether a record is that of the change which an earlier one had asked for.
+func answers(r, earlier *v1.AuditRecord) bool {
+	sameSubject := earlier.Kind == r.Kind && earlier.Namespace == r.Namespace && earlier.Subject == r.Subject
+	return sameSubject && earlier.Actor == r.Actor && earlier.Change == AskedFor(r.Change)
+}
+
 // audit records a change that the present command has made. A restore has no actor, and brings its own records.
 func (d draft) audit(kind v1.AuditKind, namespace, subject, change string) {
 	if d.actor != "" && change != "" && d.Level >= wire.MoneyLevel {
@@ -39,10 +45,14 @@ func (d draft) addRecord(r *v1.AuditRecord) {
 		r.Id = max(r.Id, other.Id+1)
 	}
 	r.Id = max(r.Id, 1)
-	if place := d.placeFor(r); place < len(d.Audit) {
-		d.Audit[place] = r
-	} else {
+	place := d.placeFor(r)
+	if place == len(d.Audit) {
 		d.Audit = append(d.Audit, r)
+		return
+	}
+	gone := d.Audit[place]
+	if d.Audit[place] = r; !answers(r, gone) {
+		d.noteGap(gone)
 	}
 }
 

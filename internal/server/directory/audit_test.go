@@ -122,3 +122,35 @@ func TestNoFloodPushesOutARecordOfTheLastDay(t *testing.T) {
 		t.Errorf("a day later the log has grown to %d records, or still refuses", len(d.Audit))
 	}
 }
+
+func TestTheLogSaysWhereAFloodOfLimitsHasPushedOutTheDaysRecords(t *testing.T) {
+	d := auditedDraft(&wire.Directory{}, "root")
+	d.Level, d.unixMs = wire.StatedLevel, 1_800_000_000_000
+	change := func(namespace string, n int) uint64 {
+		d.audit(v1.AuditKind_AUDIT_KIND_LIMIT, namespace, fmt.Sprint("card/", n), "limit from 1 to 2")
+		return AuditLog(d.Directory)[len(d.Audit)-1].Id
+	}
+	change("travel", 0)
+	backedUp := &v1.Catalog{Audit: AuditLog(d.Directory)}
+	var lastLost uint64
+	for n := 1; n < MaxRecordsOfKind+50; n++ {
+		if id := change("travel", n); n == 49 {
+			lastLost = id
+		}
+		if n == MaxRecordsOfKind && checkAuditKept(backedUp, &v1.Catalog{Audit: AuditLog(d.Directory)}) != nil {
+			t.Error("a gap passes for lost writes")
+		}
+	}
+	log := AuditLog(d.Directory)
+	if gap := log[0]; !isGap(gap) || gap.Id != lastLost || gap.Namespace != "travel" || log[1].Subject != "card/50" || len(log) != MaxRecordsOfKind+1 {
+		t.Fatalf("record %d was the last to go, and the log of %d begins with %v", lastLost, len(log), log[:2])
+	}
+
+	for n := range MaxAuditRecords + 2*maxGaps {
+		d.audit(v1.AuditKind_AUDIT_KIND_LIMIT, fmt.Sprint("shop-", n), "card", "limit from 1 to 2")
+	}
+	ofAll := slices.ContainsFunc(d.Audit, IsGapOfAll)
+	if len(d.Audit) > MaxAuditRecords+maxGaps+1 || !ofAll {
+		t.Errorf("a flood of namespaces has left %d records; one is a gap for all: %v", len(d.Audit), ofAll)
+	}
+}

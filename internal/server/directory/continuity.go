@@ -82,7 +82,7 @@ func checkAuditKept(before, now *v1.Catalog) error {
 	isSame := func(r *v1.AuditRecord) bool { // A recovery may have given it another id.
 		return r.AtMs == newest.AtMs && r.Namespace == newest.Namespace && r.Subject == newest.Subject && r.Change == newest.Change
 	}
-	next := slices.IndexFunc(now.GetAudit(), func(r *v1.AuditRecord) bool { return r.Id >= newest.Id })
+	next := slices.IndexFunc(now.GetAudit(), func(r *v1.AuditRecord) bool { return r.Id >= newest.Id && !isGap(r) })
 	if next >= 0 && now.Audit[next].Id > newest.Id && mayHavePushedOut(now.Audit, newest) || slices.ContainsFunc(now.GetAudit(), isSame) {
 		return nil
 	}

@@ -19,7 +19,7 @@ func (a adminService) ListAudit(ctx context.Context, r *v1.ListAuditRequest) (*v
 	}
 	req := requestOf(ctx)
 	response := &v1.ListAuditResponse{Records: slices.DeleteFunc(directory.AuditLog(reply.Directory), func(record *v1.AuditRecord) bool {
-		return record.Id <= r.AfterId || !req.who.sees(record.Namespace)
+		return record.Id <= r.AfterId || !req.who.sees(record.Namespace) && !directory.IsGapOfAll(record)
 	})}
 	return response, req.holdResult(response.SizeVT())
 }
