@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/big"
 	"os"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 )
@@ -91,7 +92,22 @@ func (f flags) parseOperands(args []string, required ...string) (operands []stri
 			return nil, f.mistake("--%s is needed", name)
 		}
 	}
-	return operands, nil
+	return operands, f.checkPaths()
+}
+
+// remotePlace matches s3://bucket and vault:/backups, but not a drive such as C:/backups.
+var remotePlace = regexp.MustCompile(`^[^/\\]{2,}:/`)
+
+// checkPaths refuses a URL in any flag whose help calls its value a DIR or a FILE. It would be taken for a relative path,
+// so that a backup to s3://bucket would land in a local folder named "s3:".
+func (f flags) checkPaths() (err error) {
+	f.Visit(func(one *flag.Flag) {
+		kind, _ := flag.UnquoteUsage(one)
+		if path := one.Value.String(); (kind == "DIR" || kind == "FILE") && remotePlace.MatchString(path) {
+			err = f.mistake("--%s takes only a local path, and %q looks like a URL or another host's; if it is local, begin it with ./", one.Name, path)
+		}
+	})
+	return err
 }
 
 // A decimal is a flag for a whole number. Left to itself, package flag reads 00012500 as octal.
