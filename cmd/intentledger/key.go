@@ -24,14 +24,14 @@ func runKey(ctx context.Context, args []string) error {
 	}, args)
 }
 
-const keyCreateHelp = `Usage: intentledger key create NAME --role reader|agent|operator [--namespace NS]
+const keyCreateHelp = `Usage: intentledger key create NAME --role metrics|reader|agent|operator [--namespace NS]
                                [--allow ACTION,...[:PROVIDER,...]]... [--must-use-budget] [--expires TIME]
 
 Makes a key, and prints its secret on standard output. The cluster keeps only a hash.
 
-A reader reads its namespace's tasks. An agent also works on them. An operator also sets
-providers, settles claims by hand and manages the namespace's keys. An operator of the
-namespace '*' administers the whole cluster.
+A metrics key reads only /metrics. A reader also reads its namespace's tasks. An agent also
+works on them. An operator also sets providers, settles claims by hand and manages the
+namespace's keys. An operator of the namespace '*' administers the whole cluster.
 
 ` + scopeHelp + `
 
@@ -45,7 +45,7 @@ Examples:
 func runKeyCreate(ctx context.Context, args []string) error {
 	f := newFlags("key create", keyCreateHelp)
 	node := addClientFlags(f, keyTimeout)
-	roleName := f.String("role", "", "`ROLE`: reader, agent or operator")
+	roleName := f.String("role", "", "`ROLE`: metrics, reader, agent or operator")
 	namespace := f.String("namespace", "", "the key's namespace, `NS` (default: the one that your own key works in)")
 	limits := addKeyLimits(f)
 	name, err := f.parseName(args, "key", "role")
@@ -54,7 +54,7 @@ func runKeyCreate(ctx context.Context, args []string) error {
 	}
 	role := v1.Role(v1.Role_value["ROLE_"+strings.ToUpper(*roleName)])
 	if role == v1.Role_ROLE_UNSPECIFIED {
-		return f.mistake("--role must be reader, agent or operator")
+		return f.mistake("--role must be metrics, reader, agent or operator")
 	}
 	scope, err := limits.scope(f)
 	if err != nil {

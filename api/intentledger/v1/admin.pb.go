@@ -75,10 +75,12 @@ func (HoldState) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
+// A role may do all that those with lower numbers may.
 type Role int32
 
 const (
 	Role_ROLE_UNSPECIFIED Role = 0
+	Role_ROLE_METRICS     Role = -1 // It may only read /metrics. From cluster level 7 on.
 	Role_ROLE_READER      Role = 1
 	Role_ROLE_AGENT       Role = 2
 	Role_ROLE_OPERATOR    Role = 3
@@ -87,13 +89,15 @@ const (
 // Enum value maps for Role.
 var (
 	Role_name = map[int32]string{
-		0: "ROLE_UNSPECIFIED",
-		1: "ROLE_READER",
-		2: "ROLE_AGENT",
-		3: "ROLE_OPERATOR",
+		0:  "ROLE_UNSPECIFIED",
+		-1: "ROLE_METRICS",
+		1:  "ROLE_READER",
+		2:  "ROLE_AGENT",
+		3:  "ROLE_OPERATOR",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
+		"ROLE_METRICS":     -1,
 		"ROLE_READER":      1,
 		"ROLE_AGENT":       2,
 		"ROLE_OPERATOR":    3,
@@ -2166,9 +2170,10 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x16HOLD_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HOLD_STATE_RESTORING\x10\x01\x12\x13\n" +
 	"\x0fHOLD_STATE_HELD\x10\x02\x12\x16\n" +
-	"\x12HOLD_STATE_STANDBY\x10\x03*P\n" +
+	"\x12HOLD_STATE_STANDBY\x10\x03*k\n" +
 	"\x04Role\x12\x14\n" +
-	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\fROLE_METRICS\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0e\n" +
 	"\n" +
 	"ROLE_AGENT\x10\x02\x12\x11\n" +

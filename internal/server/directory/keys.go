@@ -17,7 +17,7 @@ import (
 // MaxKeys keeps the directory, which every node holds, small.
 const MaxKeys = 10_000
 
-// ClusterNamespace is the namespace of a key that administers the whole cluster.
+// ClusterNamespace is the namespace of a key that administers or monitors the whole cluster.
 const ClusterNamespace = "*"
 
 // FirstKeysLevel is the first at which the directory lists the members' first keys.
@@ -162,7 +162,8 @@ func Descendants(all []*wire.StoredKey, name, spared string) (keys []*v1.Key) {
 
 // Operates reports whether a key can administer the whole cluster, now and for good.
 func Operates(key *v1.Key) bool {
-	return key.Namespace == ClusterNamespace && !key.Revoked && !key.Suspended && key.Scope == nil && key.ExpiresAtMs == 0
+	operator := key.Role == v1.Role_ROLE_OPERATOR && key.Namespace == ClusterNamespace
+	return operator && !key.Revoked && !key.Suspended && key.Scope == nil && key.ExpiresAtMs == 0
 }
 
 // CheckRevocation refuses that of the last key that operates the cluster. all must hold the named key.

@@ -198,12 +198,12 @@ func checkKey(key *v1.Key) error {
 	switch {
 	case strings.HasPrefix(key.Name, apikey.FirstPrefix):
 		return connect.Errorf(connect.CodeInvalidArgument, "name: %q begins only the name of a first key", apikey.FirstPrefix)
-	case key.Role < v1.Role_ROLE_READER || key.Role > v1.Role_ROLE_OPERATOR:
-		return connect.NewError(connect.CodeInvalidArgument, "role: must be ROLE_READER, ROLE_AGENT or ROLE_OPERATOR")
+	case key.Role == v1.Role_ROLE_UNSPECIFIED || v1.Role_name[int32(key.Role)] == "":
+		return connect.NewError(connect.CodeInvalidArgument, "role: must be ROLE_METRICS, ROLE_READER, ROLE_AGENT or ROLE_OPERATOR")
 	case key.Namespace != ClusterNamespace:
 		return cmp.Or(checkName("name", key.Name), checkName("namespace", key.Namespace))
-	case key.Role != v1.Role_ROLE_OPERATOR:
-		return connect.Errorf(connect.CodeInvalidArgument, "namespace: %q is for operators only", ClusterNamespace)
+	case key.Role != v1.Role_ROLE_OPERATOR && key.Role != v1.Role_ROLE_METRICS:
+		return connect.Errorf(connect.CodeInvalidArgument, "namespace: %q is only for the operator and metrics roles", ClusterNamespace)
 	}
 	return checkName("name", key.Name)
 }

@@ -14,7 +14,7 @@ import (
 func (s *Server) mountPages(mux *http.ServeMux) {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", s.ready)
-	// Any key may scrape, so that a monitoring system need hold no more than a reader's.
+	// Any key may scrape. It is all that the metrics role may do.
 	mux.Handle("GET /metrics", s.keyed(func(w http.ResponseWriter, r *http.Request, who *identity) {
 		s.metrics.Scrape(w, r, who.key.Namespace, who.sees)
 	}))

@@ -40,6 +40,9 @@ func (s *Server) door(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := s.keys.authenticate(r)
 		if err == nil {
+			err = connectError(rights.CheckCaller(who.key))
+		}
+		if err == nil {
 			err = checkEnvelope(r)
 		}
 		if err != nil {

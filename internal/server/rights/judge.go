@@ -17,6 +17,13 @@ func Check(key *v1.Key, request any) *v1.Error {
 	return j.denied
 }
 
+// CheckCaller refuses a key that may send no request at all.
+func CheckCaller(key *v1.Key) *v1.Error {
+	j := judge{name: key.Name, role: key.Role}
+	j.hasRole(reader)
+	return j.denied
+}
+
 // CheckInTask completes Check, for a key that has a scope. providerOf is empty for a token that the task lacks.
 func CheckInTask(scope *v1.Scope, request any, providerOf func(token string) string) *v1.Error {
 	j := judge{role: operator, scope: scope, providerOf: providerOf}

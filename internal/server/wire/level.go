@@ -25,6 +25,8 @@ func (x *Command) Level() uint32 {
 	switch {
 	case x.Kind == nil, x.GetOp() != nil && x.GetOp().Request == nil, x.GetReview() != nil && x.GetReview().Kind == nil:
 		return UnknownLevel
+	case x.GetPutKey().GetKey().GetRole() == v1.Role_ROLE_METRICS:
+		return StatedLevel
 	case x.GetReview().GetImport().GetTerms().GetPurpose() >= v1.Purpose_PURPOSE_CAPTURE:
 		return StrictLevel
 	case x.GetOp().GetMark().GetStarted():
