@@ -69,7 +69,7 @@ func (tl telling) inSomeOrder(rng *rand.Rand) []string {
 
 // endOf plays commands, and returns what stands, what was spent, and whether the charge is listed.
 func endOf(t *testing.T, lines []string) string {
-	s := newScriptAtLevel(t, eager)
+	s := newScript(newReplica(t, eager))
 	for _, line := range lines {
 		s.play("%s", line)
 		s.reopen()

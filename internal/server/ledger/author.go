@@ -34,9 +34,7 @@ func (a *author) codeKind(c *codec, kind *uint8) {
 // takeSender notes who sent the command.
 func (x *call) takeSender(cmd *wire.Command) {
 	x.actor, x.scope = cmd.Actor, cmd.Scope
-	if x.env.Level >= wire.MoneyLevel {
-		x.keyID = cmd.KeyId
-	}
+	x.keyID = cmd.KeyId
 }
 
 // authorOf names nobody for a fact that is only bookkeeping, or for the fencing that a restore leaves to the task's next command.

@@ -20,7 +20,7 @@ func (t rulebook) balanceOf(sale *claim) balance {
 	parts := t.partsOf(sale)
 	first := parts[0]
 	b := balance{currency: sale.currency(), amountUnknown: sale.flags.has(flagAmountUnknown), isHold: first.purpose() == purposeHold}
-	b.saleTotals = t.storable(sumOfParts(parts))
+	b.saleTotals = sumOfParts(parts)
 	if !b.isHold {
 		return b
 	}

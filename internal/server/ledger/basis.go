@@ -42,9 +42,7 @@ func (g *graph) basisOf(claim offset) basis {
 }
 
 func (x *call) noteBasis(c *claim, b basis) {
-	if x.env.Level >= wire.MoneyLevel {
-		x.note(0, c.at, &wire.Note{Basis: &wire.Basis{Since: uint64(b.since), Lineages: converted[uint64](b.lineages), Presumed: converted[uint64](b.presumed)}})
-	}
+	x.note(0, c.at, &wire.Note{Basis: &wire.Basis{Since: uint64(b.since), Lineages: converted[uint64](b.lineages), Presumed: converted[uint64](b.presumed)}})
 }
 
 func (g *graph) setBasis(claim offset, b basis) {
@@ -112,7 +110,7 @@ func (t rulebook) repricedSince(effect, since offset) bool {
 func (t rulebook) isOutgrown(c *claim) bool {
 	for effect := range t.namedByNeeds(c) {
 		// A room that is back because its cancellation failed is listed itself, and is not to be paid for.
-		isBack := effect.state == duplicate && effect.flags.has(flagUndoFailed) && t.atStrictLevel()
+		isBack := effect.state == duplicate && effect.flags.has(flagUndoFailed)
 		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) && !isBack {
 			return true
 		}
@@ -142,7 +140,7 @@ func (x *call) inheritBasis(c, base *claim) ends {
 // for as long as that stands with no charge of its own.
 func (x *call) watchDroppedNeeds(c *claim) ends {
 	earlier := x.graph.at(c.at).predecessor()
-	if earlier == 0 || c.books() || !x.hasNeeds(c) || x.env.Level < wire.MoneyLevel {
+	if earlier == 0 || c.books() || !x.hasNeeds(c) {
 		return 0
 	}
 	paidFor, _ := x.unpaidBy(x.claimAt(earlier))
@@ -152,7 +150,7 @@ func (x *call) watchDroppedNeeds(c *claim) ends {
 // goOnWatching is for a charge that is amended or kept, and so fits the needs that it has now. watched were in the lineages
 // of its old basis. A flight among them stays unpaid, unless the charge's total has come to cover it.
 func (x *call) goOnWatching(c *claim, watched []*claim) ends {
-	if x.env.Level < wire.MoneyLevel || c.books() || x.watchUnpaid(c, watched, basis{since: x.history.End()}) == 0 {
+	if c.books() || x.watchUnpaid(c, watched, basis{since: x.history.End()}) == 0 {
 		return 0
 	}
 	if x.paysExactly(c, x.refundedOf(c)) {
@@ -165,7 +163,7 @@ func (x *call) goOnWatching(c *claim, watched []*claim) ends {
 // watchUnpaid gives a charge a basis with the lineages of those bookings that it leaves unpaid, if there are any.
 func (x *call) watchUnpaid(c *claim, bookings []*claim, b basis) ends {
 	for _, booking := range bookings {
-		if len(b.lineages) < MaxRefusalClaims && (booking.state != duplicate || !x.atStrictLevel()) && x.leftUnpaidBy(c)(booking) {
+		if len(b.lineages) < MaxRefusalClaims && booking.state != duplicate && x.leftUnpaidBy(c)(booking) {
 			b.lineages = withOffset(b.lineages, x.graph.lineageOf(booking.at))
 		}
 	}
@@ -264,7 +262,7 @@ func (t rulebook) addsToNeeds(c *claim) bool {
 
 // corrected reports whether a move changes the amount of an effect that stands.
 func (t rulebook) corrected(was, next *status) bool {
-	return was.state == committed && next.state == committed && was.amount != next.amount && t.env.Level >= wire.MoneyLevel
+	return was.state == committed && next.state == committed && was.amount != next.amount
 }
 
 // correctsNeeds reports whether a move changes the amount of an effect that other claims need.
@@ -328,7 +326,7 @@ func (x *call) relistForCorrection(effect *claim) bool {
 // tellSilentCharges follows a move. A charge that states no needs is presumed to be for the bookings that stood at its basis.
 func (x *call) tellSilentCharges(booking *claim, was *status) {
 	wentNow := booking.gone() && !was.gone()
-	if !wentNow && !x.corrected(was, &booking.status) || x.env.Level < wire.MoneyLevel || x.closure != nil && x.closure.cancel {
+	if !wentNow && !x.corrected(was, &booking.status) || x.closure != nil && x.closure.cancel {
 		return
 	}
 	for _, c := range x.silentChargesFor(booking) {

@@ -46,7 +46,7 @@ func (t rulebook) partToCancel(c *claim) *claim {
 		return last
 	}
 	for part := last; part.at != c.at; part = t.baseOf(part) {
-		addsMoney := part.purpose() == purposeAdd && t.isPayment(last) && t.atStrictLevel()
+		addsMoney := part.purpose() == purposeAdd && t.isPayment(last)
 		if !addsMoney && !t.onlySettles(part) || t.isFailedRaise(part) {
 			return c
 		}
@@ -135,7 +135,7 @@ const factsSearchedForASuccessor = 2_000
 // holdersOrClaimsSince returns a slot's holders, oldest first. If they are many, it has the first few, and the next that a step claimed after an offset.
 func (t rulebook) holdersOrClaimsSince(wanted *slot, stepName string, since offset) []*claim {
 	holders := t.holders(wanted)
-	if len(holders) < MaxRefusalClaims || !t.atStrictLevel() {
+	if len(holders) < MaxRefusalClaims {
 		return oldestOf(holders, noLimit)
 	}
 	left := factsSearchedForASuccessor

@@ -32,7 +32,7 @@ func (t rulebook) ruleOnNeedsOfHold(hold *claim, r *v1.ClaimRequest, v *claimVer
 
 // isBeingCaptured reports whether a claim is a hold whose first capture is under way. Word of its end may then be of all of it, or of the rest.
 func (t rulebook) isBeingCaptured(c *claim) bool {
-	if c.purpose() != purposeHold || !t.atStrictLevel() {
+	if c.purpose() != purposeHold {
 		return false
 	}
 	next := t.openSuccessor(t.heir(c))

@@ -16,7 +16,7 @@ func TestACancellationGetsEveryReceiptThatFitsInAMessage(t *testing.T) {
 		{200 << 10, nil, "listed: nothing"},
 		{400 << 10, []int{1, 2, 3, 4}, "listed: [A10 COMPENSATED cancel_unproven]"},
 	} {
-		s, receipt := newScriptAtLevel(t, nil), strings.Repeat("r", c.receiptBytes)
+		s, receipt := newScript(newReplica(t, nil)), strings.Repeat("r", c.receiptBytes)
 		s.play("begin book a")
 		s.play("claim book/1 A0 flight request=original")
 		s.play("commit book/1 A0 receipt=%s", receipt)

@@ -110,7 +110,7 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case claimCancelsKept:
 		return x.refuseKept(v.others[0])
 	case claimObjected:
-		if (x.onlyAsks || r.GetDry() != nil && !isTurnsDryRun(r)) && v.objection.kind == laterEffect && x.atStrictLevel() {
+		if (x.onlyAsks || r.GetDry() != nil && !isTurnsDryRun(r)) && v.objection.kind == laterEffect {
 			return x.wordObjection(s, v.objection) // Its caller has only asked, and gives nothing up.
 		}
 		return x.object(s, v.objection)

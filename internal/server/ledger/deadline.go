@@ -166,7 +166,7 @@ func (x *call) missDeadline(missing []*v1.Intent) {
 	case !x.env.Held:
 		x.actor, x.keyID = deadlineActor, 0
 		x.close(&v1.CloseTaskRequest{Cancel: true, Note: "the task lacked " + intentWords(missing[0])})
-	case left == 0 && x.atStrictLevel(): // It is to pass anew at the hold's release.
+	case left == 0: // It is to pass anew at the hold's release.
 		x.note(0, 0, &wire.Note{Due: &wire.Due{Missed: true}})
 	}
 }
@@ -184,13 +184,13 @@ func (t rulebook) mayYetCome(intent *v1.Intent) bool {
 	wanted := slotOf(intent)
 	holders := t.firstHolders(&wanted, MaxNeeds) // If there are more, any of the rest may be such a call.
 	undecided := func(c *claim) bool {
-		return c.state.pending() || c.flags.has(flagPending) || c.flags.has(flagDisputed) && t.atStrictLevel()
+		return c.state.pending() || c.flags.has(flagPending) || c.flags.has(flagDisputed)
 	}
 	madeAnew := func(c *claim) bool {
 		return c.want != notWanted && c.cancelledBy != 0 && t.stepOf(c.cancelledBy).live()
 	}
 	return len(holders) == MaxNeeds || slices.ContainsFunc(holders, undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew) ||
-		t.atStrictLevel() && slices.ContainsFunc(t.latelyGoneFrom(&wanted), madeAnew)
+		slices.ContainsFunc(t.latelyGoneFrom(&wanted), madeAnew)
 }
 
 func deadlineWords(due *wire.Due) string {

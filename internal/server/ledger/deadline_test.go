@@ -13,7 +13,7 @@ func TestAMissedDeadlineListsABigTaskAFewEffectsAtATime(t *testing.T) {
 	t.Parallel()
 	const rooms = 200
 	for _, tuning := range []*ledger.Tuning{nil, eager} {
-		s := newScriptAtLevel(t, tuning)
+		s := newScript(newReplica(t, tuning))
 		s.play("set requires=payment within=1000")
 		s.play("begin book a")
 		for i := range rooms {
@@ -40,7 +40,7 @@ func TestAMissedDeadlineListsABigTaskAFewEffectsAtATime(t *testing.T) {
 
 func TestAClockThatJumpsPastADeadlineCancelsNothing(t *testing.T) {
 	t.Parallel()
-	s := newScriptAtLevel(t, nil)
+	s := newScript(newReplica(t, nil))
 	setAt := s.nowMs
 	for _, line := range []string{"set requires=payment within=60000 or-cancel", "begin book a", "claim book/1 H hotel", "commit book/1 H", "clock 3600000"} {
 		s.play("%s", line)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"intentledger/internal/server/ledger/history"
-	"intentledger/internal/server/wire"
 )
 
 // details are the part of a status that few claims have. Statuses share them, so they are replaced and never changed.
@@ -17,7 +16,7 @@ type details struct {
 	strictDetails
 }
 
-// strictDetails are stored from wire.StrictLevel on.
+// strictDetails are stored from level 6 on.
 type strictDetails struct {
 	overdrawn  int64   // How much more its sale has given back than it has taken.
 	events     string  // See sale_events.go.
@@ -68,6 +67,3 @@ func (s *status) editDetails(edit func(*details)) {
 		s.rare = new(edited)
 	}
 }
-
-// atStrictLevel reports whether every member knows the facts and rulings of wire.StrictLevel.
-func (t *factLog) atStrictLevel() bool { return t.env.Level >= wire.StrictLevel }

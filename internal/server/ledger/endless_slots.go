@@ -17,7 +17,7 @@ const mostSlotsLookedUp = 1024
 // holdsEndlessSlot takes the units that the namespace has stated.
 func (t *taskState) holdsEndlessSlot(units []*v1.KindUnit) bool {
 	slots := slices.DeleteFunc(t.positions.inOrder(), func(p *position) bool { return !p.IsSlot() })
-	if len(slots) == 0 || !t.atStrictLevel() {
+	if len(slots) == 0 {
 		return false
 	}
 	stated := t.unitsBySlotAccount(units)

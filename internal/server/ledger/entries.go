@@ -11,7 +11,7 @@ import (
 )
 
 // Every move of money is an entry, which is stored in the moved fact that caused it, and so never changes. The commit of
-// a lone booking is an entry with no bytes of its own. Facts from before wire.MoneyLevel have none: the last such
+// a lone booking is an entry with no bytes of its own. Facts from before level 5 have none: the last such
 // fact of a claim stands for all that the claim had moved by then, so old tasks need no conversion.
 
 // An entry is a change in what a sale has paid and holds.
@@ -86,9 +86,6 @@ func (t *taskState) movedBy(c *claim, s *status) saleTotals {
 
 // enter gives its entry to a moved fact that is about to be written. One that carries another part's change forward has the rest already.
 func (x *call) enter(c *claim, f *fact) {
-	if x.env.Level < wire.MoneyLevel {
-		return
-	}
 	next, before := &f.status, x.movedBy(c, &c.status)
 	if !c.entered && before != (saleTotals{}) {
 		next.editDetails(func(d *details) { d.opened = c.last })

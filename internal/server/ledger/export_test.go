@@ -1,7 +1,5 @@
 package ledger
 
-import "intentledger/internal/server/wire"
-
 // StepMark lets a test find two names that the finished index cannot tell apart by their marks.
 func StepMark(name string) uint32 { return uint32(stepMark(name)) }
 
@@ -16,24 +14,6 @@ func PutHistory(w Writer, t *Task, facts []byte) { w.Put(t.numberedKey(familyChu
 
 // ForgetOrder leaves a live step as the second release's summaries hold it, without its first attempt.
 func (t *Task) ForgetOrder(step string) { t.rulebook().findStep(step).first = 0 }
-
-// OnlyLevelFiveReads returns the first fact about loose ends that 0.6.0 would not understand, or 0.
-func (t *Task) OnlyLevelFiveReads() uint64 {
-	t.enter()
-	defer t.leave()
-	for at := range t.factsBeyond(0, false) {
-		var f fact
-		var n wire.Note
-		if t.read(at, &f); f.kind == factNoted {
-			decodeNote(&f, &n)
-		}
-		newNote := n.Continues != 0 || n.Basis != nil || n.AmountWas != nil || n.StoppedStep != "" || n.RefusedAsUndone || n.Stop != nil || n.Due != nil || n.ChargeKind
-		if newNote || f.status.ends.has(endPresumed|endOverdue) || f.kind == factBegan && len(f.payload) > 0 {
-			return uint64(at)
-		}
-	}
-	return 0
-}
 
 // OutdatedListing returns the token of a claim whose stored loose ends are not those that the rules work out now, or nothing.
 func (t *Task) OutdatedListing() string {

@@ -13,14 +13,13 @@ import (
 // A sale of 300 and 100 may be two payments, whose cancellation is two refunds. If only that of 100 fails, KEPT or UNDO_FAILED comes with the
 // amount that did not go back, and the sale is left with 100 paid.
 
-// isStatedPayment is false below the level at which these rules hold.
 func (t rulebook) isStatedPayment(c *claim) bool {
-	return c.purpose() != unstated && c.commitSeq != 0 && t.isPayment(c) && t.atStrictLevel()
+	return c.purpose() != unstated && c.commitSeq != 0 && t.isPayment(c)
 }
 
 // mayGoBackInPart reports whether a cancellation of a claim can say how much of it is left.
 func (t rulebook) mayGoBackInPart(c *claim) bool {
-	return c.purpose() != unstated && (c.commitSeq != 0 || t.graph.amendedBy(c.at) == 0) && t.atStrictLevel()
+	return c.purpose() != unstated && (c.commitSeq != 0 || t.graph.amendedBy(c.at) == 0)
 }
 
 // halfCancelled reports whether a sale stands with only what a cancellation has left of it, and no person has looked at it yet.
@@ -155,7 +154,7 @@ func CancelMark(failedCancels uint32) string {
 
 // answersEarlierCancel reports whether a worker answers a cancellation that has failed, although another has begun since.
 func (t rulebook) answersEarlierCancel(c *claim, finding *v1.Finding) bool {
-	if c.details().failedCancels == 0 || c.stated == nil || c.state == duplicate || finding.Manual || !t.atStrictLevel() {
+	if c.details().failedCancels == 0 || c.stated == nil || c.state == duplicate || finding.Manual {
 		return false
 	}
 	mark := strings.TrimPrefix(finding.ChoreId, finding.Token+".")

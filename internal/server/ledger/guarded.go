@@ -29,7 +29,7 @@ func (u stepTurns) cameBack(approved *wire.CallTerms) bool {
 func (x *call) noteComingBack(claims ...*v1.ClaimRequest) {
 	a := claims[0].Attempt
 	u := x.turnsOf(x.findStep(a.Step))
-	if !u.step.runs(a.Epoch) || u.step.turns == nil || claims[0].Dry != nil || x.waitable || x.env.Level < wire.StrictLevel {
+	if !u.step.runs(a.Epoch) || u.step.turns == nil || claims[0].Dry != nil || x.waitable {
 		return
 	}
 	for _, then := range u.resumed().termsFor("") {

@@ -31,7 +31,7 @@ func (t rulebook) handedParts(s *step) (parts []*claim) {
 func (t rulebook) partsFailedSince(s *step) []*claim {
 	parts := t.handedParts(s)
 	for _, c := range take(t.activeClaims(1<<duplicate, oldestFirst), MaxNeeds) { // A step has no link to a hold that it has released.
-		if c.purpose() == purposeRelease && c.stepName == s.name && t.atStrictLevel() {
+		if c.purpose() == purposeRelease && c.stepName == s.name {
 			parts = append(parts, c)
 		}
 	}

@@ -68,8 +68,8 @@ func (x *call) cancelledInLostHistory(c *claim, finding *v1.Finding) bool {
 // keepRefunds leaves a charge wanted, with its refunds, in the fact of such a finding. A step may have cancelled it in order to pay anew,
 // so the operator's word is no choice to do without it.
 func (x *call) keepRefunds(f *fact, c *claim, finding *v1.Finding) {
-	toldLate := finding.FromStatement && c.state == committed && c.flags.has(flagDisputed) && x.atStrictLevel() // Its line was pending in the hold.
-	if f.status.state == compensated && (x.cancelledInLostHistory(c, finding) || toldLate) && x.hasNeeds(c) && (x.refundedOf(c) > 0 || x.atStrictLevel()) {
+	toldLate := finding.FromStatement && c.state == committed && c.flags.has(flagDisputed) // Its line was pending in the hold.
+	if f.status.state == compensated && (x.cancelledInLostHistory(c, finding) || toldLate) && x.hasNeeds(c) {
 		f.status.want = wantedForNeeds
 	}
 }

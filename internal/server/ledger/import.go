@@ -30,7 +30,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if x.answer && asksForVerdict(r) {
 		x.verdict = x.verdictOnObserved(r, known)
 	}
-	switch observed := asksForVerdict(r) && x.atStrictLevel(); {
+	switch observed := asksForVerdict(r); {
 	case observed && known == nil:
 		return x.importObserved(r, k)
 	case observed && known.imported() && known.provider == r.Provider:

@@ -13,7 +13,7 @@ import (
 
 // tellsOfLostCall reports whether an import, which may be nil, is of a call that a step made in the history that was lost.
 func (t rulebook) tellsOfLostCall(r *v1.ImportRequest) bool {
-	if r == nil || r.Observed || r.Step == DefaultImportStep || !t.env.Held || !t.atStrictLevel() {
+	if r == nil || r.Observed || r.Step == DefaultImportStep || !t.env.Held {
 		return false
 	}
 	route, isToken := RouteOfToken(r.Token)
@@ -59,7 +59,7 @@ func (x *call) releasesOwnHold(sale *claim, r *v1.ImportRequest) bool {
 
 // bookImportedChange is for an import that takes away its step's own effect, while its attempt is live.
 func (x *call) bookImportedChange(s *step, c, base *claim) {
-	if s.entry(base.at) == nil || x.graph.amendedBy(base.at) != 0 || !x.keepsBook(s) {
+	if s.entry(base.at) == nil || x.graph.amendedBy(base.at) != 0 || !s.book.isOpen() {
 		return
 	}
 	if !slices.ContainsFunc(s.book.all(), func(b *bookedCall) bool { return b.part == base.at }) {

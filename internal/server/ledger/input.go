@@ -19,8 +19,7 @@ func (t rulebook) hashInput(input []byte) []byte {
 	if len(input) == 0 {
 		return nil
 	}
-	// Before level 6, JSON that begins with white space is hashed as it is.
-	if value := t.env.requests.of(input, nil); value.ok && (input[0] > ' ' || t.env.Level >= wire.StrictLevel) {
+	if value := t.env.requests.of(input, nil); value.ok {
 		return value.digest[:inputHashBytes]
 	}
 	return hashBytes(input)
@@ -66,7 +65,7 @@ func (t rulebook) inputNote(s *step, r *v1.BeginRequest) []byte {
 	if len(input) == 0 {
 		input = t.hashInput(r.GetInput())
 	}
-	if len(input) == 0 || t.env.Level < wire.MoneyLevel {
+	if len(input) == 0 {
 		return nil
 	}
 	return encodeNote(&wire.Note{Input: input})

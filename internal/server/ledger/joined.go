@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
-)
+import v1 "intentledger/api/intentledger/v1"
 
 // A Begin may bring the claim that would follow it, so that a step of one call takes two writes: this one, and a Commit
 // that finishes. The claim is judged by the usual rule. Unless that grants it at once, it leaves no trace, and its caller
@@ -11,7 +8,7 @@ import (
 
 // beginJoined is Begin, with the claim that it may bring.
 func (x *call) beginJoined(r *v1.BeginRequest) *v1.Result {
-	if r.Claim == nil || x.env.Level < wire.MoneyLevel {
+	if r.Claim == nil {
 		return x.beginOnTurn(r)
 	}
 	isFirst := x.findStep(r.Step) == nil
@@ -41,7 +38,7 @@ func (x *call) claimAtBegin(r *v1.ClaimRequest, begun *v1.BeginResponse, isFirst
 
 // journalAlong journals the decisions that ride on a Begin or a Finish. It reports whether they fit.
 func (x *call) journalAlong(s *step, decisions []*v1.Decision) bool {
-	if len(decisions) == 0 || x.env.Level < wire.MoneyLevel {
+	if len(decisions) == 0 {
 		return true
 	}
 	if !s.hasRoomFor(decisions, true) {

@@ -77,8 +77,6 @@ func TestOnlyTheFirstCopyOfAFirstBeginClaims(t *testing.T) {
 	leftOut("a late copy, once the slot is free", joinedBegin("other", "b", "room"))
 	leftOut("a late copy, after its grant was given back", joinedBegin("holder", "a", "room"))
 	leftOut("a retry", joinedBegin("other", "c", "room"))
-	r.env.Level = wire.MoneyLevel - 1
-	leftOut("a claim at level 4", joinedBegin("third", "d", "room"))
 }
 
 func TestABeginNamesTheFaultOfItsClaim(t *testing.T) {

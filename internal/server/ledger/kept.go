@@ -57,12 +57,12 @@ func (d draws) rest(share int64, takers []*claim, counts func(*claim) int64) int
 
 // keptForAnother reports whether a live attempt of another step is replacing an effect. Only that step can do without it.
 func (t rulebook) keptForAnother(c *claim, s *step) bool {
-	return t.graph.at(c.at).vacated && c.cancelledBy != 0 && t.cancellerOf(c) != s.name && t.stepOf(c.cancelledBy).live() && t.atStrictLevel()
+	return t.graph.at(c.at).vacated && c.cancelledBy != 0 && t.cancellerOf(c) != s.name && t.stepOf(c.cancelledBy).live()
 }
 
 // listOrphanedShare lists an effect that keeps a share for a step which has stopped, unless it is listed anyway.
 func (x *call) listOrphanedShare(c *claim) {
-	if x.keepsShare(c) && c.ends == 0 && c.cancelledBy != 0 && x.closure == nil && !x.stepOf(c.cancelledBy).live() && x.atStrictLevel() &&
+	if x.keepsShare(c) && c.ends == 0 && c.cancelledBy != 0 && x.closure == nil && !x.stepOf(c.cancelledBy).live() &&
 		(c.budget != "" || len(x.positions.reservesFor(c.at)) > 0) {
 		x.setEnds(c, endStopped)
 	}

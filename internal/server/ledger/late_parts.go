@@ -7,7 +7,7 @@ import "slices"
 // stateOfLatePart is FOUND if the part can still join its sale, which nothing has followed since. Otherwise it stands beside that sale.
 func (t rulebook) stateOfLatePart(c *claim) state {
 	base := t.baseOf(c)
-	if isFollowUp(c.purpose()) && base.state == committed && t.graph.at(base.at).successor == c.at && c.heldSlot() == base.heldSlot() && t.atStrictLevel() {
+	if isFollowUp(c.purpose()) && base.state == committed && t.graph.at(base.at).successor == c.at && c.heldSlot() == base.heldSlot() {
 		return found
 	}
 	return duplicate
@@ -15,7 +15,7 @@ func (t rulebook) stateOfLatePart(c *claim) state {
 
 // partsBeside returns the stated follow-ups that have happened, and that a sale's totals leave out.
 func (t rulebook) partsBeside(sale *claim) (late []*claim) {
-	if t.graph == nil || !t.atStrictLevel() {
+	if t.graph == nil {
 		return nil
 	}
 	for base, next := sale.at, offset(0); base != 0; base, next = t.graph.amendedBy(base), base {
@@ -96,7 +96,7 @@ func (t rulebook) heldByMove(c *claim, next *status, before, after saleTotals) i
 		late := t.enteredAgainstHold(c)
 		return after.afterLateParts(late).held - before.afterLateParts(late).held
 	}
-	if c.state != duplicate && next.state != duplicate || !t.atStrictLevel() {
+	if c.state != duplicate && next.state != duplicate {
 		return 0
 	}
 	if c.state != duplicate && !next.remembers(tookFromHold) {

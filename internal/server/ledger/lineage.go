@@ -89,7 +89,7 @@ const changesSearched = 256
 
 // joinLineage follows the grant of a claim. One that follows nothing continues the lineage that last had its slot.
 func (x *call) joinLineage(c *claim) {
-	if x.changeLog == nil || x.env.Level < wire.MoneyLevel || x.graph.at(c.at).follows != 0 {
+	if x.changeLog == nil || x.graph.at(c.at).follows != 0 {
 		return
 	}
 	if old := x.placeFor(c); old != nil {

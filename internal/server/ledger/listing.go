@@ -114,13 +114,13 @@ func (x *call) followMoves() {
 
 func (x *call) followMove(c *claim, was *status) {
 	x.endIfReleased(c)
-	if was.state == void && c.state == duplicate && isFollowUp(c.purpose()) && x.atStrictLevel() {
+	if was.state == void && c.state == duplicate && isFollowUp(c.purpose()) {
 		x.dropEchoOf(c)
 	}
 	if c.state == void && was.state == claimed && x.stepOf(x.attemptOf(c.at)).live() {
 		x.dropRises(c)
 	}
-	if was.state == duplicate && c.commitSeq == 0 && isFollowUp(c.purpose()) && (c.state != duplicate || c.amount != was.amount) && x.atStrictLevel() {
+	if was.state == duplicate && c.commitSeq == 0 && isFollowUp(c.purpose()) && (c.state != duplicate || c.amount != was.amount) {
 		x.listIfOverdrawn(c)
 	}
 	if c.state == void && was.state != void {
@@ -142,7 +142,7 @@ func (x *call) followMove(c *claim, was *status) {
 		}
 		x.unlistStepsThatRequired(c)
 		x.listIfOverdue(c)
-	case c.state == duplicate && (was.state != duplicate || c.holdsSlot() != was.holdsSlot()) && x.atStrictLevel():
+	case c.state == duplicate && (was.state != duplicate || c.holdsSlot() != was.holdsSlot()):
 		x.relistAll(x.troubledDependents(c))
 	case !c.state.holds():
 		x.relist(c.at)
@@ -190,7 +190,7 @@ func (x *call) relistDependents(effect *claim) {
 
 // listUnpaid is for the gone charges of a new effect that relistDependents had no time for. It reports whether it has come to the last.
 func (x *call) listUnpaid(effect *claim) bool {
-	if effect.state != committed || !x.atStrictLevel() {
+	if effect.state != committed {
 		return true
 	}
 	for _, at := range slices.Concat(slices.Collect(x.wanting(effect, wantsOfTroubled)), x.graph.at(x.graph.lineageOf(effect.at)).followers) {

@@ -62,7 +62,7 @@ func (x *call) completeLooseEnds(c *claim, next *status) {
 	if !next.flags.has(flagDisputed) {
 		next.flags &^= flagOvertaken
 	}
-	added := next.commitSeq != c.commitSeq && (x.addsToNeeds(c) || x.graph != nil && x.atStrictLevel() && len(x.troubledDependents(c)) >= dependentsPerCommand)
+	added := next.commitSeq != c.commitSeq && (x.addsToNeeds(c) || x.graph != nil && len(x.troubledDependents(c)) >= dependentsPerCommand)
 	if added || x.correctsNeeds(c, next) {
 		next.flags |= flagUntold
 	}

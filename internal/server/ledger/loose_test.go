@@ -8,16 +8,8 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/wire"
 )
-
-func newScriptAtLevel(t *testing.T, tuning *ledger.Tuning) *script {
-	s := newScript(newReplica(t, tuning))
-	s.env.Level = release.Level
-	return s
-}
 
 func (s *script) play(format string, args ...any) string {
 	return s.line(strings.Fields(fmt.Sprintf(format, args...)))
@@ -27,7 +19,7 @@ func TestAnAddedEffectMarksItsDependentsAFewAtATime(t *testing.T) {
 	t.Parallel()
 	const charges = 200
 	for _, tuning := range []*ledger.Tuning{nil, eager} {
-		s := newScriptAtLevel(t, tuning)
+		s := newScript(newReplica(t, tuning))
 		s.play("begin book a")
 		s.play("claim book/1 H hotel subject=ann")
 		s.play("commit book/1 H")
@@ -142,7 +134,7 @@ func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
 	t.Parallel()
 	seen := map[v1.LooseEnd]int{}
 	for seed := range uint64(60) {
-		steady, reloaded, follower := newScriptAtLevel(t, nil), newScriptAtLevel(t, eager), newScriptAtLevel(t, eager)
+		steady, reloaded, follower := newScript(newReplica(t, nil)), newScript(newReplica(t, eager)), newScript(newReplica(t, eager))
 		play := func(line string) string {
 			before := steady.End()
 			answer := steady.play("%s", line)
@@ -198,7 +190,7 @@ func TestACorrectionListsAllItsDependentsAndGoingBackUnlistsThem(t *testing.T) {
 	t.Parallel()
 	const charges = 200
 	for _, tuning := range []*ledger.Tuning{nil, eager} {
-		s := newScriptAtLevel(t, tuning)
+		s := newScript(newReplica(t, tuning))
 		s.play("begin book a")
 		s.play("claim book/1 H hotel amount=300")
 		s.play("commit book/1 H receipt=h")
@@ -222,7 +214,7 @@ func TestACorrectionListsAllItsDependentsAndGoingBackUnlistsThem(t *testing.T) {
 
 func TestAChargeForFortyRoomsNoticesEachOfThem(t *testing.T) {
 	t.Parallel()
-	s := newScriptAtLevel(t, eager)
+	s := newScript(newReplica(t, eager))
 	s.play("begin book a")
 	for i := range 40 {
 		s.play("claim book/1 H%d hotel span=%[1]d:%d amount=100", i, i+1)
@@ -242,31 +234,6 @@ func TestAChargeForFortyRoomsNoticesEachOfThem(t *testing.T) {
 		}
 		if got := s.play("listed"); got != "listed: "+step[1] {
 			t.Errorf("after %s: %s", step[0], got)
-		}
-	}
-}
-
-func TestLooseEndsAtLevelFourStoreNothingNew(t *testing.T) {
-	t.Parallel()
-	for _, level := range []uint32{wire.MoneyLevel - 1, wire.MoneyLevel} {
-		stored := 0
-		for seed := range uint64(40) {
-			s := newScriptAtLevel(t, nil)
-			s.env.Level = level
-			g := newLooseTrip(seed)
-			for n := range 300 {
-				line := strings.ReplaceAll(g.next(n), " charge", " payment")
-				if strings.HasPrefix(line, "begin") {
-					line += " requires=flight"
-				}
-				if !strings.Contains(line, "for=") && !strings.HasPrefix(line, "set") { // A node refuses those below level 5.
-					g.hear(n, line, s.play("%s", line), s)
-				}
-			}
-			stored += min(int(s.OnlyLevelFiveReads()), 1)
-		}
-		if want := 40 * int(level-4); stored != want {
-			t.Errorf("at level %d, %d trips stored something new, and not %d", level, stored, want)
 		}
 	}
 }

@@ -9,9 +9,6 @@ import (
 
 // onlyPartlyMadeUp reports whether all that has come in place of a wanted effect is less, and may have been made with no thought of it.
 func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
-	if !t.atStrictLevel() {
-		return false
-	}
 	later := slices.DeleteFunc(t.firstHolders(new(gone.heldSlot()), MaxNeeds), func(c *claim) bool { return c.state != committed || c.at == gone.at })
 	if last := t.lastMade(t.graph.latestOf(gone.at)); last != nil && last.at > gone.at && !hasClaim(later, last) {
 		later = append(later, last)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 // No money moves while a booking is owed. A retry inherits a room of 300, and asks at once for a room of 900
@@ -36,8 +35,7 @@ func (t rulebook) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
 // holdAtOdds makes the drift guard cover every kind, for those of some claims that the attempt owes.
 func (x *call) holdAtOdds(s *step, claims []*claim) {
 	for _, c := range claims[:min(len(claims), MaxRefusalClaims)] {
-		readable := s.entry(c.at) != nil || x.env.Level >= wire.MoneyLevel // 0.6.0 expects only a step's own claims in this list.
-		if readable && x.owes(s, c) {
+		if x.owes(s, c) {
 			x.link(s, linkAtOdds, c)
 		}
 	}
@@ -85,9 +83,9 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 				bookings = append(bookings, t.claimOf(e))
 			}
 		}
-		bookings = slices.DeleteFunc(bookings, func(c *claim) bool { return !t.isBooking(c) || t.atStrictLevel() && v.dry.removes(c) })
+		bookings = slices.DeleteFunc(bookings, func(c *claim) bool { return !t.isBooking(c) || v.dry.removes(c) })
 		for _, p := range v.dry.beside {
-			if p.books && t.atStrictLevel() {
+			if p.books {
 				bookings, planned = slices.DeleteFunc(bookings, v.dry.cancels), plus(planned, p.amount)
 			}
 		}
@@ -102,7 +100,7 @@ func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPa
 func (t rulebook) lingersAsCharge(r *v1.ClaimRequest) bool {
 	unclear := r.Amount > 0 && r.Terms.GetPurpose() == unstated && r.Intent.Span == nil
 	canBeHeld := t.env.MayLinger && r.Dry == nil && r.Turn == nil && len(r.Accounts) == 0 && !r.Exclusive && !amends(r)
-	return unclear && canBeHeld && r.Strict && t.atStrictLevel()
+	return unclear && canBeHeld && r.Strict
 }
 
 func (t rulebook) isBooking(c *claim) bool { return t.firstPart(c).books() }
@@ -143,10 +141,10 @@ func (t rulebook) mayPayOldPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 			continue
 		}
 		if c := t.claimOf(e); c.heldSlot() == v.slot {
-			if t.atStrictLevel() && t.hasMadeRoom(s, c) { // Its replacement has cancelled it.
+			if t.hasMadeRoom(s, c) { // Its replacement has cancelled it.
 				return false
 			}
-			goesEarlierInTurn := t.atStrictLevel() && isTurnsDryRun(r) && v.dry.removes(c) && (v.base == nil || v.base.at != c.at)
+			goesEarlierInTurn := isTurnsDryRun(r) && v.dry.removes(c) && (v.base == nil || v.base.at != c.at)
 			return (c.state == compensated || goesEarlierInTurn) && c.flags&(flagCancelOnLoss|flagEnded) == flagCancelOnLoss && !t.isBooking(c) && !t.onlyHeld(c)
 		}
 	}

@@ -7,7 +7,7 @@ import v1 "intentledger/api/intentledger/v1"
 // onlyGivesBack reports whether a part is a refund, or an addition below 0 that keeps its slot. If it fails, its sale has more
 // than later follow-ups were judged by, and their totals follow. So they need not wait for it.
 func (t rulebook) onlyGivesBack(part *claim) bool {
-	return isFollowUp(part.purpose()) && moveOf(part.purpose(), part.details().own) < 0 && part.heldSlot() == t.baseOf(part).heldSlot() && t.atStrictLevel()
+	return isFollowUp(part.purpose()) && moveOf(part.purpose(), part.details().own) < 0 && part.heldSlot() == t.baseOf(part).heldSlot()
 }
 
 // mayBeReportedIn reports whether a pending part may be the call that a report tells of under another id. A refund can wait for funds
@@ -18,7 +18,7 @@ func (t rulebook) mayBeReportedIn(r *v1.ReportRequest) func(*claim) bool {
 			return false
 		}
 		own := moveOf(part.purpose(), part.details().own)
-		return !isFollowUp(part.purpose()) || own >= 0 || own == moveOf(r.Terms.Purpose, r.GetAmount()) || len(idIn(t.payload(part.receipt))) == 0 || !t.atStrictLevel()
+		return !isFollowUp(part.purpose()) || own >= 0 || own == moveOf(r.Terms.Purpose, r.GetAmount()) || len(idIn(t.payload(part.receipt))) == 0
 	}
 }
 
@@ -29,9 +29,9 @@ func (t rulebook) mayGetSlotBack(part *claim) bool {
 	}
 	move := t.successorOf(part)
 	if move.failed() {
-		return t.atStrictLevel() && t.isOwedSlot(t.heir(move), new(part.heldSlot()))
+		return t.isOwedSlot(t.heir(move), new(part.heldSlot()))
 	}
-	return move.flags.has(flagPending) && !new(move.heldSlot()).includes(new(part.heldSlot())) && t.heir(move).state.holds() && t.atStrictLevel()
+	return move.flags.has(flagPending) && !new(move.heldSlot()).includes(new(part.heldSlot())) && t.heir(move).state.holds()
 }
 
 // pendingMoveFrom returns an amendment that has given up some of a slot, and may yet fail, or nil.

@@ -10,7 +10,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// factAccount is stored from wire.MoneyLevel on. Its payload is a wire.AccountFact.
+// factAccount is stored from level 5 on. Its payload is a wire.AccountFact.
 const factAccount factKind = 21
 
 // An AccountListener hears what new facts mean for accounts. It may call no method of the task.

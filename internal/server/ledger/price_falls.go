@@ -24,9 +24,6 @@ func (f priceFall) is(money int64) bool {
 
 // refundsOfFalls is how much of a sale's refunds may only have passed on falls in the price of its bookings. payer is about to pay anew.
 func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
-	if !t.atStrictLevel() {
-		return t.refundsOf(sale, (*claim).mayPassOnFall)
-	}
 	refunds := slices.DeleteFunc(slices.Collect(t.followUpsOf(sale, purposeRefund)), (*claim).failed)
 	if len(refunds) == 0 {
 		return 0

@@ -102,7 +102,7 @@ func (t rulebook) cancelledAtMs(s *status) int64 {
 
 // dateCancellation leaves no date on a claim that is not COMPENSATED.
 func (x *call) dateCancellation(next *status, unixMs int64) {
-	if next.state != compensated || !x.atStrictLevel() {
+	if next.state != compensated {
 		unixMs = 0
 	}
 	if unixMs != next.details().undoneAtMs {

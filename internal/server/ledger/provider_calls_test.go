@@ -10,7 +10,7 @@ import (
 
 func TestCallsAreListedAsAStatementShowsThem(t *testing.T) {
 	t.Parallel()
-	s := newScriptAtLevel(t, nil)
+	s := newScript(newReplica(t, nil))
 	for _, line := range []string{
 		"begin s a",
 		"claim s/1 X flight provider=air amount=1",
@@ -44,7 +44,7 @@ func TestCallsAreListedAsAStatementShowsThem(t *testing.T) {
 
 func TestACancellationKeepsItsDateWhenItsSaleIsListedLater(t *testing.T) {
 	t.Parallel()
-	s := newScriptAtLevel(t, nil)
+	s := newScript(newReplica(t, nil))
 	for _, line := range []string{
 		"begin s a",
 		"claim s/1 P payment provider=bank for=charge amount=300", "commit s/1 P",

@@ -3,8 +3,6 @@ package ledger_test
 import (
 	"strings"
 	"testing"
-
-	"intentledger/internal/server/wire"
 )
 
 // lastAnswer runs scenario lines that are parted by semicolons.
@@ -55,11 +53,7 @@ func TestAChargeFromLevelOneIsListedIfAnAddedRoomMayBeAmongItsNeeds(t *testing.T
 
 func TestAReleaseFreesAllThatALateCaptureOfAnEarlierLevelLeftHeld(t *testing.T) {
 	t.Parallel()
-	s := newScript(newReplica(t, nil))
-	s.env.Level = wire.MoneyLevel
-	s.lastAnswer("begin s a; claim s/1 H payment for=hold amount=500; commit s/1 H; claim s/1 C payment for=capture key=room amount=300; fail s/1 C;" +
-		"finding C ABSENT past-bound; claim s/1 D payment for=capture key=bar amount=50; commit s/1 D; report C CONFIRMED")
-	s.env.Level = wire.StrictLevel
+	s := storedTask(t, "late-capture", nil)
 	got := s.lastAnswer("finding C KEPT manual note=due; claim s/1 L payment for=release; commit s/1 L; entries")
 	if !strings.HasSuffix(got, "[C capture +300 by report] [L release held-450 by answer]") {
 		t.Error(got)

@@ -69,7 +69,7 @@ func (t rulebook) madeWithKey(sale *claim, terms *v1.Terms, asker *step) (part *
 		first := t.firstPart(sale)
 		return part, part.at > first.at || !t.tookNothingOff(first)
 	}
-	if terms.Purpose != purposeRefund || !t.atStrictLevel() {
+	if terms.Purpose != purposeRefund {
 		return nil, false
 	}
 	for _, gone := range slices.Backward(t.refundedBefore(sale)) {

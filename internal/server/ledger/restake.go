@@ -21,7 +21,7 @@ type portion struct {
 
 // restake is the part of completeMove that works a sale's stakes out anew from its parts.
 func (t rulebook) restake(c *claim, next *status) {
-	if next.state != committed || !isFollowUp(c.purpose()) || len(c.stakes().limits()) == 0 || !t.atStrictLevel() {
+	if next.state != committed || !isFollowUp(c.purpose()) || len(c.stakes().limits()) == 0 {
 		return
 	}
 	moved := *c

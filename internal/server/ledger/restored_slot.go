@@ -20,7 +20,7 @@ func (c *claim) restoresSlot() bool {
 
 // restoreSlot follows each move of a part. It waits while another part of the sale is under way.
 func (x *call) restoreSlot(c *claim) {
-	if c.stated == nil || !x.committedAmendment(c) || !x.atStrictLevel() {
+	if c.stated == nil || !x.committedAmendment(c) {
 		return
 	}
 	sale := x.claimAt(c.at)
@@ -42,7 +42,7 @@ func (x *call) restoreSlot(c *claim) {
 
 // awaitingSlot returns a sale that is to get some of a slot back once its open part or its cancellation has ended, or nil.
 func (t rulebook) awaitingSlot(s *slot, dry *dryRun) *claim {
-	if t.changeLog == nil || !t.atStrictLevel() {
+	if t.changeLog == nil {
 		return nil
 	}
 	return firstThat(take(t.activeClaims(1<<committed|anyCancelling, oldestFirst), callsWeighed), func(sale *claim) bool {

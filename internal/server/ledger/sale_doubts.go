@@ -6,7 +6,7 @@ import v1 "intentledger/api/intentledger/v1"
 
 // completeSaleDoubts is the part of completeMove for a stated part.
 func (x *call) completeSaleDoubts(c *claim, next *status) {
-	if c.purpose() == unstated || !x.atStrictLevel() {
+	if c.purpose() == unstated {
 		return
 	}
 	was, now := c.details(), next.details()
@@ -32,13 +32,13 @@ func (t rulebook) endedWhole(last *claim) bool {
 // staysPending reports whether a part is still checked in a status in which it no longer stands. The cancellation of its
 // sale has counted on it, so its failure would leave money behind.
 func (t rulebook) staysPending(c *claim, next *status) bool {
-	return isFollowUp(c.purpose()) && (c.purpose() != purposeRelease || t.onlyHeld(c)) && next.commitSeq != 0 && !next.failed() && t.atStrictLevel() &&
+	return isFollowUp(c.purpose()) && (c.purpose() != purposeRelease || t.onlyHeld(c)) && next.commitSeq != 0 && !next.failed() &&
 		(next.state == c.state || next.byHand == c.byHand || t.env.Held) // A person who has undone it has seen what was there, but a statement has not.
 }
 
 // refuseOverdraft refuses a person's amount by which a sale would have given back more than it has taken.
 func (x *call) refuseOverdraft(c *claim, finding *v1.Finding) (refusal *v1.Result, refused bool) {
-	if !finding.Manual || finding.Outcome != v1.Outcome_OUTCOME_EXISTS || c.purpose() == unstated || !c.hasOtherAmount(finding.Amount) || !x.atStrictLevel() {
+	if !finding.Manual || finding.Outcome != v1.Outcome_OUTCOME_EXISTS || c.purpose() == unstated || !c.hasOtherAmount(finding.Amount) {
 		return nil, false
 	}
 	next := c.status

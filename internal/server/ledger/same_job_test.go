@@ -5,7 +5,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/wire"
 )
 
 func beginningWith(input, id string) *v1.BeginRequest {
@@ -59,11 +58,7 @@ func TestWhiteSpaceBeforeJSONMakesNoOtherCallOrJob(t *testing.T) {
 		t.Errorf("the same call is answered %v", again)
 	}
 
-	r = newReplica(t, nil)
-	r.env.Level = wire.MoneyLevel
-	r.must(beginningWith(spaced, "before the upgrade"))
-	r.env.Level = wire.StrictLevel
-	r.must(beginningWith(spaced, "after it"))
+	storedTask(t, "spaced-input", nil).must(beginningWith(spaced, "after it"))
 }
 
 func TestASecondCancelBarsAnotherTravellerOnlyIfTheFirstStepMayHaveASuccessor(t *testing.T) {

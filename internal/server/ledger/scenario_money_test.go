@@ -17,7 +17,6 @@ import (
 //	part ID                its own amount, and its sale's totals after it
 //	entries                all of them, read two at a time
 //	money                  what stands, by kind and currency
-//	raise-level            to the first with entries
 func (s *script) addMoneyFields(w words, request any) any {
 	switch r := request.(type) {
 	case *v1.ImportRequest:
@@ -74,9 +73,6 @@ func (s *script) entries() (all []*v1.Entry) {
 // moneyLine is empty for any other command.
 func (s *script) moneyLine(w words) (text string) {
 	switch w[0] {
-	case "raise-level":
-		s.env.Level = wire.MoneyLevel
-		return "level 5"
 	case "part":
 		c := s.Claim(s.token(w[1]))
 		p := c.GetPart()

@@ -40,7 +40,7 @@ func (x *call) settle(s *wire.Settlement) *v1.Result {
 func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
 	before := x.history.End()
 	unsure := s.Finding.CoversAmendments != nil && !*s.Finding.CoversAmendments
-	mayLeavePart := s.Finding.Manual && s.Finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.state != compensated && unsure && x.atStrictLevel()
+	mayLeavePart := s.Finding.Manual && s.Finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.state != compensated && unsure
 	if s.Finding.Outcome == v1.Outcome_OUTCOME_ENDED {
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, s.Finding) })
 	} else if s.Finding.Outcome == v1.Outcome_OUTCOME_UNKNOWN && s.Finding.Manual && s.Finding.FromStatement {

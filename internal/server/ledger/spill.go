@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/history"
-	"intentledger/internal/server/wire"
 )
 
 // A spill is a summary and the records that go with it. It writes what has changed since the last,
@@ -99,7 +98,7 @@ func (t archivist) spill(w Writer) {
 		w.Put(t.numberedKey(familyMarks, uint64(next.end)), next.marks)
 	}
 	s := summary{extent: next.extent, totals: t.totals}
-	if t.archive.keepsWrittenOff && t.env.Level >= wire.MoneyLevel {
+	if t.archive.keepsWrittenOff {
 		s.keepsWrittenOff = 1
 	}
 	next.size += x.put(t.familyKey(familySummary), s.code)

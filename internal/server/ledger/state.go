@@ -108,7 +108,7 @@ type status struct {
 	want    want
 	ends    ends
 	origin  origin
-	entered bool // Its latest fact is from wire.MoneyLevel or later. See entries.go.
+	entered bool // Its latest fact is from level 5 or later. See entries.go.
 	evidence
 	flags       flags
 	amount      int64

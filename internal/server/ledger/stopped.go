@@ -49,7 +49,7 @@ func (t folder) foldStop(f *fact, note *wire.Note) {
 func (x *call) noteStop(s *step, next stop, requires []*v1.Intent) {
 	was := x.stopOf(s)
 	same := was.claimsLeft == next.claimsLeft && was.cancellationsLeft == next.cancellationsLeft && len(x.graph.at(s.order()).wants) == len(requires)
-	if !same && x.env.Level >= wire.MoneyLevel {
+	if !same {
 		x.note(0, s.order(), &wire.Note{Stop: &wire.Stop{
 			Requires: requires, Died: next.died, ClaimsLeft: uint64(next.claimsLeft), CancellationsLeft: uint64(next.cancellationsLeft),
 		}})
@@ -58,7 +58,7 @@ func (x *call) noteStop(s *step, next stop, requires []*v1.Intent) {
 
 // noteRefusedAsUndone is for a step whose caller will give it up, and not try again.
 func (x *call) noteRefusedAsUndone(s *step) {
-	if x.env.Level >= wire.MoneyLevel && x.stopOf(s).refusedAsUndone == 0 {
+	if x.stopOf(s).refusedAsUndone == 0 {
 		x.note(cmp.Or(s.began, s.order()), s.order(), &wire.Note{RefusedAsUndone: true})
 	}
 }
@@ -152,7 +152,7 @@ func (x *call) listAsStopped(s *step, claims ...*claim) {
 			continue
 		}
 		x.setEnds(c, c.ends|endStopped)
-		if x.stoppedStepOf(c) != s.name && x.env.Level >= wire.MoneyLevel {
+		if x.stoppedStepOf(c) != s.name {
 			x.note(0, c.at, &wire.Note{StoppedStep: s.name})
 		}
 	}
@@ -325,7 +325,7 @@ func (x *call) unlistStep(s *step) {
 		case c == nil || !c.ends.has(endStopped):
 		case !x.awaitsOtherStep(c, s):
 			x.setEnds(c, c.ends&^endStopped)
-		case c.cancelledBy != 0 && x.env.Level >= wire.MoneyLevel:
+		case c.cancelledBy != 0:
 			// A canceller that has been reopened since no longer has this among its cancellations.
 			if by := x.mustFindStep(x.lastToActOn(c)); c.cancelledBy < by.order() {
 				x.note(0, c.at, &wire.Note{StoppedStep: by.name})

@@ -12,7 +12,7 @@ import (
 // noteStopOnHanded is for a step that has given up, and is not listed.
 func (x *call) noteStopOnHanded(s *step) {
 	handed := s.linked(linkRelies)
-	if len(handed) == 0 || !x.atStrictLevel() || len(x.unaccompaniedOf(s)) == 0 {
+	if len(handed) == 0 || len(x.unaccompaniedOf(s)) == 0 {
 		return
 	}
 	for _, at := range handed[:min(len(handed), listedAtDeath)] {
@@ -34,7 +34,7 @@ func (x *call) listStoppedOnChangesOf(s *step) {
 
 // listStoppedIfChangedByHand follows the move in which an effect goes.
 func (x *call) listStoppedIfChangedByHand(c *claim) {
-	if ch := x.lastChangeOf(c); ch == nil || ch.by != wire.Change_CHANGE_BY_PERSON || x.closure != nil || !x.atStrictLevel() {
+	if ch := x.lastChangeOf(c); ch == nil || ch.by != wire.Change_CHANGE_BY_PERSON || x.closure != nil {
 		return
 	}
 	x.listStoppedOn(c.at)
@@ -75,9 +75,9 @@ func (x *call) dropAsUndone(s *step, o *objection) []*claim {
 	return unlisted
 }
 
-// listRefusedRetry is for a step that no effect remembers, such as one that stopped before wire.StrictLevel.
+// listRefusedRetry is for a step that no effect remembers, such as one that stopped before level 6.
 func (x *call) listRefusedRetry(s *step, o *objection) {
-	if x.env.Level >= wire.MoneyLevel && o.kind == stepUndone && !s.live() {
+	if o.kind == stepUndone && !s.live() {
 		x.droppedStep, x.droppedFor = s, x.dropAsUndone(s, o)
 	}
 }

@@ -39,7 +39,7 @@ func TestSettlingADeadStepsEffectsListsTheRest(t *testing.T) {
 	t.Parallel()
 	const rooms, cars = 150, 100
 	for _, tuning := range []*ledger.Tuning{nil, eager} {
-		s := newScriptAtLevel(t, tuning)
+		s := newScript(newReplica(t, tuning))
 		s.play("begin book a")
 		for i := range rooms {
 			s.play("claim book/1 H%d hotel subject=%[1]d", i)

@@ -1,13 +1,11 @@
 package ledger
 
-import "intentledger/internal/server/wire"
-
 // A moved fact stores a claim's want and its computed ends among the bits of its flags, where 0.6.0 kept a flag for
-// each. So a stored task opens with the listings that it had, and a leader of 0.6.0 can still take over at level 4.
+// each. So a stored task opens with the listings that it had.
 // What that release had stopped listing and stopped remembering reads as notWanted, so an upgrade lists nothing.
 const (
 	bitUnfounded flags = 1 << 15
-	bitSwapped   flags = 1 << 18 // Only 0.6.0 reads it.
+	_            flags = 1 << 18 // 0.6.0 stored it, and nothing reads it.
 	bitStopped   flags = 1 << 32
 	bitLost      flags = 1 << 33
 	bitUnpaid    flags = 1 << 34 // On a CANCELLING claim: wantedForNeeds.
@@ -72,12 +70,4 @@ func (s *status) takeStoredEnds() {
 			s.ends, stored = s.ends|e.end, stored&^e.bits
 		}
 	}
-}
-
-// swappedForOldLeaders is what tells a leader of 0.6.0 that an effect's successor is committed.
-func (t rulebook) swappedForOldLeaders() flags {
-	if t.env.Level < wire.MoneyLevel {
-		return bitSwapped
-	}
-	return 0
 }

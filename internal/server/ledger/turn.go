@@ -208,7 +208,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	}
 	v.ruling = u.ruleOnClaim(r, v)
 	isHanded := v.ruling == claimExists && v.repeated != nil && v.retraces == nil && !followsUp(r)
-	if isHanded && u.atStrictLevel() && !u.losesNeededToken(r) && u.outdates(v.claim, c.Claim.Needs) {
+	if isHanded && !u.losesNeededToken(r) && u.outdates(v.claim, c.Claim.Needs) {
 		*v = claimVerdict{step: v.step, slot: v.slot, unpriced: v.unpriced, losesNeed: v.losesNeed, dry: v.dry, mends: true}
 		v.ruling = u.ruleOnClaim(r, v)
 	}
@@ -218,7 +218,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted && followsUp(r) && v.stated == nil {
 		v.ruling = u.judgeFollowUpOfPlanned(c)
 	}
-	if passes := v.ruling == claimExists || v.ruling == claimCancelsFirst; (v.ruling == claimGranted || passes && u.atStrictLevel()) && u.losesNeededToken(r) {
+	if passes := v.ruling == claimExists || v.ruling == claimCancelsFirst; (v.ruling == claimGranted || passes) && u.losesNeededToken(r) {
 		v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), beside: u.dry.beside, kept: u.dry.kept}
 		v.ruling = u.ruleOnClaim(r, v)
 	}

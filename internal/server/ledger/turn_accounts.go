@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"slices"
-
-	v1 "intentledger/api/intentledger/v1"
-)
+import v1 "intentledger/api/intentledger/v1"
 
 // ruleOnTurnsAccounts keeps a turn from booking a room whose charge the card has no room for. It returns a call that
 // waits for the accounts' answer, or nil.
@@ -36,7 +32,7 @@ func (x *call) ruleOnTurnsAccounts(u *turn) *turnCall {
 // atItsPeak has the first call of a sale ask for the most that the turn's later calls bring that sale to.
 func (u *turn) atItsPeak(c *turnCall, r *v1.ClaimRequest) *v1.ClaimRequest {
 	for _, p := range u.sales {
-		if p.calls[0] == c.verdict.stated && p.peak > r.Amount && u.atStrictLevel() {
+		if p.calls[0] == c.verdict.stated && p.peak > r.Amount {
 			r = r.CloneVT()
 			r.Amount = p.peak
 		}
@@ -45,7 +41,6 @@ func (u *turn) atItsPeak(c *turnCall, r *v1.ClaimRequest) *v1.ClaimRequest {
 }
 
 // setOffWhatIsFreed tells a call's limits what the earlier calls give back there. Only a limit knows whether that is in the same period.
-// An older node would ignore it, so below wire.StrictLevel such a limit is left to the call itself.
 func (u *turn) setOffWhatIsFreed(v *claimVerdict) {
 	asks := v.accounts.asks
 	for _, gone := range v.dry.cancelled {
@@ -59,9 +54,6 @@ func (u *turn) setOffWhatIsFreed(v *claimVerdict) {
 				}
 			}
 		}
-	}
-	if !u.atStrictLevel() {
-		v.accounts.asks = slices.DeleteFunc(asks, func(ask Ask) bool { return ask.Freed != nil })
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// factTurn is stored from wire.MoneyLevel on. Its payload is a wire.TurnFact.
+// factTurn is stored from level 5 on. Its payload is a wire.TurnFact.
 const factTurn factKind = 20
 
 // How a call of a stored turn has ended.

@@ -26,7 +26,7 @@ func (u *turn) outdates(effect *claim, needs []*v1.Need) bool {
 func (u *turn) handedOutdated() *objection {
 	o := objection{kind: viewStale, view: u.viewOf(u.step, u.seen)}
 	for _, effect := range u.handed {
-		if ch := u.lastChangeOf(effect); ch != nil && effect.stands() && u.atStrictLevel() {
+		if ch := u.lastChangeOf(effect); ch != nil && effect.stands() {
 			o.addIfUnseen(u.rulebook, u.step, ch, nil)
 		}
 	}
@@ -37,7 +37,7 @@ func (u *turn) handedOutdated() *objection {
 // neither differs from it: its needs name a booking that the first was not for, or one of those has gone since.
 func (u *turn) repeatsPlanned(r *v1.ClaimRequest) bool {
 	i := slices.IndexFunc(u.planned, func(c *turnCall) bool { return c.verdict.ruling == claimGranted && u.sameClaim(c.request, r) })
-	if i < 0 || !u.atStrictLevel() || followsUp(r) || r.IfDiffers != v1.IfDiffers_IF_DIFFERS_REFUSE && !decidesItself(r) {
+	if i < 0 || followsUp(r) || r.IfDiffers != v1.IfDiffers_IF_DIFFERS_REFUSE && !decidesItself(r) {
 		return i >= 0
 	}
 	first := u.planned[i]

@@ -7,7 +7,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
-	"intentledger/internal/server/wire"
 )
 
 func mailAndCar(a *v1.Attempt, number int) *v1.OpenTurnRequest {
@@ -77,27 +76,12 @@ func TestOneTasksApprovalIsNotAnothers(t *testing.T) {
 		task.Apply(command(t, &v1.BeginRequest{Task: name, Step: "s", AttemptId: "a"}), 1, true)
 		return task.Apply(command(t, &v1.PauseTurnRequest{Attempt: &v1.Attempt{Task: name, Step: "s", Epoch: 1}, Key: "k"}), 1, true).Result.GetPauseTurn().Turn
 	}
-	env := &ledger.Env{Level: wire.MoneyLevel}
+	env := &ledger.Env{}
 	own, other := ledger.New(env, key), ledger.New(env, ledger.Key{Name: "twin"})
 	pause(own)
 	begin := &v1.BeginRequest{Task: key.Name, Step: "s", AttemptId: "b", Takeover: true, Approval: pause(other)}
 	if result := own.Apply(command(t, begin), 1, true).Result; verdict(result) != "STALE" {
 		t.Errorf("the approval of a task with the very same history is answered %v", result)
-	}
-}
-
-func TestTurnsWaitForTheLevelThatCanStoreThem(t *testing.T) {
-	t.Parallel()
-	a, ref := &v1.Attempt{Task: key.Name, Step: "s", Epoch: 1}, &v1.TurnRef{Turn: "t", Call: "c"}
-	claim := &v1.ClaimRequest{Attempt: a, ClaimId: "c", Intent: &v1.Intent{Kind: "car"}, Provider: "p", Turn: ref}
-	for _, request := range []any{
-		mailAndCar(a, 1), &v1.PauseTurnRequest{Attempt: a, Key: "k"}, &v1.EndTurnCallRequest{Attempt: a, Call: ref, End: 1},
-		claim, &v1.ClaimAllRequest{Claims: []*v1.ClaimRequest{claim}}, &v1.ResolveRequest{Attempt: a, Token: "T", Resolution: 1, Turn: ref},
-		&v1.BeginRequest{Task: key.Name, Step: "s", AttemptId: "a", Approval: "0"}, &v1.BeginRequest{Task: key.Name, Step: "s", AttemptId: "a", ResumesTurn: "t"},
-	} {
-		if level := ledger.LevelFor(command(t, request)); level != wire.MoneyLevel {
-			t.Errorf("a %T that names a turn may be carried out at level %d", request, level)
-		}
 	}
 }
 

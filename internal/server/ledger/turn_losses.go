@@ -16,7 +16,7 @@ func (u *turn) loses(base *claim) bool { return u.dry.removes(base) || u.alters(
 func (u *turn) dropLostSales(r *v1.ClaimRequest, s *slot) (lost []*claim) {
 	displaces := r.Follows != nil || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_REPLACE || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_SWAP ||
 		r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
-	if len(u.dry.cancelled) == 0 || displaces && !followsUp(r) && !amends(r) || !u.atStrictLevel() {
+	if len(u.dry.cancelled) == 0 || displaces && !followsUp(r) && !amends(r) {
 		return nil
 	}
 	for _, sale := range u.holders(s) {

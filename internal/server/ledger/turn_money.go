@@ -197,7 +197,7 @@ func (u *turn) totalLeftBy(c *turnCall) int64 {
 func (u *turn) atLikelyPrice(c *turnCall) *v1.ClaimRequest {
 	v := &c.verdict
 	r := v.asJudged(c.request)
-	if !v.unpriced || v.ruling != claimGranted || v.plannedTwice || r.Amount != 0 || followsUp(r) || amends(r) || !u.atStrictLevel() {
+	if !v.unpriced || v.ruling != claimGranted || v.plannedTwice || r.Amount != 0 || followsUp(r) || amends(r) {
 		return r
 	}
 	var price int64

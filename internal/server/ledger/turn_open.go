@@ -30,9 +30,7 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 			return nil
 		}
 		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.viewFor(r.Calls)), u.triesOn(o.question)...))
-		if u.env.Level >= wire.StrictLevel {
-			o.turn.Question = o.question.At
-		}
+		o.turn.Question = o.question.At
 	}
 	for _, asked := range r.Calls {
 		c := callNamed(o.turn.Calls, asked.Id)
@@ -53,9 +51,6 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 
 // triesOn returns the attempts whose work is no news to a question's approved turn.
 func (u stepTurns) triesOn(q *question) []offset {
-	if u.env.Level < wire.StrictLevel {
-		return []offset{u.step.began}
-	}
 	return append(q.tries(), u.step.began)
 }
 
@@ -63,7 +58,7 @@ func (u stepTurns) triesOn(q *question) []offset {
 func (o *opening) dryRun() *v1.CheckTurnRequest {
 	r := o.request
 	ended := func(c *wire.CallProgress) bool { return c.End != callUnderWay }
-	if slices.ContainsFunc(o.turn.Calls, ended) || o.env.Level < wire.StrictLevel && slices.ContainsFunc(r.Calls, o.isNotAsApproved) {
+	if slices.ContainsFunc(o.turn.Calls, ended) {
 		return nil
 	}
 	asks := slices.DeleteFunc(slices.Clone(r.Calls), func(c *v1.TurnCall) bool { return asksOf(c) == 0 })
@@ -91,7 +86,7 @@ func (o *opening) isNotAsApproved(asked *v1.TurnCall) bool {
 
 // isOnlyEdited reports whether a person has changed a call, and its price has not also moved unseen.
 func (o *opening) isOnlyEdited(asked *v1.TurnCall) bool {
-	if asked.UneditedAmount == nil || o.env.Level < wire.StrictLevel {
+	if asked.UneditedAmount == nil {
 		return asked.Edited
 	}
 	hasMoved := func(then *wire.CallTerms) bool { return then.Amount != nil && *then.Amount != *asked.UneditedAmount }

@@ -62,14 +62,12 @@ func (u *turn) judgeFollowUpOfPlanned(c *turnCall) claimRuling {
 	if p == nil {
 		return claimGranted
 	}
-	if u.atStrictLevel() {
-		if p.standing == nil && u.goesWithNeeds(p) {
-			return v.saleWouldBeLost(nil)
-		}
-		if lost := u.lostSuccessions(u.step, &p.slot, &v.dry); len(lost) > 0 {
-			v.others = lost
-			return claimSucceeded
-		}
+	if p.standing == nil && u.goesWithNeeds(p) {
+		return v.saleWouldBeLost(nil)
+	}
+	if lost := u.lostSuccessions(u.step, &p.slot, &v.dry); len(lost) > 0 {
+		v.others = lost
+		return claimSucceeded
 	}
 	before, parts := p.amount(), len(p.calls)
 	ruling := u.judgeAfterPlanned(r, v)
@@ -124,7 +122,7 @@ func (u *turn) refundsFallBefore(c *turnCall) bool {
 
 // judgeOwed is owedBookings for a call that brings its sale to a total, with the needs that the call itself will have.
 func (u *turn) judgeOwed(c *turnCall, total int64) claimRuling {
-	if u.owesNothing(u.step) || !u.atStrictLevel() {
+	if u.owesNothing(u.step) {
 		return claimGranted
 	}
 	r, after := c.request.CloneVT(), c.verdict

@@ -12,7 +12,7 @@ import (
 // judgeCarriedRefunds is for a call that would otherwise be granted.
 func (u *turn) judgeCarriedRefunds(c *turnCall) claimRuling {
 	v := &c.verdict
-	if c.Claim.Terms.GetPurpose() != purposeCharge || c.Claim.Terms.Net || len(c.Claim.Needs) == 0 || !u.atStrictLevel() {
+	if c.Claim.Terms.GetPurpose() != purposeCharge || c.Claim.Terms.Net || len(c.Claim.Needs) == 0 {
 		return claimGranted
 	}
 	old := v.base

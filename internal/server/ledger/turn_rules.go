@@ -85,10 +85,7 @@ func (u stepTurns) termsOf(calls []*v1.TurnCall) (all []*wire.CallTerms) {
 			terms.Unmade = &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: r.Intent, Token: r.Follows.GetToken()}
 			terms.Provider = r.Provider
 			if r.Terms != nil {
-				terms.Money = &v1.Terms{Purpose: r.Terms.Purpose, Currency: r.Terms.Currency, Key: r.Terms.Key}
-				if u.env.Level >= wire.StrictLevel {
-					terms.Money.Of = r.Terms.Of
-				}
+				terms.Money = &v1.Terms{Purpose: r.Terms.Purpose, Currency: r.Terms.Currency, Key: r.Terms.Key, Of: r.Terms.Of}
 			}
 			if !call.Unpriced {
 				terms.Amount = &r.Amount

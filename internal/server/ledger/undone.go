@@ -103,9 +103,7 @@ func (x *call) reopen(s *step, r *v1.BeginRequest) {
 	own := x.claimsOfFinished(s)
 	earlier := x.attemptIDsOfFinished(s)
 	x.grantAttempt(s, r)
-	if x.atStrictLevel() {
-		x.note(s.began, 0, &wire.Note{EarlierAttempts: earlier})
-	}
+	x.note(s.began, 0, &wire.Note{EarlierAttempts: earlier})
 	for _, at := range own {
 		if c := x.claimAt(at); c.state.holds() {
 			x.recordLink(s, linkInherits, c)

@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"slices"
-
-	"intentledger/internal/server/wire"
-)
+import "slices"
 
 // A closed task adopts what was found. If the close cancels, it then undoes the effects, newest first.
 
@@ -139,11 +135,9 @@ func (t rulebook) needsNoUndoing(c *claim) bool {
 }
 
 // listIfItMatters is for an effect that the close passes. One that cannot be undone is left to a person, unless it needs
-// no undoing. Below level 5 a provider may not have said that yet, so an effect with no amount, span or dependents is taken for a mail.
+// no undoing.
 func (x *call) listIfItMatters(c *claim) {
-	likeMail := c.amount == 0 && !c.flags.has(flagAmountUnknown) && !c.spanned && len(x.graph.at(c.at).dependents) == 0
-	matters := !x.needsNoUndoing(c) && (x.env.Level >= wire.MoneyLevel || !likeMail)
-	if c.state == committed && x.kept(c) && matters && !c.flags.has(flagWrittenOff) {
+	if c.state == committed && x.kept(c) && !x.needsNoUndoing(c) && !c.flags.has(flagWrittenOff) {
 		x.setFlags(c, c.flags|flagCancelRefused)
 	}
 }

@@ -289,7 +289,7 @@ func (o *objection) addAdditions(t rulebook, s *step, bases []*claim, need *slot
 	}
 	// A saved view does not say what its attempt was handed, so one of those may be all that the caller knows of.
 	wasMet = wasMet || handed > 0 && handed < len(added)
-	if len(o.claims) == 0 && s.turns.state().GetResumed() != nil && t.env.Level >= wire.StrictLevel {
+	if len(o.claims) == 0 && s.turns.state().GetResumed() != nil {
 		wasMet = true
 	}
 	for i := 0; wasMet && i < len(added) && len(o.claims) < MaxRefusalClaims; i++ {

@@ -12,9 +12,6 @@ import (
 // waivedFor returns the partly refunded charges for some bookings, which a step has cancelled and whose refunds no later sale has taken over.
 // hold is the sale that is to be captured, or nil.
 func (t rulebook) waivedFor(bookings []*claim, s *slot, hold *claim) []*claim {
-	if !t.atStrictLevel() {
-		return nil
-	}
 	return slices.DeleteFunc(t.latelyGoneFrom(s), func(gone *claim) bool {
 		if t.refundedOf(gone) == 0 || gone.totals().paid == 0 || !t.isStatedPayment(gone) {
 			return true

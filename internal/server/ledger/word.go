@@ -167,7 +167,7 @@ func (x *call) setFee(f *fact, c *claim, fee int64) {
 
 // hearLateFee takes the fee of a CANCELLED that a report, or another finding, has overtaken. A cancellation that has failed has none.
 func (x *call) hearLateFee(c *claim, finding *v1.Finding) {
-	hasFailed := c.flags.has(flagUndoFailed) && c.flags.has(flagKept) && x.env.Level >= wire.MoneyLevel
+	hasFailed := c.flags.has(flagUndoFailed) && c.flags.has(flagKept)
 	if hasFailed {
 		f := x.move(c, c.state, causeNoted)
 		if f.status.flags &^= flagFeeAwaited; c.flags.has(flagFeeAwaited) && c.state == duplicate && c.remembers(failedInPart(c.details().failedCancels)) {
