@@ -1689,7 +1689,11 @@ type BeginRequest struct {
 	Requires []*Intent `protobuf:"bytes,50,rep,name=requires,proto3" json:"requires,omitempty"`
 	// A claim that the attempt would send next, to be granted in the same write. Its attempt, seen and wait_ms are ignored.
 	// Only a step's first attempt gets it, and only if it would be granted at once. Otherwise it changes nothing.
+	// From cluster level 7 on, a finished step that made or was handed other calls, and not this one, is DIFFERS.
+	// With if_differs KEEP or KEEP_OR_SWAP, any call in the same slot will do.
 	Claim *ClaimRequest `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
+	// In place of claim, for a call that must wait for its guard. It is compared in that way, and is never granted.
+	Compare *ClaimRequest `protobuf:"bytes,102,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Journaled for the new attempt, as with revise. The answer's decisions show whether they were.
 	Decisions     []*Decision `protobuf:"bytes,101,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1820,6 +1824,13 @@ func (x *BeginRequest) GetRequires() []*Intent {
 func (x *BeginRequest) GetClaim() *ClaimRequest {
 	if x != nil {
 		return x.Claim
+	}
+	return nil
+}
+
+func (x *BeginRequest) GetCompare() *ClaimRequest {
+	if x != nil {
+		return x.Compare
 	}
 	return nil
 }
@@ -6725,7 +6736,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xe3\x03\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\x9c\x04\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -6742,6 +6753,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\bapproval\x18G \x01(\tR\bapproval\x123\n" +
 	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x123\n" +
 	"\x05claim\x18d \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x127\n" +
+	"\acompare\x18f \x01(\v2\x1d.intentledger.v1.ClaimRequestR\acompare\x127\n" +
 	"\tdecisions\x18e \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\"\xdf\x03\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
@@ -7412,166 +7424,167 @@ var file_intentledger_v1_ledger_proto_depIdxs = []int32{
 	16,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
 	16,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
 	34,  // 11: intentledger.v1.BeginRequest.claim:type_name -> intentledger.v1.ClaimRequest
-	26,  // 12: intentledger.v1.BeginRequest.decisions:type_name -> intentledger.v1.Decision
-	15,  // 13: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	26,  // 14: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	18,  // 15: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	18,  // 16: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	45,  // 17: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
-	52,  // 18: intentledger.v1.BeginResponse.claim:type_name -> intentledger.v1.ClaimResponse
-	15,  // 19: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	15,  // 20: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	15,  // 21: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	15,  // 22: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	26,  // 23: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	26,  // 24: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	15,  // 25: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 26: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	30,  // 27: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
-	26,  // 28: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
-	3,   // 29: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	16,  // 30: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	90,  // 31: intentledger.v1.CallOutcome.terms:type_name -> intentledger.v1.Terms
-	15,  // 32: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 33: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 34: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	26,  // 35: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	50,  // 36: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	21,  // 37: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	19,  // 38: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
-	6,   // 39: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	35,  // 40: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
-	4,   // 41: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	90,  // 42: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
-	38,  // 43: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
-	5,   // 44: intentledger.v1.ClaimRequest.guard:type_name -> intentledger.v1.Guard
-	15,  // 45: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 46: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	34,  // 47: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	7,   // 48: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
-	15,  // 49: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 50: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	38,  // 51: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
-	47,  // 52: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	15,  // 53: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
-	38,  // 54: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
-	7,   // 55: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
-	15,  // 56: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 57: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	47,  // 58: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	85,  // 59: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	52,  // 60: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	34,  // 61: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	52,  // 62: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	51,  // 63: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	16,  // 64: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	18,  // 65: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	18,  // 66: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	18,  // 67: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	18,  // 68: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	15,  // 69: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 70: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 71: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	18,  // 72: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	15,  // 73: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	18,  // 74: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	15,  // 75: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	8,   // 76: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	60,  // 77: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	38,  // 78: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
-	21,  // 79: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	18,  // 80: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	9,   // 81: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	90,  // 82: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
-	18,  // 83: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	86,  // 84: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	10,  // 85: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	87,  // 86: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
-	66,  // 87: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
-	16,  // 88: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
-	11,  // 89: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
-	64,  // 90: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	18,  // 91: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	66,  // 92: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
-	16,  // 93: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
-	72,  // 94: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	18,  // 95: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	16,  // 96: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	34,  // 97: intentledger.v1.GetStandingRequest.preview:type_name -> intentledger.v1.ClaimRequest
-	76,  // 98: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	88,  // 99: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	75,  // 100: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	75,  // 101: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
-	52,  // 102: intentledger.v1.GetStandingResponse.preview:type_name -> intentledger.v1.ClaimResponse
-	18,  // 103: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	91,  // 104: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
-	81,  // 105: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	12,  // 106: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	18,  // 107: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	13,  // 108: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	82,  // 109: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	18,  // 110: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	14,  // 111: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	18,  // 112: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	18,  // 113: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	16,  // 114: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	18,  // 115: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	92,  // 116: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
-	93,  // 117: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
-	0,   // 118: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
-	22,  // 119: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	24,  // 120: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	27,  // 121: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	29,  // 122: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	32,  // 123: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	34,  // 124: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	48,  // 125: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	36,  // 126: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	53,  // 127: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	55,  // 128: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	57,  // 129: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	59,  // 130: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	62,  // 131: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	39,  // 132: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	41,  // 133: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	43,  // 134: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	65,  // 135: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	68,  // 136: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	70,  // 137: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	94,  // 138: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	73,  // 139: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	77,  // 140: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	79,  // 141: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	83,  // 142: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	23,  // 143: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	25,  // 144: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	28,  // 145: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	31,  // 146: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	33,  // 147: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	52,  // 148: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	49,  // 149: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	46,  // 150: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	54,  // 151: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	56,  // 152: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	58,  // 153: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	61,  // 154: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	63,  // 155: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	40,  // 156: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	42,  // 157: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	44,  // 158: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	67,  // 159: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	69,  // 160: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	71,  // 161: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	95,  // 162: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	74,  // 163: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	78,  // 164: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	80,  // 165: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	84,  // 166: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	143, // [143:167] is the sub-list for method output_type
-	119, // [119:143] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	34,  // 12: intentledger.v1.BeginRequest.compare:type_name -> intentledger.v1.ClaimRequest
+	26,  // 13: intentledger.v1.BeginRequest.decisions:type_name -> intentledger.v1.Decision
+	15,  // 14: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	26,  // 15: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	18,  // 16: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	18,  // 17: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	45,  // 18: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
+	52,  // 19: intentledger.v1.BeginResponse.claim:type_name -> intentledger.v1.ClaimResponse
+	15,  // 20: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	15,  // 21: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	15,  // 22: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	15,  // 23: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	26,  // 24: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	26,  // 25: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	15,  // 26: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 27: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	30,  // 28: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	26,  // 29: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
+	3,   // 30: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
+	16,  // 31: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	90,  // 32: intentledger.v1.CallOutcome.terms:type_name -> intentledger.v1.Terms
+	15,  // 33: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 34: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 35: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	26,  // 36: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	50,  // 37: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	21,  // 38: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	19,  // 39: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	6,   // 40: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
+	35,  // 41: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	4,   // 42: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
+	90,  // 43: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
+	38,  // 44: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
+	5,   // 45: intentledger.v1.ClaimRequest.guard:type_name -> intentledger.v1.Guard
+	15,  // 46: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 47: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	34,  // 48: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	7,   // 49: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
+	15,  // 50: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 51: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	38,  // 52: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
+	47,  // 53: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	15,  // 54: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
+	38,  // 55: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
+	7,   // 56: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
+	15,  // 57: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	37,  // 58: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	47,  // 59: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	85,  // 60: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	52,  // 61: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	34,  // 62: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	52,  // 63: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	51,  // 64: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	16,  // 65: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	18,  // 66: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	18,  // 67: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	18,  // 68: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	18,  // 69: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	15,  // 70: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	15,  // 71: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	16,  // 72: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	18,  // 73: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	15,  // 74: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	18,  // 75: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	15,  // 76: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	8,   // 77: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	60,  // 78: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	38,  // 79: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
+	21,  // 80: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	18,  // 81: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	9,   // 82: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	90,  // 83: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
+	18,  // 84: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	86,  // 85: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	10,  // 86: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	87,  // 87: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
+	66,  // 88: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	16,  // 89: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	11,  // 90: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	64,  // 91: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	18,  // 92: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	66,  // 93: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	16,  // 94: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	72,  // 95: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	18,  // 96: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	16,  // 97: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	34,  // 98: intentledger.v1.GetStandingRequest.preview:type_name -> intentledger.v1.ClaimRequest
+	76,  // 99: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	88,  // 100: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	75,  // 101: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	75,  // 102: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
+	52,  // 103: intentledger.v1.GetStandingResponse.preview:type_name -> intentledger.v1.ClaimResponse
+	18,  // 104: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	91,  // 105: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
+	81,  // 106: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	12,  // 107: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	18,  // 108: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	13,  // 109: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	82,  // 110: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	18,  // 111: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	14,  // 112: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	18,  // 113: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	18,  // 114: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	16,  // 115: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	18,  // 116: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	92,  // 117: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
+	93,  // 118: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
+	0,   // 119: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
+	22,  // 120: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	24,  // 121: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	27,  // 122: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	29,  // 123: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	32,  // 124: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	34,  // 125: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	48,  // 126: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	36,  // 127: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	53,  // 128: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	55,  // 129: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	57,  // 130: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	59,  // 131: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	62,  // 132: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	39,  // 133: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	41,  // 134: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	43,  // 135: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	65,  // 136: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	68,  // 137: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	70,  // 138: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	94,  // 139: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	73,  // 140: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	77,  // 141: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	79,  // 142: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	83,  // 143: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	23,  // 144: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	25,  // 145: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	28,  // 146: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	31,  // 147: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	33,  // 148: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	52,  // 149: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	49,  // 150: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	46,  // 151: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	54,  // 152: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	56,  // 153: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	58,  // 154: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	61,  // 155: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	63,  // 156: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	40,  // 157: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	42,  // 158: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	44,  // 159: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	67,  // 160: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	69,  // 161: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	71,  // 162: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	95,  // 163: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	74,  // 164: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	78,  // 165: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	80,  // 166: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	84,  // 167: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	144, // [144:168] is the sub-list for method output_type
+	120, // [120:144] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }

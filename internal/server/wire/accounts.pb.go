@@ -530,13 +530,14 @@ func (x *AccountNo) GetHolderState() v1.ClaimState {
 	return v1.ClaimState(0)
 }
 
-// The payload of a fact. It has one of settings, reserve and released.
+// The payload of a fact. It has one of settings, reserve, released and starts.
 type AccountFact struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *v1.SetAccountRequest  `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"` // With their own version.
 	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	Reserve       *Reserve               `protobuf:"bytes,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	Released      bool                   `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"` // The task no longer counts at any account.
+	Starts        []*PeriodStart         `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`      // From level 7 on, among an account's settings.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +600,66 @@ func (x *AccountFact) GetReleased() bool {
 	return false
 }
 
+func (x *AccountFact) GetStarts() []*PeriodStart {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+// When one of an account's periods begins. See package calendar for their numbers.
+type PeriodStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        int64                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeriodStart) Reset() {
+	*x = PeriodStart{}
+	mi := &file_wire_accounts_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeriodStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeriodStart) ProtoMessage() {}
+
+func (x *PeriodStart) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_accounts_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeriodStart.ProtoReflect.Descriptor instead.
+func (*PeriodStart) Descriptor() ([]byte, []int) {
+	return file_wire_accounts_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PeriodStart) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PeriodStart) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // What a task keeps at one place for the replacement of an effect.
 type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -615,7 +676,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_wire_accounts_proto_msgTypes[7]
+	mi := &file_wire_accounts_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +688,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_accounts_proto_msgTypes[7]
+	mi := &file_wire_accounts_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +701,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_wire_accounts_proto_rawDescGZIP(), []int{7}
+	return file_wire_accounts_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reserve) GetBase() uint64 {
@@ -735,12 +796,16 @@ const file_wire_accounts_proto_rawDesc = "" +
 	"\abecause\x18\x02 \x01(\x0e2\x1c.intentledger.wire.NoBecauseR\abecause\x122\n" +
 	"\aaccount\x18\x03 \x01(\v2\x18.intentledger.v1.AccountR\aaccount\x123\n" +
 	"\x06holder\x18\x04 \x01(\v2\x1b.intentledger.v1.SlotHolderR\x06holder\x12>\n" +
-	"\fholder_state\x18\x05 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\vholderState\"\xb5\x01\n" +
+	"\fholder_state\x18\x05 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\vholderState\"\xed\x01\n" +
 	"\vAccountFact\x12>\n" +
 	"\bsettings\x18\x01 \x01(\v2\".intentledger.v1.SetAccountRequestR\bsettings\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x124\n" +
 	"\areserve\x18\x03 \x01(\v2\x1a.intentledger.wire.ReserveR\areserve\x12\x1a\n" +
-	"\breleased\x18\x04 \x01(\bR\breleased\"\xa9\x01\n" +
+	"\breleased\x18\x04 \x01(\bR\breleased\x126\n" +
+	"\x06starts\x18\x05 \x03(\v2\x1e.intentledger.wire.PeriodStartR\x06starts\">\n" +
+	"\vPeriodStart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xa9\x01\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -771,7 +836,7 @@ func file_wire_accounts_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_accounts_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_accounts_proto_goTypes = []any{
 	(NoBecause)(0),               // 0: intentledger.wire.NoBecause
 	(*AccountMail)(nil),          // 1: intentledger.wire.AccountMail
@@ -781,11 +846,12 @@ var file_wire_accounts_proto_goTypes = []any{
 	(*AccountMailReply)(nil),     // 5: intentledger.wire.AccountMailReply
 	(*AccountNo)(nil),            // 6: intentledger.wire.AccountNo
 	(*AccountFact)(nil),          // 7: intentledger.wire.AccountFact
-	(*Reserve)(nil),              // 8: intentledger.wire.Reserve
-	(v1.ClaimState)(0),           // 9: intentledger.v1.ClaimState
-	(*v1.Account)(nil),           // 10: intentledger.v1.Account
-	(*v1.SlotHolder)(nil),        // 11: intentledger.v1.SlotHolder
-	(*v1.SetAccountRequest)(nil), // 12: intentledger.v1.SetAccountRequest
+	(*PeriodStart)(nil),          // 8: intentledger.wire.PeriodStart
+	(*Reserve)(nil),              // 9: intentledger.wire.Reserve
+	(v1.ClaimState)(0),           // 10: intentledger.v1.ClaimState
+	(*v1.Account)(nil),           // 11: intentledger.v1.Account
+	(*v1.SlotHolder)(nil),        // 12: intentledger.v1.SlotHolder
+	(*v1.SetAccountRequest)(nil), // 13: intentledger.v1.SetAccountRequest
 }
 var file_wire_accounts_proto_depIdxs = []int32{
 	2,  // 0: intentledger.wire.AccountMail.statements:type_name -> intentledger.wire.Statement
@@ -793,18 +859,19 @@ var file_wire_accounts_proto_depIdxs = []int32{
 	3,  // 2: intentledger.wire.Statement.asks:type_name -> intentledger.wire.AccountAsk
 	2,  // 3: intentledger.wire.RecountReport.lines:type_name -> intentledger.wire.Statement
 	6,  // 4: intentledger.wire.AccountMailReply.refused:type_name -> intentledger.wire.AccountNo
-	9,  // 5: intentledger.wire.AccountMailReply.holder:type_name -> intentledger.v1.ClaimState
+	10, // 5: intentledger.wire.AccountMailReply.holder:type_name -> intentledger.v1.ClaimState
 	0,  // 6: intentledger.wire.AccountNo.because:type_name -> intentledger.wire.NoBecause
-	10, // 7: intentledger.wire.AccountNo.account:type_name -> intentledger.v1.Account
-	11, // 8: intentledger.wire.AccountNo.holder:type_name -> intentledger.v1.SlotHolder
-	9,  // 9: intentledger.wire.AccountNo.holder_state:type_name -> intentledger.v1.ClaimState
-	12, // 10: intentledger.wire.AccountFact.settings:type_name -> intentledger.v1.SetAccountRequest
-	8,  // 11: intentledger.wire.AccountFact.reserve:type_name -> intentledger.wire.Reserve
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 7: intentledger.wire.AccountNo.account:type_name -> intentledger.v1.Account
+	12, // 8: intentledger.wire.AccountNo.holder:type_name -> intentledger.v1.SlotHolder
+	10, // 9: intentledger.wire.AccountNo.holder_state:type_name -> intentledger.v1.ClaimState
+	13, // 10: intentledger.wire.AccountFact.settings:type_name -> intentledger.v1.SetAccountRequest
+	9,  // 11: intentledger.wire.AccountFact.reserve:type_name -> intentledger.wire.Reserve
+	8,  // 12: intentledger.wire.AccountFact.starts:type_name -> intentledger.wire.PeriodStart
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_accounts_proto_init() }
@@ -818,7 +885,7 @@ func file_wire_accounts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_accounts_proto_rawDesc), len(file_wire_accounts_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

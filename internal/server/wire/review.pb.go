@@ -51,6 +51,7 @@ type Review struct {
 	Seen          *SeenTime      `protobuf:"bytes,12,opt,name=seen,proto3" json:"seen,omitempty"`
 	Idle          *Idle          `protobuf:"bytes,140,opt,name=idle,proto3" json:"idle,omitempty"`                            // With an upkeep.
 	SpanUnits     []*v1.KindUnit `protobuf:"bytes,141,rep,name=span_units,json=spanUnits,proto3" json:"span_units,omitempty"` // With an upkeep, from level 6 on: those that the namespace has stated.
+	Starts        []*PeriodStart `protobuf:"bytes,142,rep,name=starts,proto3" json:"starts,omitempty"`                        // With an upkeep of an account's settings, from level 7 on: these are to be kept there.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *Review) GetIdle() *Idle {
 func (x *Review) GetSpanUnits() []*v1.KindUnit {
 	if x != nil {
 		return x.SpanUnits
+	}
+	return nil
+}
+
+func (x *Review) GetStarts() []*PeriodStart {
+	if x != nil {
+		return x.Starts
 	}
 	return nil
 }
@@ -1223,7 +1231,7 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/review.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\x1a\x11wire/search.proto\"\xfd\b\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/review.proto\x1a\x13wire/accounts.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\x1a\x11wire/search.proto\"\xb6\t\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
@@ -1247,7 +1255,8 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x04seen\x18\f \x01(\v2\x1b.intentledger.wire.SeenTimeR\x04seen\x12,\n" +
 	"\x04idle\x18\x8c\x01 \x01(\v2\x17.intentledger.wire.IdleR\x04idle\x129\n" +
 	"\n" +
-	"span_units\x18\x8d\x01 \x03(\v2\x19.intentledger.v1.KindUnitR\tspanUnitsB\x06\n" +
+	"span_units\x18\x8d\x01 \x03(\v2\x19.intentledger.v1.KindUnitR\tspanUnits\x127\n" +
+	"\x06starts\x18\x8e\x01 \x03(\v2\x1e.intentledger.wire.PeriodStartR\x06startsB\x06\n" +
 	"\x04kind\"\x18\n" +
 	"\x04Idle\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\"K\n" +
@@ -1360,18 +1369,19 @@ var file_wire_review_proto_goTypes = []any{
 	(*v1.GetSlotsRequest)(nil),      // 22: intentledger.v1.GetSlotsRequest
 	(*SeenTime)(nil),                // 23: intentledger.wire.SeenTime
 	(*v1.KindUnit)(nil),             // 24: intentledger.v1.KindUnit
-	(*v1.DescribeTaskResponse)(nil), // 25: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 26: intentledger.v1.GetHistoryResponse
-	(*FeedPage)(nil),                // 27: intentledger.wire.FeedPage
-	(*SurveyPage)(nil),              // 28: intentledger.wire.SurveyPage
-	(*v1.ImportResponse)(nil),       // 29: intentledger.v1.ImportResponse
-	(*v1.Claim)(nil),                // 30: intentledger.v1.Claim
-	(*v1.CountWaitingResponse)(nil), // 31: intentledger.v1.CountWaitingResponse
-	(*v1.GetAccountResponse)(nil),   // 32: intentledger.v1.GetAccountResponse
-	(*v1.ListAccountsResponse)(nil), // 33: intentledger.v1.ListAccountsResponse
-	(*v1.GetSlotsResponse)(nil),     // 34: intentledger.v1.GetSlotsResponse
-	(v1.ClaimState)(0),              // 35: intentledger.v1.ClaimState
-	(*v1.WaitingClaim)(nil),         // 36: intentledger.v1.WaitingClaim
+	(*PeriodStart)(nil),             // 25: intentledger.wire.PeriodStart
+	(*v1.DescribeTaskResponse)(nil), // 26: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 27: intentledger.v1.GetHistoryResponse
+	(*FeedPage)(nil),                // 28: intentledger.wire.FeedPage
+	(*SurveyPage)(nil),              // 29: intentledger.wire.SurveyPage
+	(*v1.ImportResponse)(nil),       // 30: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 31: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 32: intentledger.v1.CountWaitingResponse
+	(*v1.GetAccountResponse)(nil),   // 33: intentledger.v1.GetAccountResponse
+	(*v1.ListAccountsResponse)(nil), // 34: intentledger.v1.ListAccountsResponse
+	(*v1.GetSlotsResponse)(nil),     // 35: intentledger.v1.GetSlotsResponse
+	(v1.ClaimState)(0),              // 36: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 37: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	12, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
@@ -1392,30 +1402,31 @@ var file_wire_review_proto_depIdxs = []int32{
 	23, // 15: intentledger.wire.Review.seen:type_name -> intentledger.wire.SeenTime
 	1,  // 16: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
 	24, // 17: intentledger.wire.Review.span_units:type_name -> intentledger.v1.KindUnit
-	25, // 18: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	26, // 19: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	10, // 20: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	27, // 21: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
-	28, // 22: intentledger.wire.ReviewReply.survey:type_name -> intentledger.wire.SurveyPage
-	29, // 23: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	30, // 24: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
-	31, // 25: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
-	7,  // 26: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
-	32, // 27: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
-	33, // 28: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
-	34, // 29: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
-	6,  // 30: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
-	6,  // 31: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
-	6,  // 32: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
-	9,  // 33: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	35, // 34: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
-	11, // 35: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	36, // 36: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	25, // 18: intentledger.wire.Review.starts:type_name -> intentledger.wire.PeriodStart
+	26, // 19: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	27, // 20: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	10, // 21: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	28, // 22: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
+	29, // 23: intentledger.wire.ReviewReply.survey:type_name -> intentledger.wire.SurveyPage
+	30, // 24: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	31, // 25: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	32, // 26: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	7,  // 27: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	33, // 28: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
+	34, // 29: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
+	35, // 30: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
+	6,  // 31: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	6,  // 32: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	6,  // 33: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	9,  // 34: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	36, // 35: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	11, // 36: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	37, // 37: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }
@@ -1423,6 +1434,7 @@ func file_wire_review_proto_init() {
 	if File_wire_review_proto != nil {
 		return
 	}
+	file_wire_accounts_proto_init()
 	file_wire_clock_proto_init()
 	file_wire_feed_proto_init()
 	file_wire_search_proto_init()

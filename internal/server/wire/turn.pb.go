@@ -388,7 +388,10 @@ type CallTerms struct {
 	Provider string                 `protobuf:"bytes,3,opt,name=provider,proto3" json:"provider,omitempty"`
 	Amount   *int64                 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"` // Absent if it comes from the call's needs.
 	Money    *v1.Terms              `protobuf:"bytes,6,opt,name=money,proto3" json:"money,omitempty"`          // Its purpose, currency, key and of.
-	Since    uint64                 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`         // An effect that was granted from this offset on makes it good.
+	// From level 7 on: hashes of the claim's request and of its tool's name, where those are known.
+	Request []byte `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`
+	Tool    uint32 `protobuf:"fixed32,11,opt,name=tool,proto3" json:"tool,omitempty"`
+	Since   uint64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"` // An effect that was granted from this offset on makes it good.
 	// The rest is for a question.
 	Wording       uint64  `protobuf:"fixed64,7,opt,name=wording,proto3" json:"wording,omitempty"` // Hashed.
 	Shown         []int64 `protobuf:"varint,8,rep,packed,name=shown,proto3" json:"shown,omitempty"`
@@ -460,6 +463,20 @@ func (x *CallTerms) GetMoney() *v1.Terms {
 		return x.Money
 	}
 	return nil
+}
+
+func (x *CallTerms) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *CallTerms) GetTool() uint32 {
+	if x != nil {
+		return x.Tool
+	}
+	return 0
 }
 
 func (x *CallTerms) GetSince() uint64 {
@@ -902,13 +919,16 @@ const file_wire_turn_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\bR\astarted\x12\x14\n" +
 	"\x05claim\x18\a \x01(\x04R\x05claim\x12\x10\n" +
 	"\x03seq\x18\b \x01(\x04R\x03seq\x12\x16\n" +
-	"\x06edited\x18\t \x01(\bR\x06edited\"\x9d\x02\n" +
+	"\x06edited\x18\t \x01(\bR\x06edited\"\xcb\x02\n" +
 	"\tCallTerms\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
 	"\x06unmade\x18\x02 \x01(\v2\x1c.intentledger.v1.CallOutcomeR\x06unmade\x12\x1a\n" +
 	"\bprovider\x18\x03 \x01(\tR\bprovider\x12\x1b\n" +
 	"\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12,\n" +
-	"\x05money\x18\x06 \x01(\v2\x16.intentledger.v1.TermsR\x05money\x12\x14\n" +
+	"\x05money\x18\x06 \x01(\v2\x16.intentledger.v1.TermsR\x05money\x12\x18\n" +
+	"\arequest\x18\n" +
+	" \x01(\fR\arequest\x12\x12\n" +
+	"\x04tool\x18\v \x01(\aR\x04tool\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x04R\x05since\x12\x18\n" +
 	"\awording\x18\a \x01(\x06R\awording\x12\x14\n" +
 	"\x05shown\x18\b \x03(\x03R\x05shown\x12\x12\n" +

@@ -172,6 +172,7 @@ func (m *CallTerms) CloneVT() *CallTerms {
 	r := new(CallTerms)
 	r.Id = m.Id
 	r.Provider = m.Provider
+	r.Tool = m.Tool
 	r.Since = m.Since
 	r.Wording = m.Wording
 	r.View = m.View
@@ -192,6 +193,11 @@ func (m *CallTerms) CloneVT() *CallTerms {
 		} else {
 			r.Money = proto.Clone(rhs).(*v1.Terms)
 		}
+	}
+	if rhs := m.Request; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Request = tmpBytes
 	}
 	if rhs := m.Shown; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -724,6 +730,12 @@ func (this *CallTerms) EqualVT(that *CallTerms) bool {
 		}
 	}
 	if this.View != that.View {
+		return false
+	}
+	if string(this.Request) != string(that.Request) {
+		return false
+	}
+	if this.Tool != that.Tool {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1451,6 +1463,19 @@ func (m *CallTerms) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Tool != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Tool))
+		i--
+		dAtA[i] = 0x5d
+	}
+	if len(m.Request) > 0 {
+		i -= len(m.Request)
+		copy(dAtA[i:], m.Request)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Request)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.View) > 0 {
 		i -= len(m.View)
@@ -2182,6 +2207,13 @@ func (m *CallTerms) SizeVT() (n int) {
 	l = len(m.View)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Request)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Tool != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3538,6 +3570,50 @@ func (m *CallTerms) UnmarshalVT(dAtA []byte) error {
 			}
 			m.View = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Request = append(m.Request[:0], dAtA[iNdEx:postIndex]...)
+			if m.Request == nil {
+				m.Request = []byte{}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tool", wireType)
+			}
+			m.Tool = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tool = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5766,6 +5842,47 @@ func (m *CallTerms) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.View = stringValue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Request = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tool", wireType)
+			}
+			m.Tool = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tool = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
