@@ -39,11 +39,6 @@ func (m *record) begin(r *v1.BeginRequest) answer {
 		case !reopens:
 			return m.refuse("UNDONE", "a finished step lost an effect")
 		}
-		for _, a := range s.attempts {
-			if !m.strict() {
-				a.id = ""
-			}
-		}
 	}
 	switch lost := m.undoing(s); {
 	case s.live != nil && hasID(s.live):

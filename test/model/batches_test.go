@@ -126,7 +126,6 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 	}
 	trial := m.fork()
 	trial.triesTurn = true
-	trial.lostToAmendment = nil
 	passes := true
 	var replies []answer
 	for _, call := range m.repeatsFirst(a, r.Calls) {
@@ -138,7 +137,7 @@ func (m *record) checkTurn(r *v1.CheckTurnRequest) answer {
 		replies = append(replies, reply)
 	}
 	reply := say("passes %v", passes && !mayUseOldPrice(replies, v))
-	reply.logged = m.noteTurn(judgedTurn{r.Attempt, trial.running(r.Attempt).refusedAsUndone, trial.lostToAmendment})
+	reply.logged = judgedTurn{}
 	reply.view = &v
 	m.saw("a turn " + reply.text)
 	return reply
@@ -163,24 +162,8 @@ func mayUseOldPrice(turn []answer, v view) bool {
 	})
 }
 
-// A judgedTurn leaves nothing but what its refusals as UNDONE do, and from level 6 on not even that.
-type judgedTurn struct {
-	attempt         *v1.Attempt
-	refusedAsUndone bool
-	lostToAmendment []int
-}
-
-func (m *record) noteTurn(turn judgedTurn) judgedTurn {
-	if m.strict() {
-		return turn
-	}
-	a := m.running(turn.attempt)
-	a.refusedAsUndone = a.refusedAsUndone || turn.refusedAsUndone
-	for _, n := range turn.lostToAmendment {
-		m.listAsDied([]*claim{m.claims[n]}, a.step)
-	}
-	return turn
-}
+// A judgedTurn stands in the log for a turn that was only checked, which leaves nothing.
+type judgedTurn struct{}
 
 // repeatsFirst puts a turn's calls in the order in which they go.
 func (m *record) repeatsFirst(a *attempt, calls []*v1.TurnCall) []*v1.TurnCall {

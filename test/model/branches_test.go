@@ -1,18 +1,5 @@
 package model
 
-import (
-	"slices"
-
-	"intentledger/internal/server/wire"
-)
-
-func rareBranchesAt(level uint32) []string {
-	if level < wire.StrictLevel {
-		return rareBranches
-	}
-	return slices.Concat(rareBranches, []string{"CONFLICT: a late copy"})
-}
-
 // rareBranches must each be reached by some trip, or the traffic has stopped testing a rule. -v prints all the counts.
 var rareBranches = []string{
 	"BUSY: a later step is unfinished",
@@ -25,6 +12,7 @@ var rareBranches = []string{
 	"CONFLICT: Resolve of an amended part",
 	"CONFLICT: a cancel of an effect with a successor",
 	"CONFLICT: a late Resolve",
+	"CONFLICT: a late copy",
 	"CONFLICT: a repeat of a spent claim",
 	"CONFLICT: an import's slot is held",
 	"CONFLICT: an import's step is finished",

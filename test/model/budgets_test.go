@@ -117,7 +117,7 @@ func (m *record) fits(name string, more int64, slot *v1.Intent, bases []*claim, 
 // listOrphanedShares follows each request. Money is not kept for a step that has stopped without a person being told.
 func (m *record) listOrphanedShares() {
 	for _, c := range m.claims {
-		if m.strict() && c.keepsShare() && c.asked.Budget != "" && m.closed == nil && c.canceller.step.live == nil && !m.isLost(c) && !c.loose[stepDied] {
+		if c.keepsShare() && c.asked.Budget != "" && m.closed == nil && c.canceller.step.live == nil && !m.isLost(c) && !c.loose[stepDied] {
 			m.listAsDied([]*claim{c}, c.canceller.step)
 		}
 	}

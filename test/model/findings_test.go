@@ -175,7 +175,7 @@ func (m *record) report(r *v1.ReportRequest) answer {
 		m.turnsUp(c, nil, false)
 	case c.in(claimed, stray) || c.pending:
 		c.learn(nil, false)
-	case !m.strict() || !c.holds() || c.ended:
+	case !c.holds() || c.ended:
 		return say("ok") // It brings no news, and leaves no record.
 	}
 	c.confirmed = true

@@ -9,5 +9,5 @@ import (
 )
 
 func TestKnownVF7TheModelPredictsTheCallBook(t *testing.T) {
-	compare(t, setting{level: wire.StrictLevel, whole: true})
+	compare(t, setting{level: wire.StatedLevel, whole: true})
 }

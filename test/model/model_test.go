@@ -26,9 +26,9 @@ type setting struct {
 	whole bool // It takes in what is known to disagree: see journal/bugs/VF7.
 }
 
-// Level 5 is that of a cluster which is being upgraded.
+// Level 6 is that of a cluster which is being upgraded.
 func TestTheLedgerAnswersAsTheModelPredicts(t *testing.T) {
-	for _, level := range []uint32{wire.StrictLevel - 1, wire.StrictLevel} {
+	for _, level := range []uint32{wire.StatedLevel - 1, wire.StatedLevel} {
 		t.Run(fmt.Sprint("level", level), func(t *testing.T) { compare(t, setting{level: level}) })
 	}
 }
@@ -73,7 +73,7 @@ func compare(t *testing.T, with setting) {
 	for _, branch := range slices.Sorted(maps.Keys(tally)) {
 		t.Logf("in %5d trips: %s", tally[branch], branch)
 	}
-	for _, branch := range rareBranchesAt(with.level) {
+	for _, branch := range rareBranches {
 		if tally[branch] == 0 && *seeds >= seedsInCI {
 			t.Errorf("no trip reached %q", branch)
 		}

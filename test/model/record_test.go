@@ -33,18 +33,17 @@ type record struct {
 	views  map[string]view // By the ledger's spelling.
 	tally  map[string]int  // How often each rare branch ran.
 
-	lostToAmendment []int // The effects, by number, that were listed for a dropped request.
-	triesTurn       bool  // It is a fork, on which a turn is being made.
-	clock           int   // Ticks with each request.
-	steps           map[string]*step
-	claims          []*claim
-	everChanged     []*change            // Superseded ones too.
-	changes         []*change            // The latest of each effect.
-	settings        []*v1.SetTaskRequest // Each version.
-	fees            map[string]int64
-	commits         []*claim // In their order.
-	closed          *v1.CloseTaskRequest
-	toCancel        []*claim // The commits that a close has yet to come to.
+	triesTurn   bool // It is a fork, on which a turn is being made.
+	clock       int  // Ticks with each request.
+	steps       map[string]*step
+	claims      []*claim
+	everChanged []*change            // Superseded ones too.
+	changes     []*change            // The latest of each effect.
+	settings    []*v1.SetTaskRequest // Each version.
+	fees        map[string]int64
+	commits     []*claim // In their order.
+	closed      *v1.CloseTaskRequest
+	toCancel    []*claim // The commits that a close has yet to come to.
 }
 
 type step struct {
@@ -203,7 +202,6 @@ func (m *record) judge(request any) answer {
 	case refusedGroup:
 		m.refuseGroup(r)
 	case judgedTurn:
-		m.noteTurn(r)
 	case grantedGroup:
 		return m.grantGroup(r)
 	case *v1.CheckTurnRequest:

@@ -4,12 +4,9 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
-// What cluster level 6 adds: late copies, earlier listings of stopped steps, and the call book.
-
-func (m *record) strict() bool { return m.level >= wire.StrictLevel }
+// Late copies, the listing of stopped steps, and the call book.
 
 // claim also notes what its answer leaves behind.
 func (m *record) claim(p *plea) answer {
@@ -23,9 +20,6 @@ func (m *record) claim(p *plea) answer {
 }
 
 func (m *record) noteRefusal(p *plea, reply answer) {
-	if !m.strict() {
-		return
-	}
 	if !p.mayPass && reply.text != "UNRESOLVED" {
 		p.by.refused[p.ClaimId] = max(p.by.refused[p.ClaimId], p.Seq)
 	}
@@ -49,7 +43,7 @@ func (m *record) bookMayAnswer(request any) bool {
 	case *v1.ClaimAllRequest:
 		claims = r.Claims
 	}
-	return m.strict() && slices.ContainsFunc(claims, func(r *v1.ClaimRequest) bool {
+	return slices.ContainsFunc(claims, func(r *v1.ClaimRequest) bool {
 		a := m.running(r.Attempt)
 		return a != nil && r.IfDiffers != clientDecides && slices.ContainsFunc(a.step.calls, func(c answeredCall) bool {
 			effect := c.reply.effect
@@ -82,12 +76,12 @@ func (m *record) reservedUnderWay(budget string) (sum int64) {
 // cancelledPast reports whether a step has gone on to cancel an effect that another had amended.
 func (m *record) cancelledPast(ch *change, s *step) bool {
 	last := m.latest(ch.effect)
-	return m.strict() && ch.effect.in(amended) && last.owner() == s
+	return ch.effect.in(amended) && last.owner() == s
 }
 
 // listChangedByHand lists at once the stopped steps that made an effect which a person has taken away.
 func (m *record) listChangedByHand(c *claim) {
-	if !m.strict() || m.closed != nil {
+	if m.closed != nil {
 		return
 	}
 	for _, part := range m.where(func(part *claim) bool { return m.latest(part) == c }) {
@@ -98,7 +92,7 @@ func (m *record) listChangedByHand(c *claim) {
 
 // noteStop has the effects that a step was handed remember that it gave up with bookings unpaid.
 func (m *record) noteStop(s *step) {
-	if m.strict() && m.where(func(c *claim) bool { return c.by.step == s && !c.leftBehind && m.unaccompanied(c) }) != nil {
+	if m.where(func(c *claim) bool { return c.by.step == s && !c.leftBehind && m.unaccompanied(c) }) != nil {
 		for _, c := range m.where(func(c *claim) bool { return c.by.step != s && s.counts[c] }) {
 			c.original().stoppedOnIt = append(c.original().stoppedOnIt, s)
 		}

@@ -65,7 +65,7 @@ func (t *trip) send(request any) *v1.Result {
 		again := t.leader.Apply(command(request), nowMs, true)
 		_, isGroup := request.(*v1.ClaimAllRequest)
 		// The copy of a refused group may be refused at another member, and log that refusal too.
-		excused := isGroup && m.strict() && !t.whole && again.Result.GetError() != nil && t.leader.getTask().EqualVT(before)
+		excused := isGroup && !t.whole && again.Result.GetError() != nil && t.leader.getTask().EqualVT(before)
 		t.require(!again.Changed || excused, fmt.Sprintf("a repeated %T changed the task", request), "it got %v", m.read(request, again.Result))
 		if again.Changed {
 			t.checkCopies(request, again.Result, from)

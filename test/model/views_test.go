@@ -222,7 +222,6 @@ func (m *record) refuseAsLaters(part, effect *claim, s *step, takesAway bool, ca
 	if !finishedOn && part.original().by.step.rank <= s.rank {
 		m.saw("a request lost to a mere amendment")
 		m.listAsDied([]*claim{effect}, s)
-		m.lostToAmendment = append(m.lostToAmendment, effect.n)
 	}
 	return m.refuse("UNDONE", cause, effect)
 }

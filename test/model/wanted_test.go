@@ -92,14 +92,14 @@ func (m *record) forgetReplaced() {
 	}
 }
 
-// makeUpFor reports whether some effects are enough in place of one that has gone. From level 6 on, another step's stays must cover a room's nights.
+// makeUpFor reports whether some effects are enough in place of one that has gone. Another step's stays must cover a room's nights.
 func (m *record) makeUpFor(gone *claim, later []*claim) bool {
 	wasMeant := func(o *claim) bool {
 		first := o.original()
 		return first.base == gone || first.by.step == gone.original().by.step || gone.canceller != nil && first.by.step == gone.canceller.step
 	}
 	nights := gone.intent().Span
-	if !m.strict() || nights == nil || slices.ContainsFunc(later, wasMeant) {
+	if nights == nil || slices.ContainsFunc(later, wasMeant) {
 		return later != nil
 	}
 	lineage := filter(later, func(o *claim) bool { return o.first() == gone.first() })
@@ -118,7 +118,7 @@ func (m *record) makeUpFor(gone *claim, later []*claim) bool {
 // doWithout is for a cancel of what has gone. A charge stays wanted for as long as the step that cancelled it may mean to pay anew.
 func (m *record) doWithout(a *attempt, c *claim) {
 	switch {
-	case !c.wanted, m.strict() && c.makesRoom && c.canceller.step != a.step && c.canceller.step.live != nil:
+	case !c.wanted, c.makesRoom && c.canceller.step != a.step && c.canceller.step.live != nil:
 	case c.needs == nil:
 		c.wanted, c.settledAt = false, m.clock
 	case c.canceller.step == a.step:
