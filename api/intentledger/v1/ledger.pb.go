@@ -2569,8 +2569,10 @@ type ClaimRequest struct {
 	// keeps it. It is not compared: a repeat or a retry with another is answered with the first.
 	TraceId   string    `protobuf:"bytes,16,opt,name=trace_id,json=traceId,proto3" json:"trace_id,omitempty"`
 	IfDiffers IfDiffers `protobuf:"varint,17,opt,name=if_differs,json=ifDiffers,proto3,enum=intentledger.v1.IfDiffers" json:"if_differs,omitempty"`
-	Seq       uint64    `protobuf:"varint,18,opt,name=seq,proto3" json:"seq,omitempty"`  // For a replacement that if_differs brings about: as follows.seq.
-	Seen      string    `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"` // The view that the caller acts on. Empty: as of the attempt's Begin.
+	// For a replacement that if_differs brings about: as follows.seq. With dry.needs_only, a seq says that this is the
+	// beginning of a call, so that a retry gets the same refusal.
+	Seq  uint64 `protobuf:"varint,18,opt,name=seq,proto3" json:"seq,omitempty"`
+	Seen string `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"` // The view that the caller acts on. Empty: as of the attempt's Begin.
 	// The needs from which the amount or the request was worked out. If they are others by now, or have
 	// other amounts, the claim is STALE.
 	PricedOn []*Priced `protobuf:"bytes,20,rep,name=priced_on,json=pricedOn,proto3" json:"priced_on,omitempty"`
@@ -2599,9 +2601,12 @@ type ClaimRequest struct {
 	// intent needs a subject. wait_ms waits for a holder that is under way or in doubt.
 	Exclusive bool `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// The call is one of a loop over subjects. Each subject is wanted for itself, and none is a fallback for another.
-	// So a retry may make it before it has repeated the loop's other effects. From cluster level 7 on.
-	InLoop        bool `protobuf:"varint,120,opt,name=in_loop,json=inLoop,proto3" json:"in_loop,omitempty"`
-	Rollback      bool `protobuf:"varint,121,opt,name=rollback,proto3" json:"rollback,omitempty"` // With RELEASE or REFUND: as in a Resolve.
+	// So a retry may make it before it has repeated the loop's other effects. The intent needs a subject.
+	InLoop   bool `protobuf:"varint,120,opt,name=in_loop,json=inLoop,proto3" json:"in_loop,omitempty"`
+	Rollback bool `protobuf:"varint,121,opt,name=rollback,proto3" json:"rollback,omitempty"` // Only with RELEASE: as in a Resolve.
+	// The client raises seq whenever it asks again after a refusal, even one that may pass. So no late copy of a refused claim
+	// is granted. From cluster level 7 on.
+	RaisesSeq     bool `protobuf:"varint,122,opt,name=raises_seq,json=raisesSeq,proto3" json:"raises_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2877,6 +2882,13 @@ func (x *ClaimRequest) GetInLoop() bool {
 func (x *ClaimRequest) GetRollback() bool {
 	if x != nil {
 		return x.Rollback
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetRaisesSeq() bool {
+	if x != nil {
+		return x.RaisesSeq
 	}
 	return false
 }
@@ -4542,7 +4554,7 @@ type ResolveRequest struct {
 	StandsAlone bool     `protobuf:"varint,9,opt,name=stands_alone,json=standsAlone,proto3" json:"stands_alone,omitempty"` // Its step never finishes, so a charge that it cancels is done without at once.
 	Turn        *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`                                  // As in a Claim.
 	// With CANCEL: the step is undoing its own effect because it gives up, so a retry that asks for the effect again gets a
-	// new one. Otherwise the retry is answered as the first attempt was. From cluster level 7 on.
+	// new one. Otherwise the retry is answered as the first attempt was.
 	Rollback      bool `protobuf:"varint,120,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6803,7 +6815,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\x81\n" +
+	"\x0fReleaseResponse\"\xa0\n" +
 	"\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
@@ -6842,7 +6854,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
 	"\texclusive\x18o \x01(\bR\texclusive\x12\x17\n" +
 	"\ain_loop\x18x \x01(\bR\x06inLoop\x12\x1a\n" +
-	"\brollback\x18y \x01(\bR\brollback\"6\n" +
+	"\brollback\x18y \x01(\bR\brollback\x12\x1d\n" +
+	"\n" +
+	"raises_seq\x18z \x01(\bR\traisesSeq\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +

@@ -601,6 +601,7 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r.Exclusive = m.Exclusive
 	r.InLoop = m.InLoop
 	r.Rollback = m.Rollback
+	r.RaisesSeq = m.RaisesSeq
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2971,6 +2972,9 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 		return false
 	}
 	if this.Rollback != that.Rollback {
+		return false
+	}
+	if this.RaisesSeq != that.RaisesSeq {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6604,6 +6608,18 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RaisesSeq {
+		i--
+		if m.RaisesSeq {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Rollback {
 		i--
@@ -11360,6 +11376,9 @@ func (m *ClaimRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Rollback {
+		n += 3
+	}
+	if m.RaisesSeq {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18013,6 +18032,26 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rollback = bool(v != 0)
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesSeq", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesSeq = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32584,6 +32623,26 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rollback = bool(v != 0)
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesSeq", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesSeq = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
