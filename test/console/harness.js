@@ -79,6 +79,9 @@ export const taskHash = (task, more) => `#/task?${new URLSearchParams({ name: ta
 /** @param {string} text */
 export const bytes = (text) => Buffer.from(text).toString("base64");
 
+/** A claim's stated money. @param {string} purpose @param {number} amount @param {object} [terms] */
+export const money = (purpose, amount, terms) => ({ amount, terms: { purpose: `PURPOSE_${purpose}`, currency: "eur", ...terms } });
+
 /** @typedef {{task: string, step: string, epoch: string}} Attempt */
 
 /** Calls the API as an agent or a worker would. */

@@ -26,7 +26,7 @@ async function parkMany(claims, provider) {
 
 test("a trip is found from a token and from part of its name, and its totals are the providers'", async (t) => {
   const task = "trip-2030-Okafor-lisbon";
-  await api.call("Ledger/SetTask", { task, budgets: { euro: 200000, yen: 90000 } });
+  await api.call("Ledger/SetTask", { task, budgets: { euro: 200000, yen: 90000 }, currencies: { euro: "eur", yen: "jpy" } });
   const attempt = await api.begin(task, "all");
   /** What each provider has charged and not given back. @type {Record<string, number>} */
   const books = {};
@@ -40,7 +40,7 @@ test("a trip is found from a token and from part of its name, and its totals are
   }
   const stay = { intent: { kind: "lodging", span: { from: 22037, to: 22040 } } };
   const ritz = await buy("ritz", stay, 45000);
-  await buy("cards", { intent: { kind: "payment" }, needs: [{ token: ritz }] }, 45000);
+  await buy("cards", { intent: { kind: "payment" }, terms: { purpose: "PURPOSE_CHARGE" }, needs: [{ token: ritz }] }, 45000);
   await assert.rejects(api.call("Ledger/Resolve", { attempt, token: ritz, resolution: "RESOLUTION_CANCEL" }), /UNRESOLVED/);
   await api.work("ritz", "OUTCOME_CANCELLED", { amount: (books.ritz = 2500) });
   const avenida = await buy("avenida", stay, 33900);
@@ -59,10 +59,10 @@ test("a trip is found from a token and from part of its name, and its totals are
   /** @param {string[]} providers */
   const charged = (...providers) => providers.reduce((sum, provider) => sum + (books[provider] ?? NaN), 0).toLocaleString("en");
   assert.deepEqual(await rowsOf(page, "sums"), [
-    "insurance none euro 1,200 0 0 0 1,200 0",
-    `lodging none euro ${charged("ritz", "avenida")} 0 0 2,500 0 0`,
-    `payment none euro ${charged("cards")} 0 0 0 0 0`,
-    `lodging none yen ${charged("ryokan")} 0 0 0 0 0`,
+    "insurance eur euro 1,200 0 0 0 1,200 0",
+    `lodging eur euro ${charged("ritz", "avenida")} 0 0 2,500 0 0`,
+    `payment eur euro ${charged("cards")} 0 0 0 0 0`,
+    `lodging jpy yen ${charged("ryokan")} 0 0 0 0 0`,
   ]);
   await sees(page, `${charged("ritz", "avenida", "cards", "bank")} of 200,000 spent, 1,200 pending`);
   await sees(page, "Has lost lodging from 2030-05-03 to 2030-05-06 at ritz");

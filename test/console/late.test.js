@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytes, Caller, open, sees, taskHash } from "./harness.js";
+import { bytes, Caller, money, open, sees, taskHash } from "./harness.js";
 
 const api = new Caller();
 
@@ -80,13 +80,13 @@ test("a list that is sent again does not accept the loose end that it has left",
 
 test("an event that only mentions a claim does not pass for its present state", async (t) => {
   const first = await api.begin("retried", "hotel");
-  const room = await book(first, "desk", { amount: 300 });
+  const room = await book(first, "desk", money("BOOK", 300));
   const longer = { amount: 400, request: bytes("a night more"), follows: { token: room, how: "SUCCESSION_AMEND" } };
   await book(first, "desk", longer);
   const retry = await api.begin("retried", "hotel", { takeover: true });
-  for (const call of [{ amount: 300 }, longer]) await api.claim(retry, "desk", { ...call, ifDiffers: "IF_DIFFERS_REFUSE" });
+  for (const call of [money("BOOK", 300), longer]) await api.claim(retry, "desk", { ...call, ifDiffers: "IF_DIFFERS_REFUSE" });
   const page = await open(t, taskHash("retried"));
-  await page.getByRole("row", { name: "lodging none none 400 0 0 0 0 0" }).waitFor();
+  await page.getByRole("row", { name: "lodging eur none 400 0 0 0 0 0" }).waitFor();
   await sees(page, `${room} is AMENDED`);
   assert.equal(await page.getByText(`${room} is COMMITTED`).count(), 0);
 });

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytes, Caller, open, search, sees, shoot, signIn, taskHash } from "./harness.js";
+import { bytes, Caller, money, open, search, sees, shoot, signIn, taskHash } from "./harness.js";
 
 /** @typedef {import("./harness.js").Page} Page */
 
@@ -133,8 +133,8 @@ test("a task's page says why its claim waits, which room went, and what each cal
   const old = await make("hotels", "H-old", { amount: 300 });
   const swapped = await make("hotels", "H-new", { amount: 300, follows: { token: old, how: "SUCCESSION_SWAP" } });
   await api.work("hotels", "OUTCOME_CANCELLED");
-  const charge = await make("cards", "ch_1", { intent: { kind: "payment" }, amount: 300 });
-  await make("cards", "ch_2", { intent: { kind: "payment" }, amount: 350, follows: { token: charge, how: "SUCCESSION_AMEND" } });
+  const of = await make("cards", "ch_1", { intent: { kind: "payment" }, ...money("CHARGE", 300) });
+  await make("cards", "ch_2", { intent: { kind: "payment" }, ...money("ADD", 50, { of, key: "breakfast" }) });
   await api.call("Ledger/Finish", { attempt });
   await api.park(task, "ferry", { intent: { kind: "crossing" } }, "ferry");
 

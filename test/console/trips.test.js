@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytes, Caller, open, sees, shoot, taskHash } from "./harness.js";
+import { bytes, Caller, money, open, sees, shoot, taskHash } from "./harness.js";
 
 const api = new Caller();
 
@@ -27,12 +27,12 @@ async function settle(page, choice, outcome) {
 
 test("what stands counts an amended effect once, and an unfounded charge is settled", async (t) => {
   const attempt = await api.begin("trip-1", "all");
-  const room = await make(attempt, { amount: 300 });
-  const charge = await make(attempt, { intent: { kind: "payment" }, amount: 300, needs: [{ token: room }] });
+  const room = await make(attempt, money("BOOK", 300));
+  const charge = await make(attempt, { intent: { kind: "payment" }, ...money("CHARGE", 300), needs: [{ token: room }] });
   await make(attempt, { amount: 450, follows: { token: room, how: "SUCCESSION_AMEND" } });
   const task = await open(t, taskHash("trip-1"));
   await sees(task, "What stands: 2 effects");
-  for (const name of ["lodging none none 450 0 0 0 0 0", "payment none none 300 0 0 0 0 0"]) await task.getByRole("row", { name }).waitFor();
+  for (const name of ["lodging eur none 450 0 0 0 0 0", "payment eur none 300 0 0 0 0 0"]) await task.getByRole("row", { name }).waitFor();
   await sees(task, "Amends lodging from 3 to 6 at desk");
   await sees(task, `needs ${room}`);
   await sees(task, `amends ${room}`);
@@ -47,7 +47,7 @@ test("what stands counts an amended effect once, and an unfounded charge is sett
 
 for (const [choice, outcome, state] of [["It has gone through", "EXISTS", "COMMITTED"], ["It has failed", "ENDED", "COMPENSATED"]]) {
   test(`a pending effect has a list of its own, and is settled as ${outcome}`, async (t) => {
-    const debit = await make(await api.begin(`trip-${outcome}`, "pay"), { intent: { kind: "payment" } }, { pending: true });
+    const debit = await make(await api.begin(`trip-${outcome}`, "pay"), { intent: { kind: "payment" }, ...money("CHARGE", 300) }, { pending: true });
     const page = await open(t, "");
     await sees(page, "Nothing waits");
     await page.getByRole("link", { name: "Show pending effects" }).click();
@@ -74,17 +74,17 @@ for (const [total, inDoubt, spent] of /** @type {const} */ ([[400, 100, 400], [2
   test(`a late amendment of 300 to ${total} counts only for what it changes`, async (t) => {
     const task = `late-${total}`;
     const attempt = await api.begin(task, "all");
-    const room = await make(attempt, { amount: 300 });
+    const room = await make(attempt, money("BOOK", 300));
     const token = await api.claim(attempt, "desk", { amount: total, request: bytes("other nights"), follows: { token: room, how: "SUCCESSION_AMEND" } });
     await api.call("Ledger/Release", { attempt });
     /** @param {Page} page */
     const sums = async (page) => (await page.locator(".sums tbody td").allInnerTexts()).join(" ");
-    assert.equal(await sums(await open(t, taskHash(task))), `lodging none none 300 0 0 0 0 ${inDoubt}`);
+    assert.equal(await sums(await open(t, taskHash(task))), `lodging eur none 300 0 0 0 0 ${inDoubt}`);
     await api.settle(task, token, "OUTCOME_BARRED", "not at the hotel");
     await api.call("Ledger/Report", { token, outcome: "REPORT_CONFIRMED" });
     await api.settle(task, token, "OUTCOME_KEPT", "we accept it");
     const page = await open(t, taskHash(task));
-    assert.equal(await sums(page), `lodging none none ${spent} 0 0 0 0 0`);
+    assert.equal(await sums(page), `lodging eur none ${spent} 0 0 0 0 0`);
     await sees(page, "What stands: 1 effect");
   });
 }

@@ -18,8 +18,8 @@ func TestAnAmendedEffectIsNotTakenForItsFirstCall(t *testing.T) {
 		"so does one whose price has not changed":            replayAfterHarmlessChange,
 		"a cancel is shown someone else's change":            cancelAfterAnothersRegrade,
 		"an import is not cancelled by its first amount":     cancelOfAmendedImport,
-		"nor an effect with no amount by a number":           cancelWithNoAmount("{args.cents}", 30000, false),
-		"but it is by a text":                                cancelWithNoAmount("{args.guest}", "ann", true),
+		"nor an effect with no amount by a number":           cancelWithNoAmount("{args.price}", 420.5, notWhole),
+		"but it is by a text":                                cancelWithNoAmount("{args.guest}", "ann", "ok: Cancelled"),
 	})
 }
 
@@ -117,29 +117,25 @@ const notWhole = `error: Not done: .*not known to undo all of it`
 func cancelOfAmendedImport(w *world, c *cards) {
 	w.set("providers.cards.cancel.arguments", `{"id": "{result.id}", "cents": "{result.total}"}`)
 	c.charges = []*charge{{ID: "C1", Total: 30000}}
-	w.importEffect("cards", "--step", "payment", "--kind", "payment", "--amount", "30000", "--receipt", `{"id": "C1", "total": 30000}`)
+	w.importEffect("cards", "--step", "payment", "--kind", "payment", "--purpose", "charge", "--currency", "eur", "--amount", "30000", "--receipt", `{"id": "C1", "total": 30000}`)
 	a := w.start()
 	a.expect(refund(5000), "ok")
 	a.expect(tool("refund_all", object{"id": "C1", "cents": 30000}), notWhole)
 	c.hold(w, 25000)
 }
 
-func cancelWithNoAmount(placeholder string, value any, isSent bool) func(*world, *cards) {
+func cancelWithNoAmount(placeholder string, value any, want string) func(*world, *cards) {
 	return func(w *world, c *cards) {
-		for _, key := range []string{"pay.amount", "pay.charged", "pay.decimals", "refund_part.subtracts", "refund_part.decimals"} {
+		w.addDiscounts(c)
+		for _, key := range []string{"harbour_book.amount", "harbour_book.decimals", "harbour_book.budget", "harbour_book.purpose", "discount.subtracts", "discount.decimals"} {
 			w.set("tools."+key, "")
 		}
 		name := placeholder[len("{args.") : len(placeholder)-1]
-		w.set("providers.cards.cancel.arguments", `{"id": "{result.id}", "`+name+`": "`+placeholder+`"}`)
-		a, cancel := w.bookAndPay(), tool("refund_all", object{"id": "C1", name: value})
-		a.expect(refund(5000), "ok")
-		if isSent {
-			a.expect(cancel, "ok: Cancelled")
-			c.hold(w, 0)
-		} else {
-			a.expect(cancel, notWhole)
-			c.hold(w, 25100)
-		}
+		w.recordCancels(`{"id": "{result.id}", "` + name + `": "` + placeholder + `"}`)
+		a := w.start()
+		a.expect(harbour("Quayside"), "ok")
+		a.expect(discount(5000), "ok")
+		a.expect(tool("harbour_cancel", object{"id": "B1", name: value}), want)
 	}
 }
 

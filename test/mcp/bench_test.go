@@ -29,6 +29,7 @@ func BenchmarkAddedLatency(b *testing.B) {
 			w.set("task", `"{env.TRIP_ID}/{args.guest}"`)
 			w.set("tools.summit_reserve", "")
 			w.set("tools.harbour_book.budget", "")
+			w.set("tools.harbour_book.currency", `"eur"`)
 			proxied := w.start()
 			direct, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(ctx, &mcp.CommandTransport{Command: exec.Command(os.Args[0], "be-the-upstream")}, nil)
 			if err != nil {

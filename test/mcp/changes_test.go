@@ -106,6 +106,7 @@ func paymentAfterParallelBookings(w *world, c *cards) {
 
 func secondAmendmentInDoubt(citesToken bool) func(*world, *cards) {
 	return func(w *world, c *cards) {
+		off := w.addDiscounts(c)
 		var unreachable atomic.Bool
 		w.Server.AddReceivingMiddleware(func(next mcp.MethodHandler) mcp.MethodHandler {
 			return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
@@ -117,18 +118,19 @@ func secondAmendmentInDoubt(citesToken bool) func(*world, *cards) {
 			}
 		})
 		w.set("wait", `"3s"`)
-		a := w.bookAndPay()
-		a.expect(refund(5000), "ok")
-		further := object{"in_addition_to": a.expect(refund(2000), furtherChange)}
+		a := w.start()
+		a.expect(harbour("Quayside"), "ok")
+		a.expect(discount(5000), "ok")
+		further := object{"in_addition_to": a.expect(discount(2000), furtherChange)}
 		unreachable.Store(true)
-		a.expect(refund(2000, further), unknown)
+		a.expect(discount(2000, further), unknown)
 		unreachable.Store(false)
 		if !citesToken {
 			further = nil
 		}
 		w.set("wait", `"1m"`)
-		w.start().expect(refund(2000, further), `ok: .*already made`)
-		c.hold(w, 23100)
+		w.start().expect(discount(2000, further), `ok: .*already made`)
+		w.hasTakenOff(off, 7000)
 	}
 }
 

@@ -36,14 +36,15 @@ func TestAnotherGuestsRoomMakesNoFailureGood(t *testing.T) {
 }
 
 func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
-	addition := func(terms string, goodwill, night int64) func(*world, *cards) {
+	addition := func(goodwill, night int64) func(*world, *cards) {
 		return func(w *world, c *cards) {
 			w.addRegrade(c)
 			addTool(w, c, "pay_more", func(r cardRequest) (any, error) {
 				c.byID(r.ID).Total += r.Cents
 				return object{"status": "paid"}, nil
 			})
-			w.set("tools.pay_more", `{"provider": "cards", "kind": "payment", "decimals": 0, "token": "reference", `+terms+"}")
+			w.set("tools.pay_more", `{"provider": "cards", "kind": "payment", "decimals": 0, "token": "reference", "done": [{"path": "status"}],
+				"purpose": "add", "of": {"id": "{result.id}"}, "key": "night", "amount": "{args.cents}"}`)
 			more := object{"id": "C1", "cents": night}
 			w.start().expect(harbour("Quayside"), "ok")
 			w.start().expect(pay(), "ok")
@@ -57,12 +58,9 @@ func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 			c.hold(w, 30100-goodwill+night)
 		}
 	}
-	byPurpose := `"purpose": "add", "of": {"id": "{result.id}"}, "key": "night", "amount": "{args.cents}"`
-	asAmendment := `"amends": {"id": "{result.id}"}, "adds": "{args.cents}"`
 	runWithCards(t, map[string]func(*world, *cards){
-		"by its purpose":                         addition(byPurpose, 0, 42050),
-		"as an amendment":                        addition(asAmendment, 0, 42050),
-		"up to the room's price, after a refund": addition(byPurpose, 5000, 16950),
+		"of a whole night":                       addition(0, 42050),
+		"up to the room's price, after a refund": addition(5000, 16950),
 	})
 }
 

@@ -69,7 +69,6 @@ func nestedFailure(w *world, c *cards) {
 
 func replayedCancel(w *world, _ *cards) {
 	w.recordCancels(`{"id": "{result.id}", "key": "{token}"}`)
-	w.set("tools.harbour_book.purpose", `"book"`)
 	a := w.start()
 	a.expect(harbour("Quayside"), "ok")
 	token := w.firstEffect().Token
@@ -94,8 +93,8 @@ func plainTextConfirmed(w *world, _ *cards) {
 func oddStatusConfirmed(w *world, _ *cards) {
 	w.answeredWith(`"result": {"content": [{"type": "text", "text": "{\"id\": \"B1\", \"status\": \"HK\"}"}]}`, true)
 	a := w.start()
-	a.expect(harbour("Quayside"), `ok: \{"id": "B1", "status": "HK"\}\n$`)
-	a.expect(harbour("Quayside"), `ok: .*HK.*already made`)
+	a.expect(harbour("Quayside"), `ok: .*"id":"B1".*no clear answer.*HK`)
+	a.expect(harbour("Quayside"), repeated)
 	w.holds("Quayside")
 }
 

@@ -76,14 +76,17 @@ func repeatWithOtherVariables(w *world, c *cards) {
 	w.set("providers.cards.cancel.arguments", `{"id": "{result.id}", "reason": "{env.WORKER}"}`)
 	w.set("variables", `{"WORKER": "stored"}`)
 	w.env = []string{"WORKER=1"}
-	a := w.bookAndPay()
-	a.expect(refund(5000), "ok")
-	a.expect(refund(2000, object{"in_addition_to": a.expect(refund(2000), furtherChange)}), "ok")
+	w.recordCancels(`{"id": "{result.id}", "reason": "{env.WORKER}"}`)
+	off, a := w.addDiscounts(c), w.bookAndPay()
+	a.expect(refund(7000), "ok")
+	a.expect(discount(5000), "ok")
+	a.expect(discount(2000, object{"in_addition_to": a.expect(discount(2000), furtherChange)}), "ok")
 	w.env = []string{"WORKER=2"}
 	retry := w.start()
-	for _, call := range []*mcp.CallToolParams{pay(), refund(5000), refund(2000)} {
+	for _, call := range []*mcp.CallToolParams{harbour("Quayside"), refund(7000), discount(5000), discount(2000)} {
 		retry.expect(call, `ok: .*already made`)
 	}
+	w.hasTakenOff(off, 7000)
 	c.hold(w, 23100)
 }
 
@@ -141,6 +144,7 @@ func (w *world) record(task, request, receipt string) string {
 func claimOfOldRelease(w *world, _ *cards) {
 	cancels := w.recordCancels(`{"id": "{result.id}", "trip": "{env.TRIP_ID}"}`)
 	w.set("tools.harbour_book.budget", "")
+	w.set("tools.harbour_book.currency", `"eur"`)
 	a := w.start()
 	args, _ := json.Marshal(harbour("Quayside").Arguments)
 	request := fmt.Sprintf(`{"tool":"harbour_book","arguments":%s}`, args)

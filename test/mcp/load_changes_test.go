@@ -14,12 +14,13 @@ import (
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
-// TestLateRetriesChangeNothingWhileProxiesAndANodeDie has each trip book, pay, get two refunds and cancel
-// its room. The first request is then delivered again, through another proxy.
+// TestLateRetriesChangeNothingWhileProxiesAndANodeDie has each trip book, pay, get two refunds and two
+// discounts, and cancel its room. The first request is then delivered again, through another proxy.
 func TestLateRetriesChangeNothingWhileProxiesAndANodeDie(t *testing.T) {
 	cluster := clustertest.Start(t, 3)
 	w := newWorld(t, cluster.Addrs())
 	cards := w.addCards()
+	off := w.addDiscounts(cards)
 	w.set("task", `"{env.TRIP_ID}/{args.guest}"`)
 	w.set("tools.summit_reserve", "")
 	w.set("providers.harbour.late_call_bound", `"3s"`)
@@ -54,10 +55,15 @@ func TestLateRetriesChangeNothingWhileProxiesAndANodeDie(t *testing.T) {
 				room := object{"id": insist(harbour("Quayside", guest), `ok: .*"(B\d+)"`)}
 				charge := object{"id": insist(pay(guest), `ok: .*"(C\d+)"`)}
 				insist(refund(5000, guest, charge), "ok")
-				further := object{"in_addition_to": insist(refund(2000, guest, charge), furtherChange)}
-				insist(refund(2000, guest, charge, further), "ok")
-				insist(tool("harbour_cancel", guest, room), "ok")
-				for _, late := range []*mcp.CallToolParams{harbour("Quayside", guest), pay(guest), refund(5000, guest, charge)} {
+				insist(refund(2000, guest, charge), "ok")
+				insist(discount(5000, guest, room), "ok")
+				further := object{"in_addition_to": insist(discount(2000, guest, room), furtherChange)}
+				insist(discount(2000, guest, room, further), "ok")
+				// A proxy that has not seen the discounts wants the cancellation confirmed.
+				if token := insist(tool("harbour_cancel", guest, room), `(?:ok|error: Not done: it has been changed since.*"despite": "(\w+)")`); token != "" {
+					insist(tool("harbour_cancel", guest, room, object{"despite": token}), "ok")
+				}
+				for _, late := range []*mcp.CallToolParams{harbour("Quayside", guest), pay(guest), refund(5000, guest, charge), discount(5000, guest, room)} {
 					if text := redeliveries.call(t.Context(), late); late.Name == "harbour_book" && !strings.HasPrefix(text, "error") {
 						t.Errorf("the late booking for %v answered %q", guest, text)
 					}
@@ -79,6 +85,7 @@ func TestLateRetriesChangeNothingWhileProxiesAndANodeDie(t *testing.T) {
 
 	w.holds()
 	cards.hold(w, trips.Load()*23100)
+	w.hasTakenOff(off, trips.Load()*7000)
 	if int64(len(cards.charges)) != trips.Load() {
 		t.Errorf("%d trips made %d charges", trips.Load(), len(cards.charges))
 	}

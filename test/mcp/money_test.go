@@ -154,7 +154,8 @@ func cancelledSale(w *world, b *bank) {
 
 func repeatedRelease(w *world, _ *bank) {
 	mcp.AddTool(w.Server, &mcp.Tool{Name: "release"}, answering(`{"id": "P1", "status": "released"}`))
-	w.set("tools.release", `{"provider": "bank", "kind": "payment", "token": "idempotency_key", "purpose": "release", "of": {"id": "{result.id}"}}`)
+	w.set("tools.release", `{"provider": "bank", "kind": "payment", "token": "idempotency_key", "purpose": "release", "of": {"id": "{result.id}"},
+		"done": [{"path": "status", "equals": "released"}]}`)
 	a := w.bookAndHold()
 	a.expect(tool("release", object{"id": "P1"}), "ok")
 	a.expect(tool("release", object{"id": "P1"}), `ok: .*already made`)
@@ -205,7 +206,7 @@ func newPaymentAfterRefund(holds bool) func(*world, *bank) {
 	return func(w *world, _ *bank) {
 		mcp.AddTool(w.Server, &mcp.Tool{Name: "charge"}, answering(`{"id": "P2", "status": "succeeded"}`))
 		w.set("tools.charge", `{"provider": "bank", "kind": "payment", "subject": "ann", "token": "idempotency_key", "purpose": "charge",
-			"amount": "{args.cents}", "decimals": 0, "currency": "eur", "needs": [{"kind": "lodging"}]}`)
+			"amount": "{args.cents}", "decimals": 0, "currency": "eur", "needs": [{"kind": "lodging"}], "done": [{"path": "id"}]}`)
 		a := w.bookAndHold()
 		a.expect(capture(42050), "ok")
 		a.expect(tool("refund", object{"id": "P1", "return_id": "R1", "cents": 2000}), "ok")

@@ -3,7 +3,6 @@ package mcp
 import (
 	"context"
 	"crypto/rand"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -29,7 +28,7 @@ func TestAProxyLeavesAnSDKsSaleToItsWorker(t *testing.T) {
 		var sale client.Performed
 		for _, purpose := range purposes {
 			sale, err = a.Perform(w.Context(), client.Effect{
-				Intent: &client.Intent{Kind: "payment"}, Provider: "bank" + w.trip, Purpose: purpose, Amount: 300,
+				Intent: &client.Intent{Kind: "payment"}, Provider: "bank" + w.trip, Purpose: purpose, Amount: 300, Currency: "eur", Request: []byte(purpose.String()),
 				Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 					_, err := g.ReadToken()
 					return []byte(`{"id": "P1"}`), err
@@ -67,27 +66,19 @@ func TestAChargeKnowsOfABookingThatCouldNotReachTheLedger(t *testing.T) {
 	w.start().expect(pay(object{"cents": 42050}), "ok")
 }
 
-func TestAnIdempotentToolMayAnswerWithAnID(t *testing.T) {
-	answers := func(text, want string) func(*world, *cards) {
+func TestAnIdempotentToolsAnswerIsJudgedOnlyByItsDone(t *testing.T) {
+	answers := func(done, want string) func(*world, *cards) {
 		return func(w *world, _ *cards) {
-			w.set("tools.summit_reserve.done", "")
+			w.set("tools.summit_reserve.done", done)
 			if want == unknown {
 				w.set("wait", `"2s"`)
 			}
-			mcp.AddTool(w.Server, &mcp.Tool{Name: "summit_reserve"}, func(ctx context.Context, r *mcp.CallToolRequest, args object) (*mcp.CallToolResult, any, error) {
-				return answering(strings.ReplaceAll(text, "RANDOM", rand.Text()))(ctx, r, args)
-			})
+			mcp.AddTool(w.Server, &mcp.Tool{Name: "summit_reserve"}, answering(`{"id": "S1", "last4": "4242"}`))
 			w.start().expect(summit("Alpine"), want)
 		}
 	}
 	runWithCards(t, map[string]func(*world, *cards){
-		"alone":                                 answers(`{"id": "S1"}`, "ok"),
-		"with what the call said":               answers(`{"bookingId": 7, "hotel": "Alpine", "total": 39000, "created": 1}`, "ok"),
-		"but not with another each time":        answers(`{"id": "RANDOM"}`, unknown),
-		"nor a request's":                       answers(`{"request_id": "R1"}`, unknown),
-		"nor beside a status":                   answers(`{"id": "S1", "status": "sold_out"}`, unknown),
-		"nor beside other words":                answers(`{"id": "S1", "outcome": "sold_out"}`, unknown),
-		"nor the call's number by another name": answers(`{"id": "S1", "shortfall": 39000}`, unknown),
-		"nor beside other numbers":              answers(`{"id": "S1", "rooms_left": 0}`, unknown),
+		"which it matches":        answers(`[{"path": "last4"}]`, "ok"),
+		"which it does not match": answers(`[{"path": "status", "equals": "confirmed"}]`, unknown),
 	})
 }

@@ -2,12 +2,14 @@ package mcp
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +24,7 @@ func TestProxyKeepsATripsMoneyRight(t *testing.T) {
 		"a payment that lost its booking is named":    unfoundedPayment,
 		"or is refunded unasked":                      refundedOnLoss,
 		"a refund is made once":                       partialRefunds,
+		"and so is a discount on a booking":           discounts,
 		"parallel refunds make one":                   parallelRefunds,
 		"a refund with no answer is checked":          lostRefund,
 		"a longer stay is cancelled as a whole":       longerStay,
@@ -62,6 +65,7 @@ type cardRequest struct {
 	Cents     int64  `json:"cents,omitempty"`
 	Debit     bool   `json:"debit,omitempty"`
 	Reason    string `json:"reason,omitempty"`
+	ReturnID  string `json:"return_id,omitempty"`
 	Reference string `json:"reference,omitempty"`
 }
 
@@ -78,7 +82,7 @@ func (c *cards) byID(id string) *charge {
 	return c.charges[slices.IndexFunc(c.charges, func(one *charge) bool { return one.ID == id })]
 }
 
-// addCards adds payment tools that state no purpose to the upstream and the configuration.
+// addCards adds tools for charges and refunds to the upstream and the configuration.
 func (w *world) addCards() *cards {
 	c := new(cards)
 	addTool(w, c, "pay", func(r cardRequest) (any, error) {
@@ -131,7 +135,7 @@ func pay(changes ...object) *mcp.CallToolParams {
 }
 
 func refund(cents int, changes ...object) *mcp.CallToolParams {
-	return tool("refund_part", append([]object{{"id": "C1", "cents": cents}}, changes...)...)
+	return tool("refund_part", append([]object{{"id": "C1", "cents": cents, "return_id": fmt.Sprint("R", cents)}}, changes...)...)
 }
 
 const furtherChange = `error: Not done: this has been changed already.*"in_addition_to": "(\w+)"`
@@ -177,21 +181,67 @@ func refundedOnLoss(w *world, c *cards) {
 func partialRefunds(w *world, c *cards) {
 	a := w.bookAndPay()
 	a.expect(refund(5000, object{"id": "C7"}), `error: Not done: these arguments name nothing that stands.*"C1"`)
-	a.expect(refund(30101), `error: Not done: that would take 30101 off a total of 30100`)
+	a.expect(refund(30101), `error: Not done: .*30100`)
 	a.expect(refund(5000), `ok: [^\n]*\n$`)
 	w.start().expect(refund(5000), `ok: .*already made`)
-	further := object{"in_addition_to": a.expect(refund(5000, object{"reason": "reworded"}), furtherChange)}
+	a.expect(refund(5000, object{"reason": "reworded"}), `ok: .*already made`)
+	a.expect(refund(7000, object{"return_id": "R5000"}), `error: Not done`)
 	c.hold(w, 25100)
-	a.expect(refund(2000, further), `ok: [^\n]*\n$`)
-	a.expect(refund(2000, further), `ok: .*already made`)
+	a.expect(refund(2000), `ok: [^\n]*\n$`)
+	a.expect(refund(2000), `ok: .*already made`)
 	a.expect(refund(5000), `ok: .*already made.*changed since.*total of 23100`)
-	a.expect(refund(7000), `error: Not done: this has been changed already.*total of 23100`)
 	a.expect(pay(), `ok: .*already made.*changed since.*total of 23100`)
 	a.expect(pay(object{"cents": 23100}), instead+`.*total of 23100`)
 	c.hold(w, 23100)
 	a.expect(tool("refund_all", object{"id": "C1"}), "ok: Cancelled.\n$")
 	a.expect(tool("refund_all", object{"id": "C1"}), "ok: It was already cancelled")
 	c.hold(w, 0)
+}
+
+// addDiscounts adds a tool that lowers a room's price by an amendment, which has no key. It returns what has been taken off.
+func (w *world) addDiscounts(c *cards) *atomic.Int64 {
+	off, found := new(atomic.Int64), new(sync.Map)
+	around(w.Hotels, "harbour_find", func(_ context.Context, call *mcp.CallToolRequest, find func() (mcp.Result, error)) (mcp.Result, error) {
+		var r cardRequest
+		_ = json.Unmarshal(call.Params.Arguments, &r) // The proxy wrote it.
+		if id, ok := found.Load(r.Reference); ok {
+			return &mcp.CallToolResult{Content: []mcp.Content{}, StructuredContent: object{"bookings": []object{{"id": id}}}}, nil
+		}
+		return find()
+	})
+	addTool(w, c, "discount", func(r cardRequest) (any, error) {
+		off.Add(r.Cents)
+		found.Store(r.Reference, r.ID)
+		return object{"id": r.ID}, nil
+	})
+	w.set("tools.discount", `{"provider": "harbour", "kind": "lodging", "amends": {"id": "{result.id}"}, "token": "reference",
+		"subtracts": "{args.cents}", "decimals": 0, "done": [{"path": "id"}]}`)
+	return off
+}
+
+func discount(cents int, changes ...object) *mcp.CallToolParams {
+	return tool("discount", append([]object{{"id": "B1", "cents": cents}}, changes...)...)
+}
+
+func (w *world) hasTakenOff(off *atomic.Int64, want int64) {
+	w.Helper()
+	if off.Load() != want {
+		w.Fatalf("the discounts come to %d, want %d", off.Load(), want)
+	}
+}
+
+func discounts(w *world, c *cards) {
+	off, a := w.addDiscounts(c), w.start()
+	a.expect(harbour("Quayside"), "ok")
+	a.expect(discount(42051), `error: Not done: that would take 42051 off a total of 42050`)
+	a.expect(discount(30000), `ok: [^\n]*\n$`)
+	w.start().expect(discount(30000), `ok: .*already made`)
+	further := object{"in_addition_to": a.expect(discount(30000, object{"reason": "reworded"}), furtherChange)}
+	a.expect(discount(2000, further), `ok: [^\n]*\n$`)
+	a.expect(discount(2000, further), `ok: .*already made`)
+	a.expect(discount(30000), `ok: .*already made.*changed since.*total of 10050`)
+	a.expect(discount(7000), `error: Not done: this has been changed already.*total of 10050`)
+	w.hasTakenOff(off, 32000)
 }
 
 func parallelRefunds(w *world, c *cards) {
@@ -240,12 +290,12 @@ func longerStay(w *world, c *cards) {
 func pendingPayment(end string) func(*world, *cards) {
 	return func(w *world, c *cards) {
 		w.set("providers.cards.pending_check", `"50ms"`)
-		w.set("tools.pay.done", `[{"path": "status", "equals": "paid"}]`)
+		w.set("wait", `"5s"`)
 		a, debit := w.start(), pay(object{"debit": true})
 		a.expect(harbour("Quayside"), "ok")
 		a.expect(debit, `ok: .*"C1".*has yet to confirm it`)
 		a.expect(debit, `ok: .*already made.*has yet to confirm it`)
-		a.expect(refund(5000), `error: Not done: it cannot be changed while`)
+		a.expect(refund(5000), `error: Not done: .*is not confirmed yet`)
 		a.expect(pay(), instead+".*still pending")
 		c.mu.Lock()
 		c.charges[0].Status = end

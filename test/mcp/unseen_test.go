@@ -165,8 +165,8 @@ func cancelAfterAnSDKsAmendment(w *world, c *cards) {
 	paid := standing.Effects[1].Claim
 	extra, err := ledger.Begin(w.Context(), client.Step{Task: paid.Task, Name: "extra"})
 	w.must(err)
-	amended, err := extra.Perform(w.Context(), client.Effect{
-		Intent: paid.Intent, Provider: paid.Provider, Amends: paid.Token, Amount: paid.Amount + 4000,
+	_, err = extra.Perform(w.Context(), client.Effect{
+		Intent: paid.Intent, Provider: paid.Provider, Purpose: client.Add, Of: paid.Token, Key: "extra", Amount: 4000, Request: []byte("extra"),
 		Call: func(context.Context, *client.Grant) ([]byte, error) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
@@ -176,8 +176,7 @@ func cancelAfterAnSDKsAmendment(w *world, c *cards) {
 	})
 	w.must(err)
 	w.must(extra.Release(w.Context()))
-	further := refund(1000, object{"in_addition_to": amended.Token})
-	a.expect(further, "ok")
+	a.expect(refund(1000), "ok")
 	a.expect(tool("refund_all", object{"id": "C1"}), `error: Not done: .*not known to undo all of it`)
 	c.hold(w, 33100)
 }

@@ -14,10 +14,6 @@ type answer struct {
 	err    error
 	// neverRan is set, along with err, if it is certain that the tool did nothing. It says why.
 	neverRan error
-	// unconfirmed says that the tool may have asked a question which got no yes. Tools answer that without an error.
-	unconfirmed bool
-	// found says that a search has found the effect, which the answer did not show by itself.
-	found bool
 	// fields are those that a receipt has beside its result.
 	fields object
 }

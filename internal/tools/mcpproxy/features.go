@@ -92,16 +92,11 @@ type questioner struct {
 
 func (p questioner) elicit(ctx context.Context, req *mcp.ElicitRequest) (*mcp.ElicitResult, error) {
 	if req.Params.Mode == "url" { // The user would answer on a web page, at any later time.
-		p.open.noteUnconfirmed()
 		return nil, errors.New("the proxy passes on no elicitation by URL")
 	}
-	reply, err := askAgent(ctx, p, func(ctx context.Context, agent *mcp.ServerSession) (*mcp.ElicitResult, error) {
+	return askAgent(ctx, p, func(ctx context.Context, agent *mcp.ServerSession) (*mcp.ElicitResult, error) {
 		return agent.Elicit(ctx, req.Params)
 	})
-	if err == nil && reply.Action != "accept" {
-		p.open.noteUnconfirmed()
-	}
-	return reply, err
 }
 
 func (p questioner) sample(ctx context.Context, req *mcp.CreateMessageRequest) (*mcp.CreateMessageResult, error) {
@@ -130,7 +125,6 @@ func askAgent[R any](ctx context.Context, p questioner, ask func(context.Context
 		err = p.open.ask(ctx, askSession)
 	}
 	if err != nil {
-		p.open.noteUnconfirmed()
 		return nil, unwrapped(err)
 	}
 	return reply, nil

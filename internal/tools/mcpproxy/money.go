@@ -22,11 +22,11 @@ func (t *tool) isFollowUp() bool {
 	return slices.Contains([]string{"capture", "release", "add", "refund"}, t.Purpose)
 }
 
+// paymentKind is taken for that of a charge, here and in the ledger.
+const paymentKind = "payment"
+
 // pays reports whether a call of the tool takes the customer's money, or sets it aside.
 func (t *tool) pays() bool {
-	if t.Purpose == "" {
-		return t.Amends == nil && sameName(t.Kind, "payment")
-	}
 	return t.Purpose == "charge" || t.Purpose == "hold" || t.Purpose == "capture"
 }
 
@@ -36,7 +36,7 @@ func (c *Config) isPayment(kind string) bool {
 			return true
 		}
 	}
-	return sameName(kind, "payment")
+	return sameName(kind, paymentKind)
 }
 
 // validateMoney comes first, since from then on a follow-up's of stands in amends.

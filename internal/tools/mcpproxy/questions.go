@@ -36,11 +36,10 @@ type openCall struct {
 	deadline       time.Time
 	ended          chan struct{}
 	answered       bool // Set before ended is closed. If false, the tool may still be running.
-	unconfirmed    bool // A question that it may have asked got no yes. Guarded by openCalls.mu.
 }
 
-// add records a call until end is called, which says whether it is unconfirmed.
-func (o *openCalls) add(c *openCall) (end func(answered bool) bool) {
+// add records a call until end is called.
+func (o *openCalls) add(c *openCall) (end func(answered bool)) {
 	c.ended = make(chan struct{})
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -48,14 +47,13 @@ func (o *openCalls) add(c *openCall) (end func(answered bool) bool) {
 		o.calls = map[*openCall]struct{}{}
 	}
 	o.calls[c] = struct{}{}
-	return func(answered bool) bool {
+	return func(answered bool) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		delete(o.calls, c)
 		c.answered = answered
 		o.stopped = o.stopped || c.mustNotAskLate && !answered
 		close(c.ended)
-		return c.unconfirmed
 	}
 }
 
@@ -64,15 +62,6 @@ func (o *openCalls) missesQuestions() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.stopped && o.hasAsked
-}
-
-// noteUnconfirmed must come before the upstream hears that its question got no yes.
-func (o *openCalls) noteUnconfirmed() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for c := range o.calls {
-		c.unconfirmed = true
-	}
 }
 
 // ask runs askAgent, and returns nil if its answer may go to the upstream. It may not once the proxy
