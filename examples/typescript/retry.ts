@@ -56,6 +56,7 @@ async function agent({ hotelsURL, trip, choice, protect, crash }: Job): Promise<
     ledger.serve(provider);
   }
   const bookHotel = ledger.protect({
+    name: "bookHotel",
     intent: ({ checkIn, checkOut }: Stay) => ({ kind: "lodging", span: nights(checkIn, checkOut) }),
     provider: ({ hotel }) => hotel,
     ifDiffers: "keep_or_swap",

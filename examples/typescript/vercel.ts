@@ -57,6 +57,7 @@ async function agent({ providersURL, trip, messages, choice, crash }: Job): Prom
     bookHotel: tool({
       inputSchema: staySchema,
       execute: ledger.protect({
+        name: "bookHotel",
         intent: ({ checkIn, checkOut }: Stay) => ({ kind: "lodging", span: nights(checkIn, checkOut) }),
         provider: "hotels",
         purpose: "book",
@@ -68,6 +69,7 @@ async function agent({ providersURL, trip, messages, choice, crash }: Job): Prom
     chargeCard: tool({
       inputSchema: z.object({ amount: z.number() }),
       execute: ledger.protect({
+        name: "chargeCard",
         intent: { kind: "payment" },
         provider: "card",
         purpose: "charge",

@@ -14,7 +14,7 @@ const RUNS = 500;
 const cluster = await startCluster(1);
 const ledger = new Ledger({ addrs: cluster.addrs });
 await ledger.setProvider({ name: "bench", lateCallBoundMs: 1_000 });
-const execute = ledger.protect({ intent: ({ kind }: { kind: string }) => ({ kind }), provider: "bench", call: () => "receipt" });
+const execute = ledger.protect({ name: "book", intent: ({ kind }: { kind: string }) => ({ kind }), provider: "bench", call: () => "receipt" });
 const tools = { act: ai.tool({ inputSchema: z.object({ kind: z.string(), text: z.string() }), execute }) };
 
 async function timeRun(adapted: boolean, calls: Call[]): Promise<{ turn: number; run: number }> {

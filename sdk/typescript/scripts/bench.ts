@@ -28,7 +28,7 @@ type Times = Record<"effect" | "step", number>;
 
 async function ourStep(bytes: number): Promise<Times> {
   const payload = "x".repeat(bytes);
-  const tool = ledger.protect({ intent: { kind: "lodging" }, provider: "bench", call: () => payload });
+  const tool = ledger.protect({ name: "book", intent: { kind: "lodging" }, provider: "bench", call: () => payload });
   const began = performance.now();
   const effect = await ledger.run({ task: randomUUID(), step: "hotel" }, async () => {
     const called = performance.now();

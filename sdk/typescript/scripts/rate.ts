@@ -13,7 +13,7 @@ const WARM_UP_MS = 2_000;
 const ledger = new Ledger();
 const provider = { name: "bench-fencing", check: fencingCheck(() => null) };
 await ledger.setProvider(provider);
-const book = ledger.protect({ intent: { kind: "lodging" }, provider, call: async (wish: string | object[], grant) => ({ token: await grant.readToken(), wish }) });
+const book = ledger.protect({ name: "book", intent: { kind: "lodging" }, provider, call: async (wish: string | object[], grant) => ({ token: await grant.readToken(), wish }) });
 const records = Array.from({ length: Number(values.bytes) / 64 }, (_, id) => ({ id, guest: randomBytes(12).toString("base64url"), rate: 99.5, late: false }));
 const payload = values.records ? records : randomBytes(Number(values.bytes)).toString("base64url").slice(0, Number(values.bytes));
 

@@ -5,7 +5,7 @@ import { setTimeout } from "node:timers/promises";
 import { Ledger } from "intentledger";
 
 const ledger = new Ledger();
-const book = ledger.protect({ intent: { kind: "lodging" }, provider: "bench", call: () => "a room" });
+const book = ledger.protect({ name: "book", intent: { kind: "lodging" }, provider: "bench", call: () => "a room" });
 
 async function step(): Promise<[number, number]> {
   const began = Date.now();

@@ -110,7 +110,6 @@ export class Claimer {
   }
 
   async #claim(flight: Flight, slots: Slot[], grouped: boolean, kind: ProviderKind | undefined): Promise<Answer[]> {
-    if (slots.some(({ terms, accounts, exclusive }) => terms !== undefined || exclusive === true || accounts?.length)) this.life.refuseOldNode();
     const wait = this.life.wait(flight);
     const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID(), startUnread: startUnread(kind) }));
     // An id outlives refusals, so that a late copy of a refused request is a mere repeat.

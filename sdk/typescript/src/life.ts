@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import type { Channel, Method, RequestOf, ResponseOf } from "./bridge.js";
 import type { Claim } from "./claim.js";
-import { invalid, isCode, LedgerError, must } from "./errors.js";
+import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse, Guard } from "./gen/intentledger/v1/ledger_pb.js";
 import { type FirstCall, withdrawBegin } from "./onecall.js";
 import { attending } from "./rest.js";
@@ -41,10 +41,6 @@ export class Flight extends Stop {
 
 /** Bounds how often `begin` starts afresh, since a lease may be too short for any node. */
 const MAX_LOST_BEGINS = 3;
-/** The first cluster level at which every node knows all that this SDK can send. */
-export const FULL_LEVEL = 5;
-/** The first at which a question can hold a claim that no tool call makes. */
-export const STRICT_LEVEL = 6;
 const LATE_RENEWAL_MS = 5_000;
 
 const LOST_EARLY = new LedgerError("fenced", "FENCED: the lease ran out before its grant had come");
@@ -59,8 +55,6 @@ export class Life {
   result: Uint8Array | undefined;
   /** What the caller has seen of the task, in the ledger's terms. */
   seen = "";
-  /** The cluster's, as of the Begin. It is 0 if a node of 0.6.0 answered that. */
-  level = 0;
   /** The step is one tool call's, and is never finished. */
   standsAlone = false;
   /** Set before the Begin of a step of one call. */
@@ -148,9 +142,7 @@ export class Life {
       if (!(answer instanceof LedgerError)) {
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
         this.seen = answer.view;
-        this.level = answer.level;
         if (this.firstCall) this.firstCall.granted = answer.claim;
-        if (input?.length) this.refuseOldNode();
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
@@ -169,12 +161,6 @@ export class Life {
       }
       await wait.again(answer);
     }
-  }
-
-  /** A node of 0.6.0 would ignore a field of level 5, and so take a refund for a repeat of its charge. A newer one refuses by itself. */
-  refuseOldNode(): void {
-    if (this.level >= FULL_LEVEL || this.observed) return;
-    throw invalid("a step's input, and a call's purpose, currency or accounts, need cluster level 5: finish the upgrade first");
   }
 
   /** Repeats the Begin, for its briefing as of now. With a paused turn's id, the attempt carries that on, and hears what has changed since. */

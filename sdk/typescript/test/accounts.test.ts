@@ -12,7 +12,7 @@ const hotel = await local.fakeProvider("hotel");
 const span = nights("2030-05-03", "2030-05-06");
 
 function book(task: string, subject: string, terms: Partial<Effect<{ id: string }>>) {
-  const room = { intent: { kind: "lodging", subject, span }, provider: hotel, purpose: "book", amount: 300, exclusive: true, call: hotel.move } as const;
+  const room = { intent: { kind: "lodging", subject, span }, provider: hotel, purpose: "book", currency: "usd", request: "a room", amount: 300, exclusive: true, call: hotel.move } as const;
   return ledger.run({ task, step: "book" }, async (attempt) => (await attempt.perform({ ...room, ...terms })).claim.accounts);
 }
 
@@ -30,6 +30,6 @@ test("trips share a limit, and a traveller's nights", async () => {
 });
 
 test("a tool whose model leaves its card out is not let past the limit", async () => {
-  const tool = ledger.protect({ intent: { kind: "fee" }, provider: hotel, amount: 1, accounts: ({ card }: { card: string }) => card, call: () => "paid", step: { task: "rome", step: "pay" } });
+  const tool = ledger.protect({ name: "fee", intent: { kind: "fee" }, provider: hotel, amount: 1, accounts: ({ card }: { card: string }) => card, call: () => "paid", step: { task: "rome", step: "pay" } });
   await assert.rejects(tool({} as { card: string }), { code: "invalid" });
 });

@@ -5,7 +5,7 @@ import { isStepCount, type ModelMessage, tool, ToolLoopAgent, type ToolSet } fro
 import { nights, type Tool } from "intentledger";
 import { type AgentStep, cancelEffect, type Ending, generateAgent, generateText, streamAgent, streamText } from "intentledger/vercel";
 import { z } from "zod";
-import { fixture, Hotel } from "./hotel.js";
+import { charging, fixture, Hotel } from "./hotel.js";
 import { type Call, type Move, scripted } from "./model.js";
 
 export const { cluster, ledger, trip } = await fixture();
@@ -59,12 +59,12 @@ async function openAgency(call: (typeof ways)[string]) {
   const bank = new Hotel();
   await ledger.setProvider(bank);
   const book = (more: Partial<Tool<Stay, string>> = {}) =>
-    ledger.protect({ intent: (stay: Stay) => ({ kind: "lodging", span: nights(stay.checkIn, stay.checkOut) }), provider: hotel, call: (_, grant) => hotel.book(grant), ...more });
+    ledger.protect({ name: "book", intent: (stay: Stay) => ({ kind: "lodging", span: nights(stay.checkIn, stay.checkOut) }), provider: hotel, call: (_, grant) => hotel.book(grant), ...more });
   const charge = (more: Partial<Tool<{ cents: number }, string>> = {}) =>
-    ledger.protect({ intent: { kind: "payment" }, provider: bank, amount: ({ cents }: { cents: number }) => cents, call: (_, grant) => bank.book(grant), ...more });
-  const tools = (booking: Parameters<typeof book>[0] = {}, charging: Parameters<typeof charge>[0] = {}) => ({
+    ledger.protect({ ...charging, name: "charge", provider: bank, amount: ({ cents }: { cents: number }) => cents, call: (_, grant) => bank.book(grant), ...more });
+  const tools = (booking: Parameters<typeof book>[0] = {}, paying: Parameters<typeof charge>[0] = {}) => ({
     book: tool({ inputSchema: staySchema, execute: book(booking) }),
-    charge: tool({ inputSchema: z.object({ cents: z.number() }), execute: charge(charging) }),
+    charge: tool({ inputSchema: z.object({ cents: z.number() }), execute: charge(paying) }),
     cancel_effect: cancelEffect,
   });
   const run = (moves: Move[], options: object = {}, more: Partial<AgentStep> = {}) => {

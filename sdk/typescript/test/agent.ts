@@ -1,5 +1,5 @@
 // A travel agent's steps, as a user of the SDK would write them.
-import { type Attempt, Confirmed, Declined, EndedAtProvider, fencingCheck, idempotentCheck, type Ledger, LedgerError, nights, Pending, type Provider, type Step } from "intentledger";
+import { type Attempt, Confirmed, Declined, EndedAtProvider, fencingCheck, idempotentCheck, type Ledger, LedgerError, nights, Pending, type Provider, type Step, type Terms } from "intentledger";
 import type { Answer, Books, Charge, Stay } from "./books.js";
 
 export type Endpoint = "book" | "findOrBar" | "cancelRoom" | "charge" | "refund";
@@ -86,6 +86,8 @@ export class Agent {
   #reserve(attempt: Attempt, stay: Stay, amends?: string) {
     return attempt.perform({
       ...(amends ? { intent: LONGER, amends } : { intent: LODGING, ifDiffers: "swap" }),
+      purpose: "book",
+      currency: "usd",
       provider: this.hotels.name,
       request: stay,
       amount: stay.cents,
@@ -95,17 +97,18 @@ export class Agent {
 
   async #pay(attempt: Attempt): Promise<void> {
     const { totals } = await this.ledger.standing(this.task);
-    await this.#charge(attempt, totals.lodging ?? 0, { cents: totals.lodging ?? 0, debit: true });
+    await this.#charge(attempt, { cents: totals.lodging ?? 0, debit: true }, { purpose: "charge" });
   }
 
-  #charge(attempt: Attempt, total: number, charge: Charge, amends?: string) {
+  #charge(attempt: Attempt, charge: Charge, terms: Terms) {
     return attempt.perform({
       intent: PAYMENT,
       provider: this.bank.name,
       request: charge,
-      amount: total,
+      amount: charge.cents,
+      currency: "usd",
       needs: [{ kind: "lodging" }],
-      amends,
+      ...terms,
       call: async ({ readToken }) => receiptOf(await this.send("charge", await readToken(), charge)),
     });
   }
@@ -131,7 +134,7 @@ export class Agent {
   async #putChargeRight(attempt: Attempt): Promise<void> {
     const [room, paid] = [await this.#standing("lodging"), await this.#standing("payment")];
     if (paid.amount === room.amount) await attempt.keep(paid, { needs: [room] });
-    else await this.#charge(attempt, room.amount, { cents: room.amount - paid.amount, debit: false }, paid.token);
+    else await this.#charge(attempt, { cents: room.amount - paid.amount, debit: false }, { purpose: "add", key: room.token });
   }
 
   async #callOff(attempt: Attempt): Promise<void> {

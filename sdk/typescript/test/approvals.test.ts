@@ -5,6 +5,7 @@ import { tool } from "ai";
 import { type Attempt, Declined, type Effect, type Grant, Ledger, type LedgerError } from "intentledger";
 import { z } from "zod";
 import { answering, cluster, harbour, ledger, pay, request, suites, trip, yes } from "./agency.js";
+import { charging } from "./hotel.js";
 import type { Call } from "./model.js";
 
 const [room, payment] = [{ kind: "lodging" }, { kind: "payment" }];
@@ -19,9 +20,9 @@ for (const { it } of suites) {
       it(`a yes to a ${shape} charge pays what was asked, after a change of ${change}`, async ({ hotel, bank, step, run }) => {
         let [price, fee] = [300, 10];
         const charged: number[] = [];
-        const book = () => ledger.run({ ...step, step: `book ${price}` }, async (a) => (await a.perform({ intent: room, provider: hotel, amount: price, ifDiffers: "swap", call: hotel.book })).receipt);
+        const book = () => ledger.run({ ...step, step: `book ${price}` }, async (a) => (await a.perform({ intent: room, provider: hotel, purpose: "book", currency: "usd", request: price, amount: price, ifDiffers: "swap", call: hotel.book })).receipt);
         const call = (_: object, grant: Grant) => (charged.push(grant.amount), bank.book(grant));
-        const own = ledger.protect({ intent: payment, provider: bank, needs: [room], amount: (_: object, basis) => fee + (shape === "priced from needs" ? basis.total : price), call });
+        const own = ledger.protect({ ...charging, name: "charge", provider: bank, needs: [room], amount: (_: object, basis) => fee + (shape === "priced from needs" ? basis.total : price), call });
         const options = { toolApproval, tools: { charge: tool({ inputSchema, execute: shape === "wrapped" ? (input) => own(input) : own }) } };
         await book();
         let messages = answering(await run([[charge]], options), yes);
@@ -38,7 +39,7 @@ for (const { it } of suites) {
   }
 
   it("a room and its charge with a fee need one yes", async ({ step, tools, run }) => {
-    const options = { toolApproval, tools: tools({ amount: 300 }, { needs: [room], amount: (_, { total }) => total + 9 }) };
+    const options = { toolApproval, tools: tools({ purpose: "book", currency: "usd", amount: 300 }, { needs: [room], amount: (_, { total }) => total + 9 }) };
     await run(["paid"], { ...options, messages: answering(await run([[harbour, pay]], options), yes) });
     assert.equal((await ledger.standing(step.task)).totals.payment, 309);
   });
@@ -103,7 +104,7 @@ test("two guards that pause at once are both held to their amounts", async () =>
 
 test("a stay in June does not make good a refund for May", async () => {
   const { step, stay } = await trip();
-  const during = (from: number) => ({ ...stay, intent: { ...room, span: { from, to: from + 3 } }, amount: 80 });
+  const during = (from: number) => ({ ...stay, intent: { ...room, span: { from, to: from + 3 } }, currency: "usd", amount: 80 });
   const work = async (a: Attempt) => {
     await a.perform({ ...during(5), purpose: "book" });
     await assert.rejects(a.perform({ ...during(5), purpose: "refund", key: "noise", call: decline }), { code: "not_performed" });
@@ -115,8 +116,8 @@ test("a stay in June does not make good a refund for May", async () => {
 test("a hold does not make a declined charge good", async () => {
   const { step, stay } = await trip();
   const work = async (a: Attempt) => {
-    await assert.rejects(a.perform({ ...stay, intent: payment, purpose: "charge", amount: 300, call: decline }), { code: "not_performed" });
-    await a.perform({ ...stay, intent: payment, purpose: "hold", amount: 1 });
+    await assert.rejects(a.perform({ ...stay, ...charging, amount: 300, call: decline }), { code: "not_performed" });
+    await a.perform({ ...stay, ...charging, purpose: "hold", amount: 1 });
   };
   await assert.rejects(ledger.run(step, work), { code: "unmet" });
 });
@@ -125,7 +126,7 @@ test("a step of one call books once if its provider is served while its Begin is
   const { hotel, step } = await trip();
   const worker = new Ledger({ addrs: cluster.addrs });
   const call = (grant: Grant) => hotel.book(grant).then(() => Promise.reject(new Error("the reply is lost")));
-  const booked = worker.perform(step, { intent: room, provider: hotel.name, call });
+  const booked = worker.perform(step, { intent: room, provider: hotel.name, request: "a room", call });
   worker.serve(hotel);
   assert.equal(await booked.finally(() => worker.close()), "room-1");
 });
@@ -140,7 +141,7 @@ for (const [does, isBelieved] of [["only logs its claim", false], ["posts its pa
     await worker.setProvider(provider);
     worker.serve(provider);
     await worker.run(step, async (a) => {
-      const part = { intent: payment, provider, amount: 100, call: async (grant: Grant) => await grant.readToken() };
+      const part = { ...charging, provider, request: "card", amount: 100, call: async (grant: Grant) => await grant.readToken() };
       await a.perform({ ...part, purpose: "charge" });
       const cancelled = a.cancel((await a.perform({ ...part, purpose: "add", key: "night" })).claim.token);
       await (isBelieved ? cancelled : assert.rejects(cancelled, { code: "kept" }));
@@ -161,7 +162,7 @@ test("a cheaper call of another kind may overtake the approved one", async () =>
 
 test("a repeated charge makes no refused refund good, but a corrected refund does", async () => {
   const { step, stay } = await trip();
-  const sale = { ...stay, intent: payment, purpose: "charge", amount: 300 } as const;
+  const sale = { ...stay, ...charging, amount: 300 } as const;
   const work = (corrects: boolean) => async (a: Attempt) => {
     await a.perform(sale);
     await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "too much", amount: 400 }), { code: "conflict" });
@@ -173,7 +174,7 @@ test("a repeated charge makes no refused refund good, but a corrected refund doe
 
 test("a smaller charge in its sale's place corrects a refused refund", async () => {
   const { step, stay } = await trip();
-  const sale = { ...stay, intent: payment, purpose: "charge", amount: 300 } as const;
+  const sale = { ...stay, ...charging, amount: 300 } as const;
   await ledger.run(step, async (a) => {
     await a.perform(sale);
     await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "too much", amount: 400 }), { code: "conflict" });
@@ -185,7 +186,7 @@ test("a smaller charge in its sale's place corrects a refused refund", async () 
 for (const [purpose, refund, amount, corrects] of [["hold", 80, 300, false], ["hold", 80, 221, false], ["hold", 80, 220, true], ["charge", 400, 450, false]] as const) {
   test(`a charge of ${amount} in place of a ${purpose} of 300 corrects ${corrects ? "a" : "no"} refused refund of ${refund}`, async () => {
     const { step, stay } = await trip();
-    const sale = { ...stay, intent: payment, purpose, amount: 300 };
+    const sale = { ...stay, ...charging, purpose, amount: 300 };
     const run = ledger.run(step, async (a) => {
       await a.perform(sale);
       await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "goodwill", amount: refund }), { code: "conflict" });
@@ -199,7 +200,7 @@ for (const purpose of ["refund", "add"] as const) {
   for (const corrected of [false, true]) {
     test(`a refused ${purpose} on a hold is ${corrected ? "corrected under another key" : "not made good by the capture"}`, async () => {
       const { step, stay } = await trip();
-      const sale = { ...stay, intent: payment, amount: 300 };
+      const sale = { ...stay, ...charging, amount: 300 };
       const run = ledger.run(step, async (a) => {
         await a.perform({ ...sale, purpose: "hold" });
         await assert.rejects(a.perform({ ...sale, purpose, key: "first", amount: 80 }), { code: "conflict" });
@@ -213,7 +214,7 @@ for (const purpose of ["refund", "add"] as const) {
 
 test("a repeated hold makes no refused refund good, though its sale has had another", async () => {
   const { step, stay } = await trip();
-  const sale = { ...stay, intent: payment, amount: 300 };
+  const sale = { ...stay, ...charging, amount: 300 };
   const run = ledger.run(step, async (a) => {
     await a.perform({ ...sale, purpose: "hold" });
     await a.perform({ ...sale, purpose: "capture" });
@@ -227,7 +228,7 @@ test("a repeated hold makes no refused refund good, though its sale has had anot
 for (const captures of [false, true]) {
   test(`a kept hold is ${captures ? "a charge once it is captured" : "no charge"}`, async () => {
     const { step, stay } = await trip();
-    const sale = { ...stay, intent: payment, amount: 300 };
+    const sale = { ...stay, ...charging, amount: 300 };
     const run = ledger.run(step, async (a) => {
       await a.perform({ ...sale, purpose: "hold", amount: 500 });
       await a.perform({ ...sale, purpose: "charge", ifDiffers: "keep" });
@@ -258,7 +259,7 @@ const afterConflicts: Record<string, [first: Partial<Effect<unknown>>, refused: 
 for (const [name, [first, refused, then, finishes]] of Object.entries(afterConflicts)) {
   test(name, async () => {
     const { step, stay } = await trip();
-    const sale = { ...stay, intent: payment, amount: 300 };
+    const sale = { ...stay, ...charging, amount: 300 };
     const run = ledger.run(step, async (a) => {
       const { claim } = await a.perform({ ...sale, ...first });
       await assert.rejects(a.perform({ ...sale, ...refused }), { code: "conflict" });

@@ -3,9 +3,8 @@ import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { test } from "node:test";
 import { type Attempt, type Claim, Declined, type Grant, idempotentCheck, json, Ledger, type LedgerError, lookupCheck } from "intentledger";
-import ts from "typescript";
 import { eventually } from "./cluster.js";
-import { fixture } from "./hotel.js";
+import { charging, fixture } from "./hotel.js";
 
 const { cluster, ledger, trip } = await fixture();
 const soldOut = () => Promise.reject(new Declined("sold out"));
@@ -52,28 +51,29 @@ test("a step of thousands of calls finishes once its one failure is made good", 
 
 test("an agent that runs its tools in an earlier attempt finishes no later step", async () => {
   const { hotel, step, stay } = await trip();
-  const book = ledger.protect({ ...stay, call: (_: string, grant) => hotel.book(grant) });
+  const book = ledger.protect({ ...stay, request: (name: string) => name, call: (_: string, grant) => hotel.book(grant) });
   let inFirstAttempt = AsyncLocalStorage.snapshot();
   await ledger.run(step, () => void (inFirstAttempt = AsyncLocalStorage.snapshot()));
   await assert.rejects(ledger.run({ ...step, step: "later" }, () => inFirstAttempt(book, "harbour").catch(() => "sorry")), { code: "unmet" });
 });
 
-test("two calls with no request are not taken for one", async () => {
+test("a call that does not say what it books is refused before it is sent, also by an observer", async () => {
   const { hotel, step, stay } = await trip();
-  await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
-    await attempt.perform(stay);
-    assert.equal((await attempt.perform(stay)).existed, true);
-    await assert.rejects(attempt.perform({ ...stay, call: async (grant) => `${await hotel.book(grant)}, a suite` }), { code: "invalid", message: /give each a request/ });
-  });
-  await assert.rejects(ledger.run({ ...step, step: "x".repeat(250) + "ééé" }, (attempt) => attempt.perform(stay)), { code: "differs" });
+  await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  const refused = { code: "invalid", message: /give the call a request/ };
+  for (const client of [ledger, observer]) {
+    for (const request of [undefined, null, () => undefined]) await assert.rejects(client.perform(step, { ...stay, request }), refused);
+    await assert.rejects(client.run(step, (attempt) => attempt.performAll({ provider: hotel, effects: [{ intent: stay.intent, request: undefined }], call: () => ["room"] })), refused);
+    assert.throws(() => client.protect({ intent: stay.intent, provider: hotel, call: (_: string, grant) => hotel.book(grant) }), { code: "invalid", message: /give the tool a name/ });
+  }
+  assert.equal(hotel.calls, 0);
 });
 
-test("two tools that differ only in a closure are not taken for one, and their names tell them apart", async () => {
-  for (const named of [false, true]) {
+test("two tools that differ only in a closure are told apart by their names or their requests", async () => {
+  for (const saying of [(name: string) => ({ name }), (where: string) => ({ request: (flight: string) => [flight, where] })]) {
     const { hotel, step, stay } = await trip();
-    const seat = (where: string) => ledger.protect({ ...stay, name: named ? where : undefined, call: async (_: string, grant) => `${await hotel.book(grant)} ${where}` });
-    const [window, aisle] = [seat("window"), seat("aisle")];
-    await assert.rejects(ledger.run(step, () => window("LX1").then(() => aisle("LX1"))), { code: named ? "differs" : "invalid" });
+    const seat = (where: string) => ledger.protect({ intent: stay.intent, provider: hotel, ...saying(where), call: async (_: string, grant) => `${await hotel.book(grant)} ${where}` });
+    await assert.rejects(ledger.run(step, () => seat("window")("LX1").then(() => seat("aisle")("LX1"))), { code: "differs" });
     assert.equal(await ledger.run(step, () => seat("window")("LX1")), "room-1 window");
   }
 });
@@ -107,31 +107,22 @@ for (const error of [...lostReplies, new Error("Gateway Inn: 503 > 500"), new Er
   });
 }
 
-const hiddenNumbers = {
-  "a WeakMap": "const all = new WeakMap(); class Card { brand = 'visa'; constructor(n) { all.set(this, n); } number() { return all.get(this); } }",
-  "a private field that is compiled away": "class Card { brand = 'visa'; #n; constructor(n) { this.#n = n; } number() { return this.#n; } }",
-  "a private field through a private method": "class Card { brand = 'visa'; #n; constructor(n) { this.#n = n; } #read() { return this.#n; } number() { return this.#read(); } }",
-  "a private field through a private getter": "class Card { brand = 'visa'; #n = '4242'; get #read() { return this.#n; } number() { return this.#read; } }",
-  "a symbol's field": "const N = Symbol(); class Card { brand = 'visa'; constructor(n) { this[N] = n; } number() { return this[N]; } }",
-  "a field that is not enumerable": "class Card { brand = 'visa'; constructor(n) { Object.defineProperty(this, 'n', { value: n }); } number() { return this.n; } }",
-};
-async function cardOf(source: string): Promise<unknown> {
-  const compiled = ts.transpile(`${source}; export default new Card("4242");`, { target: ts.ScriptTarget.ES2020, module: ts.ModuleKind.ES2020 });
-  return ((await import(`data:text/javascript,${encodeURIComponent(compiled)}`)) as { default: unknown }).default;
-}
-
-for (const [where, source] of Object.entries(hiddenNumbers)) {
-  test(`a request whose method reads ${where} is refused`, async () => {
-    const [{ step, stay }, request] = [await trip(), await cardOf(source)];
-    await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, request })).receipt), { code: "invalid", message: /private fields/ });
-  });
-}
-
-test("a request whose methods read only what is stored goes", async () => {
-  const { hotel, step, stay } = await trip();
-  const request = await cardOf("const names = new Map(); class Card { constructor(n) { this.n = n; } #name() { return names.get(this.n) ?? this['n']; } name() { return this.#name(); } }");
-  await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, request })).receipt);
-  assert.equal(hotel.calls, 1);
+test("an instance of a class is a request only if it has a toJSON", async () => {
+  const numbers = new WeakMap<object, string>();
+  class Card {
+    brand = "visa";
+  }
+  class ShownCard extends Card {
+    toJSON() {
+      return { brand: this.brand, number: numbers.get(this) };
+    }
+  }
+  const [hidden, shown] = [new Card(), new ShownCard()];
+  for (const card of [hidden, shown]) numbers.set(card, "4242");
+  const { step, stay } = await trip();
+  await assert.rejects(ledger.perform(step, { ...stay, request: { cards: [hidden] } }), { code: "invalid", message: /Card may have private fields.*toJSON/ });
+  await ledger.perform(step, { ...stay, request: [shown, new Date(0)] });
+  assert.deepEqual((await ledger.standing(step.task)).effects[0]?.request, [{ brand: "visa", number: "4242" }, "1970-01-01T00:00:00.000Z"]);
 });
 
 test("a fraction that no number holds keeps its digits, and no check repeats its call", async () => {
@@ -174,7 +165,7 @@ test("a search that cannot find a call which omitted its token frees nothing", a
   const shop = { name: `shop-${step.task}`, lateCallBoundMs: 1, check: lookupCheck(() => (searches++, [])) };
   await ledger.setProvider(shop);
   const call = () => (charges++, Promise.reject(new TypeError("fetch failed", { cause: Object.assign(new Error("other side closed"), { code: "UND_ERR_SOCKET" }) })));
-  const pay = () => ledger.run({ ...step, patienceMs: 0 }, (attempt) => attempt.perform({ intent: { kind: "payment" }, provider: shop, call }));
+  const pay = () => ledger.run({ ...step, patienceMs: 0 }, (attempt) => attempt.perform({ ...charging, request: "card", provider: shop, call }));
   await assert.rejects(pay(), { code: "unresolved" });
   await eventually(async () => searches > 2 || (await ledger.getTask(step.task)).open.length === 0);
   await assert.rejects(pay(), { code: "unresolved" });
@@ -182,7 +173,7 @@ test("a search that cannot find a call which omitted its token frees nothing", a
 
   const warnings: string[] = [];
   await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: (warning) => warnings.push(warning) });
-  await observer.run({ ...step, task: `${step.task}-observed` }, (attempt) => attempt.perform({ intent: { kind: "payment" }, provider: shop.name, call: () => "paid" }));
+  await observer.run({ ...step, task: `${step.task}-observed` }, (attempt) => attempt.perform({ ...charging, request: "card", provider: shop.name, call: () => "paid" }));
   assert.match(warnings.join(), /without its token/);
   await eventually(() => observer.observed.granted === 1);
   assert.deepEqual(observer.observed, { granted: 1 });

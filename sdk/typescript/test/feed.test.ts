@@ -11,7 +11,7 @@ const { ledger } = local;
 
 test("a feed replays the entries on record, and goes on with new ones", async () => {
   const bank = await local.fakeProvider("bank");
-  const payment = { intent: { kind: "payment" }, provider: bank, currency: "usd", call: bank.move };
+  const payment = { intent: { kind: "payment" }, provider: bank, request: "card", currency: "usd", call: bank.move };
   await ledger.run({ task: "trip", step: "pay" }, async (attempt) => (await attempt.perform({ ...payment, purpose: "charge", amount: 500 })).claim.token);
   await assert.rejects(ledger.feed(), /has no feed/);
   execFileSync(binary, ["feed", "--keep", "1h", "--addr", local.address]);

@@ -39,10 +39,13 @@ export async function fixture(size = 1) {
     const hotel = new Hotel();
     await ledger.setProvider(hotel);
     const step = { task: randomUUID(), step: "hotel" };
-    return { hotel, step, task: step.task, stay: { intent: { kind: "lodging" }, provider: hotel, call: hotel.book } };
+    return { hotel, step, task: step.task, stay: { intent: { kind: "lodging" }, provider: hotel, request: "a room", call: hotel.book } };
   };
   return { cluster, ledger, warnings, trip };
 }
+
+/** What a charge must state. */
+export const charging = { intent: { kind: "payment" }, purpose: "charge", currency: "usd" } as const;
 
 export function never(): Promise<never> {
   return new Promise(() => undefined);

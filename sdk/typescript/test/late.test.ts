@@ -25,7 +25,7 @@ for (const { it } of suites) {
   });
 
   it("a priced charge follows the change of hotels in its turn", async ({ step, tools, run }) => {
-    const priced = (amount: number) => tools({ amount, ifDiffers: "keep_or_swap" }, { ...needsRoom, ifDiffers: "replace", amount: (_, { total }: Basis) => total });
+    const priced = (amount: number) => tools({ purpose: "book", currency: "usd", amount, ifDiffers: "keep_or_swap" }, { ...needsRoom, ifDiffers: "replace", amount: (_, { total }: Basis) => total });
     await run([[harbour, pay], "paid"], { tools: priced(300) });
     await run([[pay, station], "moved"], { tools: priced(450) }, { step: "move" });
     assert.deepEqual((await ledger.standing(step.task)).totals, { lodging: 450, payment: 450 });

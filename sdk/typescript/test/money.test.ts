@@ -15,7 +15,7 @@ async function open() {
   const task = `trip-${++trips}`;
   const [hotel, bank] = [await local.fakeProvider(`hotel-${task}`), await local.fakeProvider(`bank-${task}`)];
   const book = (amount: number) => ({ intent: room, provider: hotel, purpose: "book", request: amount, amount, currency: "usd", ifDiffers: "replace", call: hotel.move }) as const;
-  const pay = (terms: Partial<Effect<{ id: string }>>) => ({ intent: payment, provider: bank, currency: "usd", call: bank.move, ...terms });
+  const pay = (terms: Partial<Effect<{ id: string }>>) => ({ intent: payment, provider: bank, request: "card", currency: "usd", call: bank.move, ...terms });
   const step = (name: string, ...effects: Effect<{ id: string }>[]) =>
     ledger.run({ task, step: name }, async (attempt) => {
       const made = [];
@@ -179,7 +179,7 @@ test("a check is handed a refund with the amount of its grant", async () => {
     throw new Error(`no answer to ${await grant.readToken()}`);
   };
   const total = await ledger.run({ task: `trip-${++trips}`, step: "refund" }, async (attempt) => {
-    await attempt.perform({ intent: payment, provider, purpose: "charge", amount: 300, request: "pay", call: async (grant) => await grant.readToken() });
+    await attempt.perform({ intent: payment, provider, purpose: "charge", currency: "usd", amount: 300, request: "pay", call: async (grant) => await grant.readToken() });
     return (await attempt.perform({ intent: payment, provider, purpose: "refund", key: "return-1", amount: 80, request: "refund", call: lost })).claim.amount;
   });
   assert.deepEqual([sent, total], [[80, 80], 220]);
@@ -192,7 +192,7 @@ test("a cancel that posts the earlier parts as JSON has undone them", async (t) 
   const worker = ledger.serve(provider);
   t.after(() => worker.stop());
   await ledger.run({ task, step: "pay" }, async (attempt) => {
-    const part = { intent: payment, provider, amount: 100, call: async (grant: Grant) => await grant.readToken() };
+    const part = { intent: payment, provider, request: "card", currency: "usd", amount: 100, call: async (grant: Grant) => await grant.readToken() };
     await attempt.perform({ ...part, purpose: "charge" });
     await attempt.cancel((await attempt.perform({ ...part, purpose: "add", key: "night" })).claim.token);
   });

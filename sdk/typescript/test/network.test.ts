@@ -78,7 +78,7 @@ test("a worker whose machine was suspended past its lease makes no call", async 
     await new Ledger({ addrs: "${front.addr}", silenceMs: 60000 }).run({ ...${JSON.stringify(step)}, leaseMs: 3000 }, async (attempt) => {
       process.send("begun");
       await once(process, "message");
-      await attempt.perform({ intent: { kind: "lodging" }, provider: "hotels", call: () => process.send("called") });
+      await attempt.perform({ intent: { kind: "lodging" }, provider: "hotels", request: "a room", call: () => process.send("called") });
     }).catch((error) => process.send(error.code));`;
   const env = { ...process.env, NODE_OPTIONS: `--require ${join(dir, "clock.cjs")}` };
   const worker = spawn(process.execPath, ["--input-type=module", "-e", program], { env, stdio: ["ignore", "inherit", "inherit", "ipc"] });

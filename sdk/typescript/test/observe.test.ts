@@ -10,7 +10,7 @@ import { Ledger } from "intentledger";
 import { generateText } from "intentledger/vercel";
 import { z } from "zod";
 import { binary, eventually } from "./cluster.js";
-import { fixture } from "./hotel.js";
+import { charging, fixture } from "./hotel.js";
 import { scripted } from "./model.js";
 
 const { cluster, ledger, trip } = await fixture();
@@ -24,7 +24,7 @@ after(() => cutOff.close());
 
 test("a model's turn waits for no ledger, and none of its calls is held back", async () => {
   const { hotel, step } = await trip();
-  const execute = cutOff.protect({ intent: { kind: "lodging" }, provider: hotel, call: (_: { name: string }, grant) => hotel.book(grant) });
+  const execute = cutOff.protect({ name: "book", intent: { kind: "lodging" }, provider: hotel, call: (_: { name: string }, grant) => hotel.book(grant) });
   const tools = { book: tool({ inputSchema: z.object({ name: z.string() }), execute }) };
   const model = scripted([["book", { name: "harbour" }], ["book", { name: "station" }]], "Done.");
   const { result } = await generateText(cutOff, step, { model, tools, prompt: "Book my stay", stopWhen: isStepCount(9) });
@@ -32,7 +32,7 @@ test("a model's turn waits for no ledger, and none of its calls is held back", a
 });
 
 test("a tool is not shown a total that may be too low", async () => {
-  const charge = { intent: { kind: "payment" }, provider: "bank", needs: [{ kind: "lodging" }] };
+  const charge = { ...charging, request: "card", provider: "bank", needs: [{ kind: "lodging" }] };
   const run = cutOff.run({ task: "trip", step: "pay" }, (attempt) => attempt.perform({ ...charge, call: ({ needs }) => needs.length }));
   await assert.rejects(run, { code: "invalid", message: /cannot show the needs/ });
 });
@@ -66,7 +66,7 @@ test("it prices a charge from what stands, and refuses every change", async () =
   await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
   const room = await observer.run(step, async (attempt) => (await attempt.perform({ ...stay, amount: 300, ifDiffers: "swap" })).claim.token);
   await observer.run({ ...step, step: "change" }, async (attempt) => {
-    const paid = await attempt.perform({ ...stay, intent: { kind: "payment" }, needs: [stay.intent], amount: ({ total }) => total });
+    const paid = await attempt.perform({ ...stay, ...charging, needs: [stay.intent], amount: ({ total }) => total });
     assert.equal(paid.claim.amount, 300);
     for (const change of [{ ifDiffers: "swap" }, { ifDiffers: "replace" }, { ifDiffers: "keep_or_swap" }, { replaces: room }, { amends: room }] as const) {
       await assert.rejects(attempt.perform({ ...stay, request: "suite", ...change }), { code: "invalid", message: /observe-only/ });

@@ -113,13 +113,3 @@ for (const { it } of suites) {
     assert.match(second.model.heard(), /no suites.*\nThis was cancelled to make room.*lodging/);
   });
 }
-
-test("a purpose is refused if a node of 0.6.0, which would ignore it, has answered the Begin", async () => {
-  const { hotel, step, stay } = await trip();
-  const work = ledger.run(step, (attempt) => {
-    (attempt as unknown as { parts: { life: { level: number } } }).parts.life.level = 0;
-    return attempt.perform({ ...stay, purpose: "book" });
-  });
-  assert.match((await failureOf(work)).message, /finish the upgrade/);
-  assert.equal(hotel.calls, 0);
-});

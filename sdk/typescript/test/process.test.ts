@@ -20,7 +20,7 @@ test("a finished program exits by itself, and not before", async () => {
     const provider = { name: "exits", check: () => ({ outcome: "exists", receipt: "found" }) };
     await ledger.setProvider(provider);
     await ledger.begin({ task: "exits", step: "forgotten", deadlineMs: 600000 });
-    const book = ledger.protect({ intent: { kind: "lodging" }, provider, call() { throw new Error("lost"); } });
+    const book = ledger.protect({ name: "book", intent: { kind: "lodging" }, provider, call() { throw new Error("lost"); } });
     console.log(await ledger.run({ task: "exits", step: "hotel", deadlineMs: 600000 }, () => book({})));`);
   assert.deepEqual({ stdout, stderr }, { stdout: "found\n", stderr: "" });
   await program("");
@@ -74,7 +74,7 @@ test("a check that throws a value with no text does not end the process", async 
     let checks = 0;
     const provider = { name: "bare", check() { if (checks++ === 0) throw Object.create(null); return { outcome: "exists", receipt: "found" }; } };
     await ledger.setProvider(provider);
-    const book = ledger.protect({ intent: { kind: "lodging" }, provider, call() { throw Object.create(null); } });
+    const book = ledger.protect({ name: "book", intent: { kind: "lodging" }, provider, call() { throw Object.create(null); } });
     console.log(await ledger.run({ task: "bare", step: "hotel" }, () => book({})));`);
   assert.equal(stdout, "found\n");
 });

@@ -26,7 +26,7 @@ for (const { it } of suites) {
     const options = { tools: tools({ ifDiffers: "swap" }), toolApproval };
     const paused = await run([[harbour, pay]], options);
     const intent = { kind: "lodging", span: nights(may.checkIn, may.checkOut) };
-    const bookAttic = ledger.protect({ intent, provider: hotel, call: (_: string, grant) => hotel.book(grant) });
+    const bookAttic = ledger.protect({ name: "attic", intent, provider: hotel, call: (_: string, grant) => hotel.book(grant) });
     await ledger.run({ ...step, step: "later" }, () => bookAttic("attic"));
     await assert.rejects(run(["sorry"], { ...options, messages: answering(paused, yes) }), { code: "undone" });
     assert.equal(hotel.calls, 1);

@@ -3,17 +3,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Attempt, type Basis, type Claim, Confirmed, type Grant, idempotentCheck, type LedgerError, lookupCheck, Pending } from "intentledger";
 import { eventually } from "./cluster.js";
-import { fixture } from "./hotel.js";
+import { charging, fixture } from "./hotel.js";
 
 const { ledger, trip } = await fixture();
-const payment = { kind: "payment" };
 const crash = () => Promise.reject(new Error("crash"));
 
 async function open() {
   const { hotel, step, stay, task } = await trip();
   const run = <T>(name: string, work: (attempt: Attempt) => Promise<T>, more = {}) => ledger.run({ ...step, step: name, ...more }, (attempt) => work(attempt).then(() => "done"));
-  const room = (request: string, amount: number) => ({ ...stay, request, amount, ifDiffers: "keep_or_swap" as const });
-  const charge = { ...stay, intent: payment, needs: [stay.intent], amount: ({ total }: Basis) => total, ifDiffers: "replace" as const };
+  const room = (request: string, amount: number) => ({ ...stay, request, amount, purpose: "book" as const, currency: "usd", ifDiffers: "keep_or_swap" as const });
+  const charge = { ...stay, ...charging, needs: [stay.intent], amount: ({ total }: Basis) => total, ifDiffers: "replace" as const };
   const standing = async () => (await ledger.standing(task)).effects.map(({ intent, amount }) => `${intent.kind} ${amount}`).sort();
   return { hotel, stay, task, run, room, charge, standing };
 }
@@ -44,8 +43,8 @@ test("a retry repeats a part refund, however its subject is spelt and whichever 
   const { hotel, stay, task, run } = await open();
   const intent = { kind: "lodging", subject: "O´Brien`s" };
   const work = async (attempt: Attempt) => {
-    await attempt.perform({ ...stay, intent, amount: 300 });
-    await attempt.perform({ ...stay, intent, amount: 220, request: "refund 80", amends: (await ledger.standing(task)).effects[0] });
+    await attempt.perform({ ...stay, intent, purpose: "book", currency: "usd", amount: 300 });
+    await attempt.perform({ ...stay, intent, purpose: "refund", key: "noise", amount: 80, of: (await ledger.standing(task)).effects[0] });
   };
   await assert.rejects(run("book", (attempt) => work(attempt).then(crash)), /crash/);
   await run("book", work, { requires: [intent] });
@@ -71,7 +70,7 @@ test("a charge is priced before its claim, so that a budget and a check see its 
   await ledger.setProvider(bank);
   await ledger.setTask(task, { budgets: { small: 100 } });
   const pay = ledger.protect({
-    intent: payment,
+    ...charging,
     provider: bank,
     needs: [stay.intent],
     amount: (_: object, { total }) => total,
@@ -89,11 +88,11 @@ test("a charge is priced before its claim, so that a budget and a check see its 
 test("the amount charged outlives a lost answer, and must be whole and fit the budget", async () => {
   const { hotel, stay, task, run, standing } = await open();
   await ledger.setTask(task, { budgets: { trip: 400 } });
-  const charging = (amount: number) => ({ ...stay, budget: "trip", call: (grant: Grant) => (grant.charged(amount), hotel.book(grant).then(crash)) });
+  const costing = (amount: number) => ({ ...stay, budget: "trip", call: (grant: Grant) => (grant.charged(amount), hotel.book(grant).then(crash)) });
   await run("book", async (attempt) => {
-    await assert.rejects(attempt.perform(charging(12.5)), { code: "invalid", message: /whole/ });
-    await assert.rejects(attempt.perform(charging(5_000)), { code: "over_budget" });
-    await attempt.perform(charging(310));
+    await assert.rejects(attempt.perform(costing(12.5)), { code: "invalid", message: /whole/ });
+    await assert.rejects(attempt.perform(costing(5_000)), { code: "over_budget" });
+    await attempt.perform(costing(310));
   });
   assert.deepEqual([hotel.calls, await standing()], [1, ["lodging 310"]]);
 });
@@ -115,11 +114,11 @@ test("a booking step may leave a stale charge to a payment step, whose replaceme
   const { stay, task, run, room, charge, standing } = await open();
   await run("book", async (attempt) => {
     await attempt.perform(room("harbour", 300));
-    await attempt.perform({ ...stay, intent: payment, amount: 280, request: "goodwill", amends: await attempt.perform(charge) });
+    await attempt.perform({ ...stay, ...charging, purpose: "refund", key: "goodwill", amount: 20, of: await attempt.perform(charge) });
   });
   await run("move", (attempt) => attempt.perform(room("station", 450)), { leaveUnfounded: true });
   assert.deepEqual((await ledger.getTask(task)).open.map(({ looseEnds }) => looseEnds), [["unfounded"]]);
-  await run("repay", (attempt) => attempt.perform({ ...charge, amount: ({ total, refunded }) => total - refunded }));
+  await run("repay", (attempt) => attempt.perform({ ...charge, net: true, amount: ({ total, refunded }) => total - refunded }));
   assert.deepEqual([await standing(), (await ledger.getTask(task)).open], [["lodging 450", "payment 430"], []]);
 });
 
@@ -127,7 +126,7 @@ for (const covers of [false, true]) {
   test(`a cancel of an amended effect counts only if it looks at every part (${covers})`, async () => {
     const { hotel, stay, run } = await open();
     Object.assign(hotel, { cancel: (claim: Claim) => ({ outcome: "cancelled", amount: covers ? claim.amended.length : 0 }) });
-    const cancelled = run("book", async (attempt) => attempt.cancel(await attempt.perform({ ...stay, amount: 220, request: "refund", amends: await attempt.perform({ ...stay, amount: 300 }) })));
+    const cancelled = run("book", async (attempt) => attempt.cancel(await attempt.perform({ ...stay, request: "a cot", amends: await attempt.perform(stay) })));
     await (covers ? cancelled : assert.rejects(cancelled, { code: "kept" }));
   });
 }

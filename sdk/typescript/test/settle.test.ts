@@ -1,7 +1,7 @@
 // A finding by hand is on record when `settle` returns.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { fixture } from "./hotel.js";
+import { charging, fixture } from "./hotel.js";
 
 const { ledger, trip } = await fixture();
 
@@ -22,7 +22,7 @@ test("kept is a conflict if it is ignored as a repeat", async () => {
   const book = (request: string) =>
     ledger.run({ ...step, step: request, leaveUnfounded: true }, async (attempt) => (await attempt.perform({ ...stay, request, ifDiffers: "swap" })).claim.token);
   await book("harbour");
-  const token = await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, intent: { kind: "payment" }, needs: [stay.intent] })).claim.token);
+  const token = await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, ...charging, needs: [stay.intent] })).claim.token);
   const keep = (note: string) => ledger.settle({ task, token }, { outcome: "kept" }, note);
   await book("station");
   await keep("goodwill");

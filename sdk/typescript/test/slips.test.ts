@@ -11,7 +11,7 @@ test("a new sale's name counts as its token", async () => {
     hotel.rooms.set(sale, "room");
     throw new Error("the reply is lost");
   };
-  assert.equal(await ledger.perform<string>(step, { ...stay, purpose: "book", call }), "room");
+  assert.equal(await ledger.perform<string>(step, { ...stay, purpose: "book", currency: "usd", call }), "room");
 });
 
 test("a generator is no receipt", async () => {
@@ -24,7 +24,7 @@ test("a generator is no receipt", async () => {
 
 test("only a stay makes a malformed stay good", async () => {
   const { hotel, step, stay } = await trip();
-  const book = ledger.protect({ provider: hotel, intent: (day: string) => ({ kind: "lodging", span: nights(day, "2030-03-02") }), call: (_, grant) => hotel.book(grant) });
+  const book = ledger.protect({ name: "book", provider: hotel, intent: (day: string) => ({ kind: "lodging", span: nights(day, "2030-03-02") }), call: (_, grant) => hotel.book(grant) });
   const slips = [() => book("2030-02-30"), (a: Attempt) => a.perform({ ...stay, intent: { kind: "lodging", span: { from: 5, to: 5 } } })];
   for (const [i, slip] of slips.entries()) {
     await ledger.run({ ...step, task: `${step.task}-${i}` }, async (a) => {

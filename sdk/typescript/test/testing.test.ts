@@ -21,7 +21,7 @@ async function agency(badlyNamed = false) {
       seen.push(`called ${hotel}`);
       return hotels.act(token, hotel);
     };
-    const book = ledger.protect({ intent: { kind: "lodging", subject: badlyNamed ? hotel : "ann" }, provider: hotels, ifDiffers: "keep", call });
+    const book = ledger.protect({ name: "book", intent: { kind: "lodging", subject: badlyNamed ? hotel : "ann" }, provider: hotels, ifDiffers: "keep", call });
     try {
       return await ledger.run({ task, step: badlyNamed ? hotel : "hotel", leaseMs: 120_000 }, () => book(hotel));
     } finally {
@@ -59,7 +59,7 @@ test("the halt is at the chosen call, before or after its commit, and a retry's 
     const agent = (ledger: Ledger, kinds: string[]) =>
       ledger.run({ task, step: "trip" }, async (attempt) => {
         if (kinds.length === 0) throw new Error(`committed: ${attempt.earlier.filter(({ state }) => state === "committed").length}`);
-        for (const kind of kinds) await attempt.perform({ intent: { kind }, provider: hotels.name, call: async ({ readToken }) => hotels.act(await readToken(), kind) });
+        for (const kind of kinds) await attempt.perform({ intent: { kind }, provider: hotels.name, request: kind, call: async ({ readToken }) => hotels.act(await readToken(), kind) });
       });
     await assert.rejects(local.crashAndRetry(agent, ["flight", "room", "car"], [], { at, call: 2 }), { message: `committed: ${committed}` });
     assert.deepEqual(hotels.standing(), ["flight", "room"]);
@@ -88,7 +88,7 @@ test("a commit that finishes its step does so in the first run too", async () =>
   const { hotels, task } = await agency();
   const agent = (ledger: Ledger, hotel: string) =>
     ledger.run({ task, step: "trip" }, async (attempt) => {
-      await attempt.perform({ intent: { kind: "room" }, provider: hotels.name, finish: () => `booked ${hotel}`, call: async ({ readToken }) => hotels.act(await readToken(), hotel) });
+      await attempt.perform({ intent: { kind: "room" }, provider: hotels.name, request: "a room", finish: () => `booked ${hotel}`, call: async ({ readToken }) => hotels.act(await readToken(), hotel) });
       return "went on";
     });
   assert.equal(await local.crashAndRetry(agent, "harbour", "station", { at: "after_commit" }), "booked harbour");
@@ -104,7 +104,7 @@ test("a retry with a lower rank is fenced", async () => {
   const { hotels, task } = await agency();
   const call = async ({ readToken }: Grant) => hotels.act(await readToken(), "a room");
   const agent = (ledger: Ledger, rank: number) =>
-    ledger.run({ task, step: "hotel", rank }, async (attempt) => (await attempt.perform({ intent: { kind: "lodging" }, provider: hotels.name, call })).receipt);
+    ledger.run({ task, step: "hotel", rank }, async (attempt) => (await attempt.perform({ intent: { kind: "lodging" }, provider: hotels.name, request: "a room", call })).receipt);
   await assert.rejects(local.crashAndRetry(agent, 2, 1, { at: "after_commit" }), { code: "fenced" });
   assert.ok((await local.ledger.getTask(task)).open.some(({ looseEnds }) => looseEnds.includes("step_died")));
 });

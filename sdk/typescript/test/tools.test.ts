@@ -18,6 +18,7 @@ const june = { checkIn: "2030-06-03", checkOut: "2030-06-06" };
 
 function booking(hotel: Hotel, more: Partial<Tool<Stay, string>> = {}) {
   return ledger.protect({
+    name: "book",
     intent: (stay: Stay) => ({ kind: "lodging", span: nights(stay.checkIn, stay.checkOut) }),
     provider: hotel,
     call: (_stay, grant) => hotel.book(grant),
@@ -107,13 +108,13 @@ test("a tool's provider is served before the tool is first called", async () => 
   assert.deepEqual(retry.done || (await retry.inherited()).map(({ receipt }) => receipt), ["room-1"]);
 });
 
-test("two tools with equal arguments and no names do not pass for each other, also to an observer", async () => {
+test("two tools with equal arguments do not pass for each other, also to an observer", async () => {
   const { hotel, task } = await trip();
   await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
   const toolsOf = (client: Ledger) => {
     const slot = { intent: { kind: "lodging" }, provider: hotel };
-    const single = client.protect({ ...slot, call: (_: Stay, grant) => hotel.book(grant) });
-    return { single, suite: client.protect({ ...slot, call: async (_: Stay, grant) => `${await hotel.book(grant)}, a suite` }) };
+    const single = client.protect({ ...slot, name: "single", call: (_: Stay, grant) => hotel.book(grant) });
+    return { single, suite: client.protect({ ...slot, name: "suite", call: async (_: Stay, grant) => `${await hotel.book(grant)}, a suite` }) };
   };
   const room = await ledger.run({ task, step: "first" }, () => toolsOf(ledger).single(may));
   await assert.rejects(ledger.run({ task, step: "second" }, () => toolsOf(ledger).suite(may)), { code: "differs", message: /another tool/ });

@@ -3,11 +3,11 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { advising, Declined, EndedAtProvider, type Grant, idempotentCheck, type Item, type LedgerError, lookupCheck, Pending } from "intentledger";
 import { eventually } from "./cluster.js";
-import { fixture, never } from "./hotel.js";
+import { charging, fixture, never } from "./hotel.js";
 
 const { ledger, trip } = await fixture();
-const payment = { kind: "payment" };
-const guests = ["ann", "bob", "eve"].map((subject) => ({ intent: { kind: "lodging", subject } }));
+const payment = { ...charging, request: "card" };
+const guests = ["ann", "bob", "eve"].map((subject) => ({ intent: { kind: "lodging", subject }, request: subject }));
 
 function outcomes(results: PromiseSettledResult<{ receipt: unknown }>[]): unknown[] {
   return results.map((result) => (result.status === "fulfilled" ? result.value.receipt : (result.reason as LedgerError).code));
@@ -18,19 +18,19 @@ test("a charge waits for the booking under way beside it, and sees its actual am
   await ledger.run(step, async (attempt) => {
     let charge: Promise<{ receipt: unknown }> | undefined;
     const call = async (grant: Grant) => {
-      charge = attempt.perform({ intent: payment, provider: hotel, needs: [stay.intent], call: ({ needs }) => needs.map(({ amount }) => amount) });
+      charge = attempt.perform({ ...payment, provider: hotel, needs: [stay.intent], call: ({ needs }) => needs.map(({ amount }) => amount) });
       await setTimeout(100);
       grant.charged(310);
       return hotel.book(grant);
     };
-    await attempt.perform({ ...stay, amount: 300, call });
+    await attempt.perform({ ...stay, purpose: "book", currency: "usd", amount: 300, call });
     assert.deepEqual((await charge)?.receipt, [310]);
   });
 });
 
 test("a model is told of a missing booking and of a stale charge", async () => {
   const { hotel, step, stay, task } = await trip();
-  const pay = advising(ledger.protect({ intent: payment, provider: hotel, needs: [stay.intent], call: (_: object, grant) => hotel.book(grant) }));
+  const pay = advising(ledger.protect({ ...charging, name: "pay", provider: hotel, needs: [stay.intent], call: (_: object, grant) => hotel.book(grant) }));
   await ledger.run(step, async (attempt) => {
     assert.match(await pay({}), /^Not done: something else must be done first.*lodging/);
     await attempt.perform(stay);
@@ -47,13 +47,13 @@ test("a model is told of a missing booking and of a stale charge", async () => {
 
 test("what names no effect is refused before any call", async () => {
   const { hotel, step, stay } = await trip();
-  const tool = { intent: payment, provider: hotel, call: (_: { token?: string }, grant: Grant) => hotel.book(grant) };
+  const tool = { ...charging, name: "pay", provider: hotel, call: (_: { token?: string }, grant: Grant) => hotel.book(grant) };
   await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
     for (const bad of [{ needs: [""] }, { needs: "abc" }, { needs: [null] }, { replaces: {} }, { amends: 7 }, { amends: "a", ifDiffers: "swap" }, { onLoss: "refund" }]) {
       await assert.rejects(attempt.perform({ ...stay, ...(bad as object) }), { code: "invalid" }, JSON.stringify(bad));
     }
     await assert.rejects(ledger.protect({ ...tool, amends: ({ token }) => token as string })({}), { code: "invalid", message: /amends/ });
-    await assert.rejects(attempt.performAll({ provider: hotel, effects: [{ intent: payment, amends: "a" } as never], call: () => [] }), { code: "invalid" });
+    await assert.rejects(attempt.performAll({ provider: hotel, effects: [{ ...payment, amends: "a" } as never], call: () => [] }), { code: "invalid" });
   });
   await assert.rejects(ledger.report("a", "failed" as never), { code: "invalid", message: /confirmed, ended, undo_failed/ });
   assert.equal(hotel.calls, 0);
@@ -103,7 +103,7 @@ test("a replacement that is aborted while it waits cancels nothing", async () =>
   const { hotel, step, stay } = await trip();
   await ledger.run(step, async (attempt) => {
     const room = await attempt.perform(stay);
-    const debit = await attempt.perform({ intent: payment, provider: hotel, call: () => new Pending("debit") });
+    const debit = await attempt.perform({ ...payment, provider: hotel, call: () => new Pending("debit") });
     const replacing = attempt.perform({ ...stay, replaces: room, needs: [debit], signal: AbortSignal.timeout(200) });
     await assert.rejects(replacing, { name: "TimeoutError" });
     await ledger.report(debit.claim.token, "confirmed");
@@ -124,7 +124,7 @@ test("a repeat that is answered pending stays pending, is not sent again, and en
   await ledger.setProvider(bank);
   await ledger.run(step, async (attempt) => {
     const call = ({ readToken }: Grant) => readToken().then(() => Promise.reject(new Error("lost")));
-    const { receipt, claim } = await attempt.perform<string>({ intent: payment, provider: bank, call: async (grant) => call(grant) });
+    const { receipt, claim } = await attempt.perform<string>({ ...payment, provider: bank, call: async (grant) => call(grant) });
     assert.deepEqual([receipt, claim.pending], ["debit-1", true]);
   });
   seen.failed = true;
@@ -168,7 +168,7 @@ test("what stands is added up over pages, under any kind", async () => {
   const { hotel, step, task } = await trip();
   await ledger.run(step, async (attempt) => {
     for (let batch = 0; batch < 12; batch++) {
-      const effects = Array.from({ length: 50 }, (_, i) => ({ intent: { kind: "__proto__", subject: `${batch}-${i}` }, amount: 2 }));
+      const effects = Array.from({ length: 50 }, (_, i) => ({ intent: { kind: "__proto__", subject: `${batch}-${i}` }, request: i, amount: 2 }));
       await attempt.performAll({ provider: hotel, effects, call: (items) => items.map(() => "seat") });
     }
   });

@@ -114,7 +114,7 @@ for (const { it } of suites) {
   });
 
   it("another tool's call with equal arguments is not handed the first one's effect", async ({ hotel, tools, run }) => {
-    const both = { tools: { book: tools().book, book_suite: tools().book, charge: tools().charge } };
+    const both = { tools: { book: tools().book, book_suite: tools({ name: "suite" }).book, charge: tools().charge } };
     await assert.rejects(run([[harbour], fail], both), /the model is down/);
     const retry = run([[["book_suite", harbour[1]], pay], [harbour], "booked"], both, { allowUndone: true });
     await retry;

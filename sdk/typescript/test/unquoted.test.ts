@@ -18,7 +18,7 @@ const cases = [
 for (const [i, { name, failed, made, finishes }] of cases.entries()) {
   test(`${name} ${finishes ? "makes" : "does not make"} an unquoted ${failed.purpose} good`, async () => {
     const bank = await local.fakeProvider(`bank-${i}`);
-    const card = { intent: { kind: "payment" }, provider: bank, currency: "usd", call: bank.move };
+    const card = { intent: { kind: "payment" }, provider: bank, request: "card", currency: "usd", call: bank.move };
     const run = local.ledger.run({ task: `trip-${i}`, step: "pay" }, async (attempt) => {
       if (failed.purpose === "refund") await attempt.perform({ ...card, purpose: "charge", amount: 300 });
       await assert.rejects(attempt.perform({ ...card, ...failed, amount: () => assert.fail("the price list is down") }), /is down/);

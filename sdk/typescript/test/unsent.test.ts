@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { advising, Declined, type Grant, idempotentCheck, type LedgerError } from "intentledger";
-import { fixture, never } from "./hotel.js";
+import { charging, fixture, never } from "./hotel.js";
 
 const { ledger, trip, warnings } = await fixture();
 
@@ -14,13 +14,13 @@ async function payment() {
   const provider = { name: randomUUID(), check: idempotentCheck({ repeat: charge, keyLifetimeMs: 3_600_000 }) };
   await ledger.setProvider(provider);
   const task = randomUUID();
-  return { charges, charge, task, step: { task, step: "pay" }, effect: { intent: { kind: "payment" }, provider } };
+  return { charges, charge, task, step: { task, step: "pay" }, effect: { ...charging, request: "card", provider } };
 }
 
 test("a destructured token is an error at an idempotent provider, and charges nothing", async () => {
   const { charges, task, step, effect } = await payment();
   // eslint-disable-next-line @typescript-eslint/no-deprecated
-  const pay = ledger.protect({ ...effect, call: (_: null, { token }) => assert.fail(token) });
+  const pay = ledger.protect({ ...effect, request: () => "card", call: (_: null, { token }) => assert.fail(token) });
   await assert.rejects(ledger.run(step, () => pay(null)), { code: "invalid", message: /readToken\(\)/ });
   assert.deepEqual([(await ledger.getTask(task)).open, charges.size], [[], 0]);
 });
@@ -53,14 +53,14 @@ test("a pause that its framework catches does not finish the step", async () => 
 
 test("a nested guard's decline does not void the outer effect", async () => {
   const { hotel, step, stay } = await trip();
-  const inner = ledger.protect({ ...stay, intent: { kind: "car" }, before: () => Promise.reject(new Declined()), call: () => "never" });
+  const inner = ledger.protect({ ...stay, request: () => "a room", intent: { kind: "car" }, before: () => Promise.reject(new Declined()), call: () => "never" });
   const call = async (grant: Grant) => (await hotel.book(grant), inner(null));
   assert.equal(await ledger.run({ ...step, allowUndone: true }, async (attempt) => (await attempt.perform({ ...stay, call })).receipt), "room-1");
 });
 
 test("a model's apology is not the step's result", async () => {
   const { hotel, step, stay } = await trip();
-  const book = advising(ledger.protect({ ...stay, request: () => null, call: (busy: boolean, grant) => (busy ? Promise.reject(new Declined("busy")) : hotel.book(grant)) }));
+  const book = advising(ledger.protect({ ...stay, request: () => "a room", call: (busy: boolean, grant) => (busy ? Promise.reject(new Declined("busy")) : hotel.book(grant)) }));
   await assert.rejects(ledger.run(step, async () => (await book(true), "I will try later.")), { code: "unmet", message: /still to be done: lodging/ });
   assert.equal(await ledger.run(step, async () => (await book(true), book(false))), "room-1");
 });
@@ -69,7 +69,7 @@ test("a charge that was started first still waits for the hotel beside it", asyn
   const { hotel, step, stay } = await trip();
   await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
   await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
-    const charge = attempt.perform({ ...stay, intent: { kind: "payment" } });
+    const charge = attempt.perform({ ...stay, ...charging });
     const suite = attempt.perform({ ...stay, request: "suite" });
     await Promise.all([assert.rejects(charge, { code: "drift" }), assert.rejects(suite, { code: "differs" })]);
     await attempt.perform(stay);
@@ -122,7 +122,7 @@ test("a check that goes by the stamp alone is not misled by a wrong clock", asyn
 
 test("a batch that fails each item with its tokens unread charges nothing", async () => {
   const { charges, step, effect } = await payment();
-  const effects = ["ann", "bob"].map((subject) => ({ intent: { kind: "payout", subject } }));
+  const effects = ["ann", "bob"].map((subject) => ({ intent: { kind: "payout", subject }, request: subject }));
   const provider = { ...effect.provider, keysPerItem: true, name: randomUUID() };
   await ledger.setProvider(provider);
   const attempt = await ledger.begin(step);
@@ -137,7 +137,7 @@ test("a charge does not overtake the guard of the hotel beside it", async () => 
   await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
   await ledger.run({ ...step, patienceMs: 1_000, allowUndone: true }, async (attempt) => {
     // The guard ends only once the charge has, so the charge either overtakes it or is refused.
-    const charge = attempt.perform({ ...stay, intent: { kind: "payment" } });
+    const charge = attempt.perform({ ...stay, ...charging });
     const suite = attempt.perform({ ...stay, request: "suite", before: () => charge.then(() => true, () => true) });
     await Promise.all([assert.rejects(charge, { code: "drift" }), assert.rejects(suite, { code: "differs" })]);
     await attempt.perform(stay);
@@ -150,7 +150,7 @@ test("a charge goes once the guard beside it has passed, and a guard's own call 
   await assert.rejects(ledger.run(step, async (attempt) => (await attempt.perform(stay), assert.fail("a crash"))), /a crash/);
   await ledger.run(step, async (attempt) => {
     const before = () => attempt.perform({ ...stay, intent: { kind: "approval" } }).then(() => true);
-    const done = await Promise.all([attempt.perform({ ...stay, intent: { kind: "payment" } }), attempt.perform({ ...stay, before })]);
+    const done = await Promise.all([attempt.perform({ ...stay, ...charging }), attempt.perform({ ...stay, before })]);
     assert.deepEqual(done.map(({ receipt }) => receipt), ["room-3", "room-1"]);
   });
   assert.equal(hotel.calls, 3);
@@ -160,18 +160,18 @@ test("a call that returns with its token unread at a fencing provider is listed"
   const { step, stay, task } = await trip();
   await ledger.run(step, async (attempt) => {
     await attempt.perform(stay);
-    await attempt.perform({ ...stay, intent: { kind: "payment" }, call: () => "needs a manager" });
+    await attempt.perform({ ...stay, ...charging, call: () => "needs a manager" });
   });
   assert.deepEqual((await ledger.getTask(task)).open.map(({ receipt, looseEnds }) => [receipt, looseEnds]), [["needs a manager", ["contradicted"]]]);
 });
 
 for (const repeated of [false, true]) test(`a deposit in a ${repeated ? "repeated" : "new"} charge's guard does not overtake the hotel beside it`, async () => {
   const { hotel, step, stay } = await trip();
-  const earlier = repeated ? [stay, { ...stay, intent: { kind: "payment" } }] : [stay];
+  const earlier = repeated ? [stay, { ...stay, ...charging }] : [stay];
   await assert.rejects(ledger.run(step, async (attempt) => (await Promise.all(earlier.map((effect) => attempt.perform(effect))), assert.fail("a crash"))), /a crash/);
   await ledger.run({ ...step, patienceMs: 1_000, allowUndone: true }, async (attempt) => {
     const deposit = () => attempt.perform({ ...stay, intent: { kind: "deposit" } }).then(() => true);
-    const charge = attempt.perform({ ...stay, intent: { kind: "payment" }, before: deposit });
+    const charge = attempt.perform({ ...stay, ...charging, before: deposit });
     const suite = attempt.perform({ ...stay, request: "suite", before: () => charge.then(() => true, () => true) });
     await Promise.all([assert.rejects(charge, { code: "drift" }), assert.rejects(suite, { code: "differs" })]);
     for (const effect of earlier) await attempt.perform(effect);

@@ -241,7 +241,7 @@ for (const { way, it, open } of suites) {
 
 test("a stream that its reader drops still finishes its step, and a failure to finish is reported", async () => {
   const { step, stay } = await trip();
-  const tools = { book: tool({ inputSchema: z.object({}), execute: ledger.protect({ ...stay, call: (_: object, grant) => stay.call(grant) }) }) };
+  const tools = { book: tool({ inputSchema: z.object({}), execute: ledger.protect({ ...stay, request: () => stay.request, call: (_: object, grant) => stay.call(grant) }) }) };
   const errors: unknown[] = [];
   const options = () => ({ model: scripted([["book", {}]], "booked"), tools, prompt: "go", stopWhen: isStepCount(9), onError: ({ error }: { error: unknown }) => void errors.push(error) });
   const unmet = await streamText(ledger, { ...step, requires: [{ kind: "flight" }] }, options());

@@ -29,7 +29,6 @@ export function wireAsk({ plans, cancel, keep }: Ask = {}): { claim?: Slot & { s
 /** What an adapter hears of the protected calls that one of a model's tool calls makes. */
 export interface ToolCall {
   readonly id: string;
-  readonly nameOf: ((protectedTool: object) => string | undefined) | undefined;
   readonly life: Life;
   /** The framework's, which also carries a tool's timeout. */
   readonly signal: AbortSignal | undefined;

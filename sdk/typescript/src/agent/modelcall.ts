@@ -11,7 +11,6 @@ import type { Member, Turn } from "./turn.js";
 /** One tool call of a conversation, from its start to its answer. */
 export class ModelCall implements ToolCall {
   readonly id;
-  readonly nameOf;
   readonly life;
   /** What the call has obtained, and has not since cancelled or changed. */
   #effects: Claim[] = [];
@@ -29,7 +28,6 @@ export class ModelCall implements ToolCall {
     private readonly outer?: ToolCall,
   ) {
     this.id = member.id;
-    this.nameOf = member.nameOf;
     this.life = conversation.attempt.parts.life;
     turn.move(member, "started");
   }

@@ -19,8 +19,6 @@ const STALL_MS = 2_000;
 
 /** One tool call of a turn. */
 export interface Member {
-  /** The name of a protected function among the model's tools, unless only closures call it. */
-  readonly nameOf?: (protectedTool: object) => string | undefined;
   readonly id: string;
   readonly tool: string;
   readonly input: unknown;

@@ -24,7 +24,7 @@ async function fieldsOf({ request, provider, intent }: Claim, { tools = {}, tool
   if (typeof request !== "object" || request === null) return [];
   const maker = Object.entries(tools).find(([name, { execute }]) => {
     try {
-      const effect = execute && foresight.get(execute)?.(request, toolsContext?.[name], name);
+      const effect = execute && foresight.get(execute)?.(request, toolsContext?.[name]);
       return effect && nameOf(effect.provider) === provider && isSameName(effect.intent.kind, intent.kind);
     } catch {
       return false; // It takes other arguments.

@@ -4,7 +4,7 @@ import type { Member } from "../agent/turn.js";
 import type { Attempt } from "../attempt.js";
 import { planOf } from "../plan.js";
 import { foresight } from "../tool.js";
-import { resolving, wrapped } from "./tools.js";
+import { resolving } from "./tools.js";
 
 /** A tool call as the AI SDK has parsed it. */
 export interface AskedCall {
@@ -20,25 +20,18 @@ export interface Toolbox {
   toolsContext?: Record<string, unknown>;
 }
 
-/** Several of a model's tools may be one function. It goes by the least of their names, which every worker finds alike. */
-function nameAmong(tools: ToolSet, protectedTool: object): string | undefined {
-  const behind = (execute: object | undefined) => execute && (wrapped.get(execute) ?? execute);
-  return Object.keys(tools).sort().find((name) => behind(tools[name]?.execute) === behind(protectedTool));
-}
-
 export function memberOf(attempt: Attempt, { tools, toolsContext }: Toolbox, { toolCallId: id, toolName: tool, input, invalid }: AskedCall): Member {
   const execute: object | undefined = tools?.[tool]?.execute;
   const effectOf = execute && foresight.get(execute);
   const how = execute && resolving.get(execute);
-  const nameOf = (protectedTool: object) => nameAmong(tools ?? {}, protectedTool);
   const foresee = (): Ask | undefined => {
     try {
       if (how) return { [how]: (input as { token: unknown }).token };
-      return effectOf && { plans: [planOf(attempt.parts.life, effectOf(input, toolsContext?.[tool], nameOf(execute)))] };
+      return effectOf && { plans: [planOf(attempt.parts.life, effectOf(input, toolsContext?.[tool]))] };
     } catch {
       return undefined; // The call itself will fail so, and be dealt with then.
     }
   };
-  const member = { id, tool, input, nameOf, isProtected: (effectOf ?? how) !== undefined };
+  const member = { id, tool, input, isProtected: (effectOf ?? how) !== undefined };
   return invalid ? { ...member, state: "rejected" } : { ...member, state: execute ? "waiting" : "ended", ask: foresee() };
 }

@@ -10,9 +10,6 @@ import { foresight } from "../tool.js";
 /** The `execute` functions of the tools that keep or cancel, with which they do. */
 export const resolving = new WeakMap<object, "keep" | "cancel">();
 
-/** The protected function behind each `execute` that `withContext` made. */
-export const wrapped = new WeakMap<object, object>();
-
 interface Resolution {
   token: string;
   needs?: string[] | null;
@@ -61,7 +58,6 @@ export function withContext<Input, Context, Args, Receipt>(
   const foresee = foresight.get(protectedTool);
   if (!foresee) throw invalid("withContext takes a function that ledger.protect returned");
   const execute = (input: Input, options: { context: Context }) => protectedTool(argsOf(input, options.context), options as CallOptions);
-  wrapped.set(execute, wrapped.get(protectedTool) ?? protectedTool);
-  foresight.set(execute, (input, context, calledAs) => foresee(argsOf(input as Input, context as Context), context, calledAs));
+  foresight.set(execute, (input, context) => foresee(argsOf(input as Input, context as Context), context));
   return execute;
 }

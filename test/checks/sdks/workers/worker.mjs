@@ -179,7 +179,7 @@ class Try {
       const intent = { kind, subject: this.pick([subject, subject.toUpperCase(), ` ${subject} `]), ...(span && { span: { from, to: from + 3 } }) };
       const ifDiffers = this.pick(["keep", "replace", "refuse"]);
       try {
-        have = await this.perform(attempt, { intent, provider: p, request, budget: "card", amount: request.amount, ifDiffers, call: this.tool(p) });
+        have = await this.perform(attempt, { intent, provider: p, request, purpose: kind === "payment" ? "charge" : "book", currency: "usd", budget: "card", amount: request.amount, ifDiffers, call: this.tool(p) });
       } catch (error) {
         if (is(error, "not_performed", "over_budget")) continue;
         if (!is(error, "drift", "conflict", "differs", "kept")) throw error;

@@ -36,7 +36,7 @@ function answered(messages, approved) {
 const ledger = await connect();
 const control = process.argv.includes("control");
 const [ROOM, PAYMENT] = [{ kind: "lodging" }, { kind: "payment" }];
-const common = { currency: "usd", call: ({ what }, grant) => send({ trip: "trip", what }, grant) };
+const common = { request: (args) => args, currency: "usd", call: ({ what }, grant) => send({ trip: "trip", what }, grant) };
 const card = { ...common, provider: "bank", intent: PAYMENT };
 const book = ledger.protect({ ...common, provider: "hotel", intent: ROOM, purpose: "book", amount: 300 });
 const pay = ledger.protect({ ...card, purpose: "charge", needs: [ROOM], amount: 300 });

@@ -11,7 +11,7 @@ const epochs = [];
 let taken = 0;
 
 async function work(attempt) {
-  for (const kind of ["lodging", "flight"]) await attempt.perform({ intent: { kind }, provider: "hotel", call: async (grant) => await grant.readToken() });
+  for (const kind of ["lodging", "flight"]) await attempt.perform({ intent: { kind }, provider: "hotel", request: kind, call: async (grant) => await grant.readToken() });
   return attempt.epoch;
 }
 

@@ -5,7 +5,7 @@ import { connect, outcome, post, say, send } from "./kit.mjs";
 const ledger = await connect();
 const control = process.argv.includes("control");
 const step = { task: "trip", step: "book" };
-const room = { provider: "hotel", intent: { kind: "lodging" }, purpose: "book", amount: 300, currency: "usd", call: (_, grant) => send({ trip: "trip" }, grant) };
+const room = { provider: "hotel", intent: { kind: "lodging" }, purpose: "book", amount: 300, currency: "usd", request: (args) => args, call: (_, grant) => send({ trip: "trip" }, grant) };
 const card = { ...room, provider: "bank", intent: { kind: "payment" } };
 
 function unlessDown(cents) {
@@ -57,7 +57,7 @@ const scenes = {
     const provider = { name: "cards", check: fencingCheck(({ token }) => post("bar", { token })), cancel };
     await ledger.setProvider(provider);
     return ledger.run(step, async (attempt) => {
-      const make = (terms) => attempt.perform({ ...card, provider, ...terms, call: (grant) => card.call({}, grant) });
+      const make = (terms) => attempt.perform({ ...card, provider, request: "card", ...terms, call: (grant) => card.call({}, grant) });
       await make({ purpose: "charge" });
       await attempt.cancel((await make({ purpose: "add", key: "night-4", amount: 100 })).claim.token);
     });

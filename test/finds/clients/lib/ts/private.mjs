@@ -18,7 +18,7 @@ for (const [trip, members] of Object.entries(HIDDEN)) {
   const { outputText } = ts.transpileModule(source, { compilerOptions: { target, module: "ES2020" } });
   const { Stay } = await import(`data:text/javascript,${encodeURIComponent(outputText)}`);
   const call = async (stay, grant) => ({ ...stay.body(), ...(await post("act", { ...stay.body(), trip, purpose: "book", token: await grant.readToken() })) });
-  const book = ledger.protect({ provider: "hotel", intent: { kind: "lodging" }, ifDiffers: "replace", call });
+  const book = ledger.protect({ name: "book", provider: "hotel", intent: { kind: "lodging" }, ifDiffers: "replace", call });
   await outcome(ledger.call({ task: trip, step: "book" }, book, new Stay("Harbour")));
   ends[trip] = await outcome(ledger.call({ task: trip, step: "change" }, book, new Stay("Station")));
 }
