@@ -85,8 +85,7 @@ export class Agent {
 
   #reserve(attempt: Attempt, stay: Stay, amends?: string) {
     return attempt.perform({
-      ...(amends ? { intent: LONGER, amends } : { intent: LODGING, ifDiffers: "swap" }),
-      purpose: "book",
+      ...(amends ? { intent: LONGER, amends } : { intent: LODGING, purpose: "book", ifDiffers: "swap" }),
       currency: "usd",
       provider: this.hotels.name,
       request: stay,
