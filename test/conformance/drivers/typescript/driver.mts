@@ -101,7 +101,7 @@ function receipts(claims: readonly { receipt: unknown }[]): unknown[] {
 
 async function performAll(attempt: Attempt, c: Command): Promise<object> {
   const { provider, call, before, signal, intent, ...shared } = effectOf(c);
-  const effects = c.subjects.split(",").map((subject) => ({ ...shared, purpose: c.purpose as "book", amount: c.amount, intent: { ...intent, subject }, ifDiffers: c.if_differs as "keep" }));
+  const effects = c.subjects.split(",").map((subject) => ({ ...shared, request: c.request, purpose: c.purpose as "book", amount: c.amount, intent: { ...intent, subject }, ifDiffers: c.if_differs as "keep" }));
   const callEach = async (grants: Grant[]) => {
     const outcomes = [];
     for (const grant of grants) outcomes.push(await Promise.resolve(call(grant)).catch((error: unknown) => error as Error));
